@@ -1,0 +1,72 @@
+package dev.fenceline.consensus;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.wire.Block;
+import dev.fenceline.protocol.wire.CommitProof;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated service, as consensus sees it. Consensus treats payloads as opaque. */
+public interface Application {
+  /**
+   * A validated payload. Attachments are data that the payload names by digest. They are logged
+   * with the block and served on request, but a proposal omits them.
+   */
+  interface Content {
+    ByteString getPayload();
+
+    List<ByteString> getAttachments();
+  }
+
+  /** The result of validating a block's payload. */
+  sealed interface Validation {
+    /** The block may be voted for and executed. */
+    record Valid(Content content) implements Validation {}
+
+    /** Fetch the block's attachments from a peer, and validate again. */
+    record MissingAttachments() implements Validation {}
+
+    /** No honest leader proposes this payload, or the supplied attachments are not its own. */
+    record Invalid(String reason) implements Validation {}
+  }
+
+  /** Returns whether this replica, as leader, has requests that no block of this epoch holds. */
+  boolean hasPendingRequests();
+
+  /** Takes the next block's requests. The payload is empty if none is pending. */
+  Content createContent(long epoch);
+
+  /**
+   * Validates a block independently of the replicated state.
+   *
+   * @param attachments all of the block's attachments, or null to use local copies
+   * @param isTrusted true for a block from the own log or under a verified certificate, whose
+   *     client signatures need no check
+   */
+  Validation validateBlock(Block block, @Nullable List<ByteString> attachments, boolean isTrusted);
+
+  /** Executes the next block tentatively and returns its serialized receipt. */
+  ByteString executeBlock(Block block, ByteString blockHash, Content content);
+
+  /** Discards every executed block above {@code sequence}; none of them is committed. Slow. */
+  void rollBackTo(long sequence);
+
+  /**
+   * Commits every executed block up to and including the proof's last receipt.
+   *
+   * @param proof one receipt, equal to the one that {@link #executeBlock} returned, and signatures
+   */
+  void commitBlocks(long sequence, CommitProof proof);
+
+  /** Called when the replica enters an epoch, and when {@link Consensus#isActive} changes. */
+  void onStatusChanged();
+
+  /**
+   * Asks for a snapshot, because peers have discarded blocks that this replica lacks. Repeated
+   * calls are harmless. It ends with {@link Consensus#onSnapshotInstalled}.
+   */
+  void requestSnapshot();
+
+  /** Reports a verified proof that contradicts the block committed at its sequence. */
+  void onConflictingProof(CommitProof proof);
+}

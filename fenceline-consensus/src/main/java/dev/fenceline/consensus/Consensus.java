@@ -1,0 +1,54 @@
+package dev.fenceline.consensus;
+
+import dev.fenceline.protocol.wire.ConsensusMessage;
+import dev.fenceline.protocol.wire.Receipt;
+
+/**
+ * Agreement in one group, as a deterministic state machine on the node's scheduler thread. It sends
+ * through the environment's network.
+ */
+public interface Consensus {
+  /**
+   * Replays the log, executes the blocks after {@code base} and starts recovery.
+   *
+   * @param base the committed receipt at which the application's state stands; the default instance
+   *     for the initial state
+   */
+  void start(Receipt base);
+
+  void onMessage(int senderIndex, ConsensusMessage message);
+
+  void onPeerConnected(int peerIndex);
+
+  void onPeerDisconnected(int peerIndex);
+
+  /** Signals that {@link Application#hasPendingRequests} may have become true. */
+  void onRequestsPending();
+
+  /** Returns how long a forwarded request may wait before {@link #suspectLeader}. It adapts. */
+  long getRequestTimeoutNanos();
+
+  /** Suspects the current leader for a short time; call it again while the cause persists. */
+  void suspectLeader(String reason);
+
+  /** As leader, starts a planned handover. Otherwise does nothing. */
+  void startHandover();
+
+  /** Signals that the application has replaced its state with a later, committed one. */
+  void onSnapshotInstalled(Receipt base);
+
+  /**
+   * Signals that neither a restart nor a snapshot's recipient needs blocks up to {@code sequence}.
+   */
+  void releaseBlocksThrough(long sequence);
+
+  long getEpoch();
+
+  boolean isLeader();
+
+  /**
+   * Returns whether the replica may answer clients: it has recovered, and has executed every block
+   * that it ever commit-voted for and that may still commit.
+   */
+  boolean isActive();
+}

@@ -1,0 +1,104 @@
+package dev.fenceline.engine;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.batch.ParsedAttempt;
+import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.crypto.MerkleTree;
+import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.BlockResults;
+import dev.fenceline.protocol.wire.ConsumerPosition;
+import dev.fenceline.protocol.wire.EffectFailure;
+import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.Receipt;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group's replicated state, at its last executed block. That block may be uncommitted, so the
+ * caller withholds whatever it computes from this state until the block commits. There is no undo:
+ * the caller rolls back by creating a new instance on the last checkpoint and executing again.
+ */
+public interface StateMachine {
+  /**
+   * One block's input.
+   *
+   * @param batches with verified signatures
+   * @param parts each batch's {@link ParsedBatch#listRequiredParts}, concatenated, with verified
+   *     digests and otherwise unchecked
+   */
+  record BlockInput(
+      long sequence,
+      long epoch,
+      long timeMs,
+      ByteString blockHash,
+      List<ParsedBatch> batches,
+      List<byte[]> parts) {}
+
+  /**
+   * One block's output.
+   *
+   * @param results first the reply to each request, in block order, then the applied effects
+   * @param checkpoint present at blocks that every replica selects alike: about once a second of
+   *     block time, and sooner under load. The caller stores it once the block has committed.
+   */
+  record BlockOutput(
+      BlockResults results,
+      MerkleTree tree,
+      int committedDecisionCount,
+      int staleEpochCount,
+      @Nullable Checkpoint checkpoint) {}
+
+  /** The entries that were reserved or queued on some resources at one point. */
+  interface Barrier {
+    Barrier CLEARED = () -> true;
+
+    /** Returns whether all are applied or released there. Amortized constant time. */
+    boolean isCleared();
+  }
+
+  /** The result of running a part early; {@code failure} is null if it is feasible. */
+  record Speculation(@Nullable EffectFailure failure, Barrier barrier) {}
+
+  /** A reservation that awaits its home group's verdict. */
+  record Reservation(ParsedAttempt attempt, long ageMs, List<String> resources) {}
+
+  /** Executes the next block. No content of a block makes it throw. */
+  BlockOutput executeBlock(BlockInput block);
+
+  /** Signals that the store now returns the rows of every checkpoint up to {@code sequence}. */
+  void onCheckpointStored(long sequence);
+
+  /** Returns the last executed block's receipt; the default instance before the first. */
+  Receipt getLastReceipt();
+
+  /** Runs a part in a private overlay. Leaves the replicated state unchanged. */
+  Speculation speculate(Principal coordinator, byte[] part) throws RefusalException;
+
+  /** Validates and authorizes a query, and returns the entries that it must wait for. */
+  Barrier createBarrier(Principal reader, Query query) throws RefusalException;
+
+  /** Answers a query that {@link #createBarrier} accepted. */
+  Answer answerQuery(Query query);
+
+  /** Returns the group's monotonic clock as a block with this wall clock time would set it. */
+  long getGroupClockMs(long wallClockMs);
+
+  int getReservationCount();
+
+  /** Returns up to {@code limit} reservations of at least {@code minimumAgeMs}, oldest first. */
+  List<Reservation> listReservations(long wallClockMs, long minimumAgeMs, int limit);
+
+  /** Returns the participant groups whose watermark must advance before pruning can. */
+  List<Integer> listAwaitedWatermarks();
+
+  List<ConsumerPosition> listConsumerPositions();
+
+  /** Returns the highest sequence whose results are pruned, or 0. */
+  long getPrunedSequence();
+
+  /** Returns the block at which a forward clock jump paused pruning, or 0. */
+  long getPruningPausedAtSequence();
+}

@@ -1,0 +1,38 @@
+package dev.fenceline.engine.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The changes between the previous checkpoint and the state after one block, applied in order. */
+public final class Checkpoint {
+  /** Receives the changes. */
+  public interface Writer {
+    void put(byte[] key, byte[] value);
+
+    void delete(byte[] key);
+
+    /** Deletes {@code [fromKey, toKey)}. */
+    void deleteRange(byte[] fromKey, byte[] toKey);
+  }
+
+  private final long sequence;
+  private final List<Consumer<Writer>> changes = new ArrayList<>();
+
+  public Checkpoint(long sequence) {
+    this.sequence = sequence;
+  }
+
+  public long getSequence() {
+    return sequence;
+  }
+
+  /** Adds changes. {@code change} may run on another thread, so it reads only immutable data. */
+  public void addChange(Consumer<Writer> change) {
+    changes.add(change);
+  }
+
+  public void writeTo(Writer writer) {
+    changes.forEach(change -> change.accept(writer));
+  }
+}

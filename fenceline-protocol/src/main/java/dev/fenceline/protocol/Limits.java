@@ -1,0 +1,25 @@
+package dev.fenceline.protocol;
+
+/** Size limits of the protocol. Text lengths are in UTF-8 bytes. */
+public final class Limits {
+  public static final int MAX_BRANCHES = 16;
+  public static final int MAX_EFFECTS_PER_BRANCH = 256;
+  public static final int MAX_PART_BYTES = 64 << 10;
+  public static final int MAX_GROUPS_PER_ATTEMPT = 32;
+  public static final int MAX_NAME_BYTES = 128;
+  public static final int MAX_TEXT_BYTES = 1024;
+  public static final int MAX_PAGE_SIZE = 1000;
+  public static final int MAX_REQUESTS_PER_BATCH = 256;
+  public static final int MAX_BATCH_BYTES = 512 << 10;
+
+  /** The total size of the parts that one batch names in its group. */
+  public static final int MAX_BATCH_PART_BYTES = 1 << 20;
+
+  /** A block's payload and parts together. */
+  public static final int MAX_BLOCK_BYTES = 4 << 20;
+
+  public static final int MAX_FRAME_BYTES = 16 << 20;
+  public static final int MAX_RECEIPTS_PER_PROOF = 256;
+
+  private Limits() {}
+}

@@ -1,0 +1,150 @@
+package dev.fenceline.protocol.certificate;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.crypto.MerkleTree;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.IncludedResult;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.ReplicaSignature;
+import dev.fenceline.protocol.wire.Result;
+import java.util.LinkedHashMap;
+import java.util.List;
+
+/**
+ * The one verifier of proofs and certificates, for clients, replicas and consumers. Its answer
+ * depends only on its argument and the cluster file. Not thread-safe.
+ */
+public final class CertificateVerifier {
+  public static final int FORMAT_VERSION = 1;
+
+  /** A result and the receipt of the block that produced it. */
+  public record CertifiedResult(Receipt receipt, Result result) {}
+
+  private static final int CACHE_SIZE = 1024;
+
+  private final ClusterConfig config;
+  private final Keyring keyring;
+
+  // The key includes the signatures. A cache keyed by receipt would accept a forged proof only on
+  // replicas that had seen a valid one, and their states would diverge.
+  private final LinkedHashMap<CommitProof, Receipt> verifiedProofs = new LinkedHashMap<>();
+
+  public CertificateVerifier(ClusterConfig config, Keyring keyring) {
+    this.config = config;
+    this.keyring = keyring;
+  }
+
+  public static Certificate createCertificate(IncludedResult included, CommitProof proof) {
+    return Certificate.newBuilder()
+        .setFormatVersion(FORMAT_VERSION)
+        .setIncluded(included)
+        .setProof(proof)
+        .build();
+  }
+
+  /** Verifies a certificate. A verdict must come from its decision's home group. */
+  public CertifiedResult verifyCertificate(Certificate certificate)
+      throws InvalidCertificateException {
+    if (certificate.getFormatVersion() != FORMAT_VERSION) {
+      throw new InvalidCertificateException(
+          "unsupported format_version=" + certificate.getFormatVersion());
+    }
+    Receipt receipt = verifyProof(certificate.getProof());
+    return new CertifiedResult(receipt, verifyResult(receipt, certificate.getIncluded()));
+  }
+
+  /** Verifies one result under a receipt that {@link #verifyProof} returned. */
+  public Result verifyResult(Receipt receipt, IncludedResult included)
+      throws InvalidCertificateException {
+    if (!MerkleTree.isIncluded(included, receipt.getResultCount(), receipt.getResultsRoot())) {
+      throw new InvalidCertificateException("the Merkle path does not lead to results_root");
+    }
+    try {
+      Result result = Result.parseFrom(included.getResult());
+      if (result.hasVerdict()
+          && config.getGroup(result.getVerdict().getDecision().getHome()) != receipt.getGroup()) {
+        throw new InvalidCertificateException(
+            "group=" + receipt.getGroup() + " is not the home group of the verdict's decision");
+      }
+      return result;
+    } catch (InvalidProtocolBufferException | IllegalArgumentException exception) {
+      throw new InvalidCertificateException("malformed result: " + exception.getMessage());
+    }
+  }
+
+  /** Verifies a proof and returns its first receipt. */
+  public Receipt verifyProof(CommitProof proof) throws InvalidCertificateException {
+    Receipt first = verifiedProofs.get(proof);
+    if (first == null) {
+      first = verifyReceiptChain(proof.getReceiptsList());
+      verifySignatures(first.getGroup(), proof);
+      if (verifiedProofs.size() == CACHE_SIZE) {
+        verifiedProofs.remove(verifiedProofs.keySet().iterator().next());
+      }
+      verifiedProofs.put(proof, first);
+    }
+    return first;
+  }
+
+  private Receipt verifyReceiptChain(List<ByteString> receipts) throws InvalidCertificateException {
+    if (receipts.isEmpty() || receipts.size() > Limits.MAX_RECEIPTS_PER_PROOF) {
+      throw new InvalidCertificateException(
+          "receipt count=%d; expected 1 to %d"
+              .formatted(receipts.size(), Limits.MAX_RECEIPTS_PER_PROOF));
+    }
+    Receipt first = parseReceipt(receipts.get(0));
+    for (int index = 1; index < receipts.size(); index++) {
+      Receipt receipt = parseReceipt(receipts.get(index));
+      ByteString parentHash =
+          Digests.computeDigest(Digests.Domain.RECEIPT, receipts.get(index - 1));
+      if (receipt.getGroup() != first.getGroup()
+          || receipt.getSequence() != first.getSequence() + index
+          || !receipt.getParentReceiptHash().equals(parentHash)) {
+        throw new InvalidCertificateException(
+            "receipt at index " + index + " does not extend its predecessor");
+      }
+    }
+    return first;
+  }
+
+  private Receipt parseReceipt(ByteString bytes) throws InvalidCertificateException {
+    try {
+      Receipt receipt = Receipt.parseFrom(bytes);
+      if (!receipt.getClusterId().equals(config.clusterId())) {
+        throw new InvalidCertificateException("the receipt's cluster_id is not this cluster's");
+      }
+      return receipt;
+    } catch (InvalidProtocolBufferException exception) {
+      throw new InvalidCertificateException("malformed receipt: " + exception.getMessage());
+    }
+  }
+
+  private void verifySignatures(int group, CommitProof proof) throws InvalidCertificateException {
+    if (proof.getSignaturesCount() != Quorums.QUORUM) {
+      throw new InvalidCertificateException(
+          "signature count=%d; expected %d".formatted(proof.getSignaturesCount(), Quorums.QUORUM));
+    }
+    ByteString signedReceipt = proof.getReceipts(proof.getReceiptsCount() - 1);
+    int previousIndex = -1;
+    for (ReplicaSignature signature : proof.getSignaturesList()) {
+      int index = signature.getReplicaIndex();
+      if (index <= previousIndex) {
+        throw new InvalidCertificateException(
+            "replica_index=" + index + " is repeated or out of order");
+      }
+      Principal signer = Principal.ofReplica(group, index);
+      if (!keyring.verify(signer, Keyring.Domain.COMMIT, signedReceipt, signature.getSignature())) {
+        throw new InvalidCertificateException("invalid signature of " + signer);
+      }
+      previousIndex = index;
+    }
+  }
+}

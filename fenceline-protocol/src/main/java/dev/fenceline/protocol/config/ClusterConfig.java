@@ -1,0 +1,107 @@
+package dev.fenceline.protocol.config;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.Principal;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The immutable content of a cluster file.
+ *
+ * @param clusterId 16 random bytes that every signature covers
+ * @param certificateAuthority the PEM certificate that issued every member's TLS certificate
+ */
+public record ClusterConfig(
+    ByteString clusterId,
+    String certificateAuthority,
+    int groupCount,
+    Map<Principal, Member> members,
+    Map<String, Terminal> terminals,
+    Map<Setting, Long> settings) {
+
+  /**
+   * One principal's public data.
+   *
+   * @param publicKey the raw 32-byte Ed25519 key
+   * @param port the protocol port of a replica or consumer, otherwise 0
+   * @param metricsPort the HTTP port for metrics and health checks, otherwise 0
+   * @param grantedTerminals the terminals on which a coordinator may act
+   * @param consumedGroups the groups that a consumer streams, and whose pruning waits for it
+   */
+  public record Member(
+      ByteString publicKey,
+      String host,
+      int port,
+      int metricsPort,
+      Set<String> grantedTerminals,
+      List<Integer> consumedGroups) {}
+
+  /** The groups that hold a terminal's zones, and the zones that are assigned explicitly. */
+  public record Terminal(List<Integer> groups, Map<String, Integer> zoneOverrides) {}
+
+  public long getSetting(Setting setting) {
+    Long value = settings.get(setting);
+    return value == null ? setting.getDefaultValue() : value;
+  }
+
+  /** Throws {@link IllegalArgumentException} if {@code principal} is not a member. */
+  public Member getMember(Principal principal) {
+    Member member = members.get(principal);
+    if (member == null) {
+      throw new IllegalArgumentException(principal + " is not in the cluster file");
+    }
+    return member;
+  }
+
+  /** Returns the members with {@code role}, ordered by group and index. */
+  public List<Principal> getPrincipals(Principal.Role role) {
+    return members.keySet().stream()
+        .filter(principal -> principal.role() == role)
+        .sorted(Comparator.comparingInt(Principal::encode))
+        .toList();
+  }
+
+  /** Returns whether {@code principal} is a coordinator that may act on {@code terminal}. */
+  public boolean isGranted(Principal principal, String terminal) {
+    Member member = members.get(principal);
+    return member != null
+        && principal.role() == Principal.Role.COORDINATOR
+        && member.grantedTerminals().contains(terminal);
+  }
+
+  /**
+   * Returns the group of a zone ({@code terminal/zone}) or a resource ({@code terminal/zone/name}).
+   * Without an override, zones that differ only in a trailing number go to consecutive groups.
+   *
+   * @throws IllegalArgumentException if the terminal is unknown or the zone is missing
+   */
+  public int getGroup(String zoneOrResource) {
+    String terminalName = Names.getTerminal(zoneOrResource);
+    Terminal terminal = terminals.get(terminalName);
+    if (terminal == null) {
+      throw new IllegalArgumentException("unknown terminal " + Names.quote(terminalName));
+    }
+    int zoneEnd = zoneOrResource.indexOf('/', terminalName.length() + 1);
+    String zone =
+        zoneOrResource.substring(
+            terminalName.length() + 1, zoneEnd < 0 ? zoneOrResource.length() : zoneEnd);
+    Integer override = terminal.zoneOverrides().get(zone);
+    if (override != null) {
+      return override;
+    }
+    int numberStart = zone.length();
+    while (numberStart > 0
+        && zone.length() - numberStart < 9
+        && zone.charAt(numberStart - 1) >= '0'
+        && zone.charAt(numberStart - 1) <= '9') {
+      numberStart--;
+    }
+    long number =
+        numberStart == zone.length() ? 0 : Long.parseLong(zone, numberStart, zone.length(), 10);
+    long prefixHash = zone.substring(0, numberStart).hashCode();
+    return terminal.groups().get(Math.floorMod(prefixHash + number, terminal.groups().size()));
+  }
+}

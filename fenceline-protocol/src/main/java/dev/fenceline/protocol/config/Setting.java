@@ -1,0 +1,51 @@
+package dev.fenceline.protocol.config;
+
+import java.util.Locale;
+
+/** A cluster-wide integer setting. Its key in the cluster file is its name in lower case. */
+public enum Setting {
+  // Replicated state. Every replica must use the same values for the life of the cluster.
+  RETENTION_SECONDS(7 * 86_400, 1, 3650L * 86_400),
+  DATE_GRANULARITY_SECONDS(86_400, 1, 86_400),
+  MAX_ATTEMPT_LIFETIME_MS(30_000, 100, 600_000),
+  CLOCK_TOLERANCE_MS(2_000, 10, 600_000),
+
+  // Speculation and admission.
+  PROVISIONAL_TTL_MS(15_000, 100, 3_600_000),
+  PROVISIONAL_QUOTA_BYTES(64 << 20, 64 << 10, 1L << 40),
+  PROVISIONAL_TOTAL_BYTES(384 << 20, 64 << 10, 1L << 40),
+
+  // Agreement.
+
+  // Storage.
+
+  // Clients.
+  ATTEMPT_LIFETIME_MS(2_000, 50, 600_000);
+
+  private final long defaultValue;
+  private final long minimum;
+  private final long maximum;
+
+  Setting(long defaultValue, long minimum, long maximum) {
+    this.defaultValue = defaultValue;
+    this.minimum = minimum;
+    this.maximum = maximum;
+  }
+
+  public String getKey() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  public long getDefaultValue() {
+    return defaultValue;
+  }
+
+  /** Throws {@link IllegalArgumentException} if {@code value} is outside the allowed range. */
+  public void checkValue(long value) {
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          "setting %s=%d is outside the range %d to %d"
+              .formatted(getKey(), value, minimum, maximum));
+    }
+  }
+}

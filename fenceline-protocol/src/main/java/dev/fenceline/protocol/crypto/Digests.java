@@ -1,0 +1,93 @@
+package dev.fenceline.protocol.crypto;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.fenceline.protocol.wire.Candidate;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.PartReference;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+
+/** SHA-256 digests. The first hashed byte is a domain tag that separates their uses. */
+public final class Digests {
+  public static final int SIZE = 32;
+
+  /** The use of a digest. */
+  public enum Domain {
+    MERKLE_LEAF(0),
+    MERKLE_NODE(1),
+    RECEIPT(2),
+    PART(3),
+    BRANCH(4),
+    ATTEMPT(5),
+    BATCH(6),
+    BLOCK(7),
+    ANSWER(8),
+    ORDERED_READ(9),
+    SNAPSHOT(10),
+    PROOF(11);
+
+    private final byte tag;
+
+    Domain(int tag) {
+      this.tag = (byte) tag;
+    }
+  }
+
+  private static final ThreadLocal<MessageDigest> SHA_256 =
+      ThreadLocal.withInitial(Digests::createSha256);
+
+  private Digests() {}
+
+  /**
+   * Returns this thread's digest, holding the tag. Finish it before the next call of this class.
+   */
+  public static MessageDigest startDigest(Domain domain) {
+    MessageDigest digest = SHA_256.get();
+    digest.reset();
+    digest.update(domain.tag);
+    return digest;
+  }
+
+  public static ByteString computeDigest(Domain domain, byte[] content) {
+    return UnsafeByteOperations.unsafeWrap(startDigest(domain).digest(content));
+  }
+
+  public static ByteString computeDigest(Domain domain, ByteString content) {
+    MessageDigest digest = startDigest(domain);
+    digest.update(content.asReadOnlyByteBuffer());
+    return UnsafeByteOperations.unsafeWrap(digest.digest());
+  }
+
+  /**
+   * Returns a branch's id. It hashes the home and the name (each after a 1-byte length), the date
+   * (8 bytes), the compensation flag (1), and each part's group (4) and digest, big-endian.
+   */
+  public static ByteString computeBranchId(DecisionKey decision, Candidate branch) {
+    ByteString home = decision.getHomeBytes();
+    ByteString name = decision.getNameBytes();
+    byte[] content = new byte[11 + home.size() + name.size() + branch.getPartsCount() * (4 + SIZE)];
+    ByteBuffer buffer = ByteBuffer.wrap(content);
+    home.copyTo(buffer.put((byte) home.size()));
+    name.copyTo(buffer.put((byte) name.size()));
+    buffer.putLong(decision.getDate()).put((byte) (decision.getIsCompensation() ? 1 : 0));
+    for (PartReference part : branch.getPartsList()) {
+      part.getDigest().copyTo(buffer.putInt(part.getGroup()));
+    }
+    return computeDigest(Domain.BRANCH, content);
+  }
+
+  public static String formatHex(ByteString bytes) {
+    return HexFormat.of().formatHex(bytes.toByteArray());
+  }
+
+  private static MessageDigest createSha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException exception) {
+      throw new IllegalStateException(exception);
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package dev.fenceline.protocol.crypto;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
+import java.util.Locale;
+
+/**
+ * Signs as one principal and verifies the signatures of all. The signed bytes are the domain's
+ * ASCII tag, a zero byte, the cluster id and the message. Implementations are thread-safe.
+ */
+public interface Keyring {
+  /** The use of a signature. */
+  enum Domain {
+    /** The message is a batch's digest. */
+    BATCH,
+    PREPARE,
+    /** The message is a serialized receipt. */
+    COMMIT,
+    SUSPECT,
+    EPOCH_REPORT;
+
+    public String getTag() {
+      return "fenceline/1/" + name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  Principal getPrincipal();
+
+  ByteString sign(Domain domain, ByteString message);
+
+  /** Returns false for an unknown signer or a malformed signature too. */
+  boolean verify(Principal signer, Domain domain, ByteString message, ByteString signature);
+}

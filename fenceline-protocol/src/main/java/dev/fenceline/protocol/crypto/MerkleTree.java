@@ -1,0 +1,85 @@
+package dev.fenceline.protocol.crypto;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.fenceline.protocol.wire.IncludedResult;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The Merkle tree of RFC 9162 over a block's results. An empty tree's root is 32 zero bytes. */
+public final class MerkleTree {
+  private static final int SIZE = Digests.SIZE;
+
+  /** Concatenated hashes of each level, leaves first. An unpaired last node moves up unchanged. */
+  private final List<byte[]> levels = new ArrayList<>();
+
+  public MerkleTree(List<ByteString> leaves) {
+    byte[] level = new byte[Math.max(1, leaves.size()) * SIZE];
+    for (int index = 0; index < leaves.size(); index++) {
+      Digests.computeDigest(Digests.Domain.MERKLE_LEAF, leaves.get(index))
+          .copyTo(level, index * SIZE);
+    }
+    levels.add(level);
+    while (level.length > SIZE) {
+      byte[] parents = new byte[(level.length / SIZE + 1) / 2 * SIZE];
+      for (int offset = 0; offset < level.length; offset += 2 * SIZE) {
+        if (offset + SIZE == level.length) {
+          System.arraycopy(level, offset, parents, offset / 2, SIZE);
+        } else {
+          System.arraycopy(
+              hashNode(level, offset, level, offset + SIZE), 0, parents, offset / 2, SIZE);
+        }
+      }
+      level = parents;
+      levels.add(level);
+    }
+  }
+
+  public ByteString getRoot() {
+    return UnsafeByteOperations.unsafeWrap(levels.get(levels.size() - 1));
+  }
+
+  /** Returns the concatenated sibling hashes of leaf {@code index}, from the leaf upward. */
+  public ByteString getPath(int index) {
+    byte[] path = new byte[(levels.size() - 1) * SIZE];
+    int length = 0;
+    for (int height = 0; height < levels.size() - 1; height++) {
+      int siblingOffset = ((index >> height) ^ 1) * SIZE;
+      if (siblingOffset < levels.get(height).length) {
+        System.arraycopy(levels.get(height), siblingOffset, path, length, SIZE);
+        length += SIZE;
+      }
+    }
+    return UnsafeByteOperations.unsafeWrap(path, 0, length);
+  }
+
+  /** Returns whether {@code included} is a leaf of the tree with this root and leaf count. */
+  public static boolean isIncluded(IncludedResult included, int leafCount, ByteString root) {
+    int index = included.getIndex();
+    if (index < 0 || index >= leafCount) {
+      return false;
+    }
+    byte[] path = included.getMerklePath().toByteArray();
+    byte[] hash =
+        Digests.computeDigest(Digests.Domain.MERKLE_LEAF, included.getResult()).toByteArray();
+    int offset = 0;
+    for (int lastIndex = leafCount - 1; lastIndex > 0; lastIndex >>= 1, index >>= 1) {
+      if ((index ^ 1) <= lastIndex) {
+        if (offset + SIZE > path.length) {
+          return false;
+        }
+        hash = (index & 1) == 0 ? hashNode(hash, 0, path, offset) : hashNode(path, offset, hash, 0);
+        offset += SIZE;
+      }
+    }
+    return offset == path.length && root.equals(UnsafeByteOperations.unsafeWrap(hash));
+  }
+
+  private static byte[] hashNode(byte[] left, int leftOffset, byte[] right, int rightOffset) {
+    MessageDigest digest = Digests.startDigest(Digests.Domain.MERKLE_NODE);
+    digest.update(left, leftOffset, SIZE);
+    digest.update(right, rightOffset, SIZE);
+    return digest.digest();
+  }
+}

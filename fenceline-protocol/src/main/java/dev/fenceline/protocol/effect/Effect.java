@@ -1,0 +1,60 @@
+package dev.fenceline.protocol.effect;
+
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Names;
+
+/** One step of a branch. Constructors throw {@link IllegalArgumentException} on invalid values. */
+public sealed interface Effect {
+  /** The resource, as {@code terminal/zone/name}. */
+  String resource();
+
+  /** Takes the half-open window {@code [start, end)}, in Unix seconds, if no lease overlaps it. */
+  record AcquireLease(String resource, long start, long end, String holder) implements Effect {
+    public AcquireLease {
+      Names.checkResource(resource);
+      Names.checkText("holder", holder, 1, Limits.MAX_NAME_BYTES);
+      if (start >= end) {
+        throw new IllegalArgumentException(
+            "lease window is empty: start=%d is not less than end=%d".formatted(start, end));
+      }
+    }
+  }
+
+  /** Ends the lease that {@code holder} has from {@code start}. */
+  record ReleaseLease(String resource, long start, String holder) implements Effect {
+    public ReleaseLease {
+      Names.checkResource(resource);
+      Names.checkText("holder", holder, 1, Limits.MAX_NAME_BYTES);
+    }
+  }
+
+  /** Adds {@code amount} to the balance, if the sum is at least {@code minBalance}. */
+  record PostLedgerLine(String resource, long amount, long minBalance, String memo)
+      implements Effect {
+    /** The {@code minBalance} that sets no minimum. */
+    public static final long NO_MINIMUM = Long.MIN_VALUE;
+
+    public PostLedgerLine {
+      Names.checkResource(resource);
+      Names.checkText("memo", memo, 0, Limits.MAX_TEXT_BYTES);
+    }
+  }
+
+  /** An irreversible command, which the external service runs only after the commit. */
+  record ExternalCommand(String resource, String command) implements Effect {
+    public ExternalCommand {
+      Names.checkResource(resource);
+      Names.checkText("command", command, 1, Limits.MAX_TEXT_BYTES);
+    }
+  }
+
+  /** Requires that the resource has {@code version} just before the branch. Changes nothing. */
+  record ExpectVersion(String resource, long version) implements Effect {
+    public ExpectVersion {
+      Names.checkResource(resource);
+      if (version < 0) {
+        throw new IllegalArgumentException("version=" + version + " is negative");
+      }
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package dev.fenceline.protocol.runtime;
+
+/**
+ * The clocks and the single thread of one node. Every callback of this package runs on that thread,
+ * never inside the call that registered it.
+ */
+public interface Scheduler {
+  /** A scheduled task. */
+  interface Timer {
+    void cancel();
+  }
+
+  long getMonotonicNanos();
+
+  long getWallClockMillis();
+
+  Timer schedule(long delayNanos, Runnable task);
+
+  /**
+   * Runs {@code task} after the messages that have already arrived, so that it can batch their
+   * work. This is the only method that other threads may call.
+   */
+  void execute(Runnable task);
+}

@@ -1,0 +1,44 @@
+package dev.fenceline.server.storage;
+
+import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.engine.state.StateReader;
+import java.util.function.Consumer;
+
+/** A replica's committed state at its last checkpoint. Callbacks run on the scheduler thread. */
+public interface StateStore extends StateReader {
+  /** An immutable view of the rows at one checkpoint. Any thread may read it. */
+  interface View extends StateReader, AutoCloseable {
+    @Override
+    void close();
+  }
+
+  /** A new state under construction, which leaves the current one intact. Any thread may use it. */
+  interface Replacement extends Checkpoint.Writer, AutoCloseable {
+    /** Discards the rows unless they were installed. */
+    @Override
+    void close();
+  }
+
+  /**
+   * Applies a checkpoint atomically, in the background and in call order. Once reads return its
+   * rows, passes a view of exactly that checkpoint to {@code onStored}, which must close it.
+   */
+  void storeCheckpoint(Checkpoint checkpoint, Consumer<View> onStored);
+
+  /** Blocks until reads return the rows of every checkpoint passed so far. */
+  void awaitCheckpoints();
+
+  /** Returns the sequence of the last checkpoint that survives a power loss, or 0. */
+  long getDurableSequence();
+
+  Replacement createReplacement();
+
+  /** Durably and atomically makes {@code replacement} the state. Older views become invalid. */
+  void installReplacement(Replacement replacement, long sequence);
+
+  /** Returns whether so little space is left that new commits must be refused. */
+  boolean isNearlyFull();
+
+  /** Runs slow work off the scheduler thread, in call order, and then {@code onDone} on it. */
+  void runInBackground(Runnable work, Runnable onDone);
+}
