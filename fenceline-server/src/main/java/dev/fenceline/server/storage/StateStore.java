@@ -33,7 +33,7 @@ public interface StateStore extends StateReader {
 
   Replacement createReplacement();
 
-  /** Durably and atomically makes {@code replacement} the state. Older views become invalid. */
+  /** Durably and atomically makes {@code replacement} the state. Older views keep their rows. */
   void installReplacement(Replacement replacement, long sequence);
 
   /** Returns whether so little space is left that new commits must be refused. */

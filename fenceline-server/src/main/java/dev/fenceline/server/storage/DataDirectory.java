@@ -1,0 +1,163 @@
+package dev.fenceline.server.storage;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.crypto.Digests;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Properties;
+import java.util.Set;
+
+/** A replica's data directory, locked for one process. docs/storage.md describes its layout. */
+public final class DataDirectory implements AutoCloseable {
+  private static final String FORMAT_VERSION = "1";
+  private static final String IDENTITY_FILE = "identity";
+  private static final String LOCK_FILE = "lock";
+  private static final Set<String> NAMES_WITHOUT_DATA =
+      Set.of(LOCK_FILE, IDENTITY_FILE + DurableFiles.TEMPORARY_SUFFIX, "lost+found");
+
+  private final Path path;
+  private final ByteString clusterId;
+  private final Principal replica;
+  private final FileChannel lockChannel;
+  private boolean isNew;
+
+  private DataDirectory(
+      Path path, ByteString clusterId, Principal replica, FileChannel lockChannel) {
+    this.path = path;
+    this.clusterId = clusterId;
+    this.replica = replica;
+    this.lockChannel = lockChannel;
+  }
+
+  /**
+   * Formats the directory of a replica that has never voted, which is true only when its cluster is
+   * created. A replacement for a lost disk starts from an empty directory instead.
+   *
+   * @throws IOException if {@code path} already holds data
+   */
+  public static void format(Path path, ByteString clusterId, Principal replica) throws IOException {
+    DurableFiles.createDirectories(path);
+    if (hasData(path)) {
+      throw new IOException("cannot format data directory " + path + ": it is not empty");
+    }
+    writeIdentity(path, clusterId, replica, true);
+  }
+
+  /**
+   * Locks and checks the directory. A missing or empty one is adopted, but not as new.
+   *
+   * @throws IOException if it is in use, belongs to another replica or has an unknown format
+   */
+  public static DataDirectory open(Path path, ByteString clusterId, Principal replica)
+      throws IOException {
+    DurableFiles.createDirectories(path);
+    FileChannel lockChannel = FileChannel.open(path.resolve(LOCK_FILE), CREATE, WRITE);
+    DataDirectory directory = new DataDirectory(path, clusterId, replica, lockChannel);
+    try {
+      directory.acquireLock();
+      directory.checkIdentity();
+      return directory;
+    } catch (IOException exception) {
+      directory.close();
+      throw exception;
+    }
+  }
+
+  public Path getPath() {
+    return path;
+  }
+
+  public Path getLogPath() {
+    return path.resolve("log");
+  }
+
+  public Path getStatePath() {
+    return path.resolve("state");
+  }
+
+  public Path getEvidencePath() {
+    return path.resolve("evidence");
+  }
+
+  /** Returns whether the directory is formatted and has never held a log. */
+  public boolean isNew() {
+    return isNew;
+  }
+
+  /** Records that a log exists, so that a missing log counts as lost from now on. */
+  public void markUsed() throws IOException {
+    if (isNew) {
+      writeIdentity(path, clusterId, replica, false);
+      isNew = false;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockChannel.close();
+  }
+
+  private void acquireLock() throws IOException {
+    try {
+      if (lockChannel.tryLock() == null) {
+        throw createError("is in use by another process");
+      }
+    } catch (OverlappingFileLockException exception) {
+      throw createError("is already in use by this process");
+    }
+  }
+
+  private void checkIdentity() throws IOException {
+    Path file = path.resolve(IDENTITY_FILE);
+    if (!Files.exists(file)) {
+      if (hasData(path)) {
+        throw createError("has files but no identity file; empty it to rebuild it from peers");
+      }
+      writeIdentity(path, clusterId, replica, false);
+      return;
+    }
+    Properties identity = new Properties();
+    identity.load(
+        new StringReader(Files.readString(file, StandardCharsets.ISO_8859_1).replace('\\', '?')));
+    checkField(identity, "format_version", FORMAT_VERSION);
+    checkField(identity, "cluster_id", Digests.formatHex(clusterId));
+    checkField(identity, "replica", replica.toString());
+    isNew = "true".equals(identity.getProperty("is_new"));
+  }
+
+  private void checkField(Properties identity, String key, String expected) throws IOException {
+    String actual = identity.getProperty(key, "");
+    if (!actual.equals(expected)) {
+      throw createError(
+          "has %s=%s in its identity file; expected %s"
+              .formatted(key, Names.quote(actual), expected));
+    }
+  }
+
+  private IOException createError(String problem) {
+    return new IOException("data directory " + path + " " + problem);
+  }
+
+  private static boolean hasData(Path path) throws IOException {
+    return DurableFiles.listFiles(path).stream()
+        .anyMatch(file -> !NAMES_WITHOUT_DATA.contains(file.getFileName().toString()));
+  }
+
+  private static void writeIdentity(
+      Path path, ByteString clusterId, Principal replica, boolean isNew) throws IOException {
+    String content =
+        "format_version=%s\ncluster_id=%s\nreplica=%s\nis_new=%s\n"
+            .formatted(FORMAT_VERSION, Digests.formatHex(clusterId), replica, isNew);
+    DurableFiles.replaceFile(path.resolve(IDENTITY_FILE), content.getBytes(StandardCharsets.UTF_8));
+  }
+}

@@ -1,0 +1,151 @@
+package dev.fenceline.server.storage;
+
+import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.protocol.runtime.Scheduler;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A deterministic {@link StateStore} for tests and simulation. A checkpoint becomes visible after a
+ * random delay and durable after another one. All work runs on the scheduler thread.
+ */
+public final class MemoryStateStore implements StateStore {
+  private static final long MAX_VISIBILITY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MAX_DURABILITY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long MAX_WORK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private record Version(long sequence, MemoryRows rows) {}
+
+  private record PendingCheckpoint(Version version, Consumer<View> onStored) {}
+
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final Deque<PendingCheckpoint> pendingCheckpoints = new ArrayDeque<>();
+  private final Deque<Runnable> pendingWork = new ArrayDeque<>();
+  private Version latest;
+  private Version visible;
+  private Version durable;
+  private long crashCount;
+  private boolean isNearlyFull;
+
+  /** Creates an empty store whose delays come from a fixed seed. */
+  public MemoryStateStore(Scheduler scheduler) {
+    this(scheduler, new SplittableRandom(0));
+  }
+
+  /** Creates an empty store whose delays come from {@code random}. */
+  public MemoryStateStore(Scheduler scheduler, RandomGenerator random) {
+    this(scheduler, random, new Version(0, new MemoryRows()));
+  }
+
+  private MemoryStateStore(Scheduler scheduler, RandomGenerator random, Version initial) {
+    this.scheduler = scheduler;
+    this.random = random;
+    latest = initial;
+    visible = initial;
+    durable = initial;
+  }
+
+  /** Drops whatever is not durable, and every pending callback. The store stays usable. */
+  public void crash() {
+    crashCount++;
+    pendingCheckpoints.clear();
+    pendingWork.clear();
+    latest = durable;
+    visible = durable;
+  }
+
+  /** Returns an independent store with the durable rows: a restart, or a copy of the disk. */
+  public MemoryStateStore copyDurableState(Scheduler newScheduler) {
+    return new MemoryStateStore(newScheduler, random, durable);
+  }
+
+  public void setNearlyFull(boolean value) {
+    isNearlyFull = value;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return visible.rows.get(key);
+  }
+
+  @Override
+  public void scan(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
+    visible.rows.scan(fromKey, toKey, visitor);
+  }
+
+  @Override
+  public void storeCheckpoint(Checkpoint checkpoint, Consumer<View> onStored) {
+    MemoryRows rows = latest.rows.copyRows();
+    checkpoint.writeTo(rows);
+    latest = new Version(checkpoint.getSequence(), rows);
+    pendingCheckpoints.add(new PendingCheckpoint(latest, onStored));
+    scheduleUnlessCrashed(MAX_VISIBILITY_DELAY_NANOS, this::publishCheckpoint);
+  }
+
+  private void publishCheckpoint() {
+    PendingCheckpoint pending = pendingCheckpoints.remove();
+    Version version = pending.version;
+    visible = selectLater(visible, version);
+    scheduleUnlessCrashed(
+        MAX_DURABILITY_DELAY_NANOS, () -> durable = selectLater(durable, version));
+    pending.onStored.accept(version.rows);
+  }
+
+  private static Version selectLater(Version current, Version candidate) {
+    return candidate.sequence > current.sequence ? candidate : current;
+  }
+
+  @Override
+  public void awaitCheckpoints() {
+    visible = latest;
+  }
+
+  @Override
+  public long getDurableSequence() {
+    return durable.sequence;
+  }
+
+  @Override
+  public Replacement createReplacement() {
+    return new MemoryRows();
+  }
+
+  @Override
+  public void installReplacement(Replacement replacement, long sequence) {
+    latest = new Version(sequence, (MemoryRows) replacement);
+    visible = latest;
+    durable = latest;
+  }
+
+  @Override
+  public boolean isNearlyFull() {
+    return isNearlyFull;
+  }
+
+  @Override
+  public void runInBackground(Runnable work, Runnable onDone) {
+    pendingWork.add(
+        () -> {
+          work.run();
+          onDone.run();
+        });
+    scheduleUnlessCrashed(MAX_WORK_DELAY_NANOS, () -> pendingWork.remove().run());
+  }
+
+  private void scheduleUnlessCrashed(long maxDelayNanos, Runnable task) {
+    long expectedCrashCount = crashCount;
+    scheduler.schedule(
+        random.nextLong(maxDelayNanos),
+        () -> {
+          if (crashCount == expectedCrashCount) {
+            task.run();
+          }
+        });
+  }
+}
