@@ -1,0 +1,119 @@
+package dev.fenceline.protocol.evidence;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.certificate.CertificateVerifier.CertifiedResult;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.ConflictingOutcomes;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.Evidence;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.ReplicaSignature;
+import dev.fenceline.protocol.wire.Verdict;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Verifies evidence offline. It accepts nothing that 2 faulty members can produce: both sides must
+ * carry 5 valid signatures, and must contradict each other. Not thread-safe.
+ */
+public final class EvidenceVerifier {
+  private final CertificateVerifier verifier;
+
+  public EvidenceVerifier(CertificateVerifier verifier) {
+    this.verifier = verifier;
+  }
+
+  /** Throws if a side does not verify, or if the two sides do not conflict. */
+  public Fork verifyEvidence(Evidence evidence) throws InvalidCertificateException {
+    return switch (evidence.getKindCase()) {
+      case RECEIPTS -> verifyReceipts(evidence);
+      case OUTCOMES -> verifyOutcomes(evidence);
+      case KIND_NOT_SET -> throw new InvalidCertificateException("the evidence is empty");
+    };
+  }
+
+  private Fork verifyReceipts(Evidence evidence) throws InvalidCertificateException {
+    CommitProof first = evidence.getReceipts().getFirst();
+    CommitProof second = evidence.getReceipts().getSecond();
+    Receipt firstReceipt = verifier.verifyProof(first);
+    Receipt secondReceipt = verifier.verifyProof(second);
+    if (firstReceipt.getGroup() != secondReceipt.getGroup()) {
+      throw new InvalidCertificateException(
+          "the proofs are of group=%d and group=%d"
+              .formatted(firstReceipt.getGroup(), secondReceipt.getGroup()));
+    }
+    Map<Long, ByteString> hashes = new HashMap<>();
+    ReceiptLink.listLinks(first, firstReceipt)
+        .forEach(link -> hashes.put(link.sequence(), link.hash()));
+    for (ReceiptLink link : ReceiptLink.listLinks(second, secondReceipt)) {
+      ByteString hash = hashes.get(link.sequence());
+      if (hash != null && !hash.equals(link.hash())) {
+        return new Fork(
+            firstReceipt.getGroup(),
+            "two certified receipts for sequence=" + link.sequence(),
+            findDoubleSigners(first, second),
+            evidence);
+      }
+    }
+    throw new InvalidCertificateException("the two proofs do not conflict");
+  }
+
+  private Fork verifyOutcomes(Evidence evidence) throws InvalidCertificateException {
+    ConflictingOutcomes outcomes = evidence.getOutcomes();
+    CertifiedResult certified = verifier.verifyCertificate(outcomes.getFirst());
+    Verdict first = certified.result().getVerdict();
+    Verdict second = verifier.verifyCertificate(outcomes.getSecond()).result().getVerdict();
+    if (!first.hasOutcome() || !second.hasOutcome()) {
+      throw new InvalidCertificateException("a certificate of the evidence holds no outcome");
+    }
+    DecisionKey decision = first.getDecision();
+    if (!decision.equals(second.getDecision())) {
+      throw new InvalidCertificateException("the two outcomes are of different decisions");
+    }
+    if (first.getOutcome().equals(second.getOutcome())) {
+      throw new InvalidCertificateException("the two certificates hold the same outcome");
+    }
+    return new Fork(
+        certified.receipt().getGroup(),
+        "two certified outcomes for decision home=%s date=%d name=%s"
+            .formatted(
+                Names.quote(decision.getHome()),
+                decision.getDate(),
+                Names.quote(decision.getName())),
+        findDoubleSigners(outcomes.getFirst().getProof(), outcomes.getSecond().getProof()),
+        evidence);
+  }
+
+  /**
+   * An honest replica can sign two receipts for one sequence in different epochs, so only
+   * signatures for the same sequence and epoch identify a faulty one.
+   */
+  private static List<Integer> findDoubleSigners(CommitProof first, CommitProof second)
+      throws InvalidCertificateException {
+    Receipt firstSigned = parseSignedReceipt(first);
+    Receipt secondSigned = parseSignedReceipt(second);
+    if (firstSigned.getSequence() != secondSigned.getSequence()
+        || firstSigned.getEpoch() != secondSigned.getEpoch()
+        || firstSigned.equals(secondSigned)) {
+      return List.of();
+    }
+    return listSigners(first).stream().filter(listSigners(second)::contains).toList();
+  }
+
+  private static List<Integer> listSigners(CommitProof proof) {
+    return proof.getSignaturesList().stream().map(ReplicaSignature::getReplicaIndex).toList();
+  }
+
+  private static Receipt parseSignedReceipt(CommitProof proof) throws InvalidCertificateException {
+    try {
+      return Receipt.parseFrom(proof.getReceipts(proof.getReceiptsCount() - 1));
+    } catch (InvalidProtocolBufferException exception) {
+      throw new InvalidCertificateException("malformed receipt: " + exception.getMessage());
+    }
+  }
+}

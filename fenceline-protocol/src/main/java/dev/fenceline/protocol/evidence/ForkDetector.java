@@ -1,0 +1,126 @@
+package dev.fenceline.protocol.evidence;
+
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.ConflictingOutcomes;
+import dev.fenceline.protocol.wire.ConflictingReceipts;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.Evidence;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Verdict;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares verified proofs and outcome certificates with recent ones, and remembers which groups
+ * have forked. It is deterministic, and its memory is bounded: a window of receipts for each group
+ * that it has seen, and one window of outcomes. An observation costs about one hash. Not
+ * thread-safe.
+ */
+public final class ForkDetector {
+  private static final int DEFAULT_RECEIPT_WINDOW = 128;
+  private static final int DEFAULT_OUTCOME_WINDOW = 4096;
+
+  private record CertifiedOutcome(DecisionOutcome outcome, Certificate certificate) {}
+
+  private final EvidenceVerifier evidenceVerifier;
+  private final Consumer<Fork> onFork;
+  private final int receiptWindow;
+  private final int outcomeWindow;
+
+  /** For each group, the links indexed by sequence modulo {@code receiptWindow}. */
+  private final Map<Integer, @Nullable ReceiptLink[]> linksByGroup = new HashMap<>();
+
+  private final LinkedHashMap<DecisionKey, CertifiedOutcome> outcomes = new LinkedHashMap<>();
+  private final Map<Integer, Fork> forks = new TreeMap<>();
+
+  /** Calls {@code onFork} at most once for each group, inside the call that finds the fork. */
+  public ForkDetector(CertificateVerifier verifier, Consumer<Fork> onFork) {
+    this(verifier, onFork, DEFAULT_RECEIPT_WINDOW, DEFAULT_OUTCOME_WINDOW);
+  }
+
+  public ForkDetector(
+      CertificateVerifier verifier, Consumer<Fork> onFork, int receiptWindow, int outcomeWindow) {
+    this.evidenceVerifier = new EvidenceVerifier(verifier);
+    this.onFork = onFork;
+    this.receiptWindow = receiptWindow;
+    this.outcomeWindow = outcomeWindow;
+  }
+
+  /** Observes a verified proof; {@code first} is what {@code verifyProof} returned for it. */
+  public void observeProof(CommitProof proof, Receipt first) {
+    @Nullable ReceiptLink[] links =
+        linksByGroup.computeIfAbsent(first.getGroup(), group -> new ReceiptLink[receiptWindow]);
+    List<ReceiptLink> observed = ReceiptLink.listLinks(proof, first);
+    // The signed receipt goes first: a conflict there can identify the double signers.
+    for (int index = observed.size() - 1; index >= 0; index--) {
+      ReceiptLink link = observed.get(index);
+      int slot = Math.floorMod(link.sequence(), receiptWindow);
+      ReceiptLink known = links[slot];
+      if (known == null || known.sequence() != link.sequence()) {
+        links[slot] = link;
+      } else if (!known.hash().equals(link.hash())) {
+        observeEvidence(
+            Evidence.newBuilder()
+                .setReceipts(
+                    ConflictingReceipts.newBuilder().setFirst(known.proof()).setSecond(proof))
+                .build());
+        return;
+      } else if (index == observed.size() - 1) {
+        links[slot] = link;
+      }
+    }
+  }
+
+  /** Observes a verified certificate of {@code verdict}. Ignores a verdict without an outcome. */
+  public void observeOutcome(Certificate certificate, Verdict verdict) {
+    if (!verdict.hasOutcome()) {
+      return;
+    }
+    CertifiedOutcome known =
+        outcomes.putIfAbsent(
+            verdict.getDecision(), new CertifiedOutcome(verdict.getOutcome(), certificate));
+    if (known != null && !known.outcome().equals(verdict.getOutcome())) {
+      observeEvidence(
+          Evidence.newBuilder()
+              .setOutcomes(
+                  ConflictingOutcomes.newBuilder()
+                      .setFirst(known.certificate())
+                      .setSecond(certificate))
+              .build());
+    } else if (outcomes.size() > outcomeWindow) {
+      outcomes.remove(outcomes.keySet().iterator().next());
+    }
+  }
+
+  /** Verifies evidence from an untrusted peer or a file, and returns whether it proves a fork. */
+  public boolean observeEvidence(Evidence evidence) {
+    Fork fork;
+    try {
+      fork = evidenceVerifier.verifyEvidence(evidence);
+    } catch (InvalidCertificateException exception) {
+      return false;
+    }
+    if (forks.putIfAbsent(fork.group(), fork) == null) {
+      onFork.accept(fork);
+    }
+    return true;
+  }
+
+  public boolean isForked(int group) {
+    return !forks.isEmpty() && forks.containsKey(group);
+  }
+
+  /** Returns the first fork of each group, in group order. */
+  public List<Fork> listForks() {
+    return List.copyOf(forks.values());
+  }
+}
