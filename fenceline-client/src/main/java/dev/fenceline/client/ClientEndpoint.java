@@ -1,0 +1,16 @@
+package dev.fenceline.client;
+
+import dev.fenceline.protocol.runtime.Endpoint;
+import dev.fenceline.protocol.runtime.Environment;
+
+/**
+ * A client on a caller's {@link Environment}: deterministic, with no thread or clock of its own.
+ * The caller delivers the network events. The simulator runs the client in this form.
+ */
+@SuppressWarnings("DoNotCallSuggester")
+public interface ClientEndpoint extends FencelineClient, Endpoint {
+  /** Creates a client for the principal of the environment's keyring. */
+  static ClientEndpoint create(Environment environment, ClientOptions options) {
+    throw new UnsupportedOperationException();
+  }
+}

@@ -1,0 +1,80 @@
+package dev.fenceline.client;
+
+import dev.fenceline.protocol.wire.Evidence;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/**
+ * The options of one client. Start from {@link #DEFAULTS}.
+ *
+ * @param timeout the default timeout of a commit, an abort or a read
+ * @param maxDecisionCount the limit on launched decisions that have not ended
+ * @param maxRequestCount the limit on unfinished commits, aborts and reads
+ * @param isSpeculationEnabled if false, branches are sent only after the choice
+ * @param evidenceListener receives, on the client's thread, the proof that a group has forked
+ */
+public record ClientOptions(
+    Duration timeout,
+    int maxDecisionCount,
+    int maxRequestCount,
+    boolean isSpeculationEnabled,
+    FallbackPolicy fallbackPolicy,
+    Consumer<Evidence> evidenceListener) {
+
+  public static final ClientOptions DEFAULTS =
+      new ClientOptions(
+          Duration.ofSeconds(10), 100_000, 4096, true, FallbackPolicy.ADAPTIVE, evidence -> {});
+
+  /** Which branches an attempt names below the first that speculation found feasible. */
+  public enum FallbackPolicy {
+    /** None. */
+    BEST_ONLY,
+    /** Those that cost no further group, and more under contention. */
+    ADAPTIVE,
+    /** All, in every group that they use. */
+    ALL
+  }
+
+  public ClientOptions {
+    if (timeout.isNegative() || timeout.isZero() || maxDecisionCount < 1 || maxRequestCount < 1) {
+      throw new IllegalArgumentException(
+          "timeout=%s, maxDecisionCount=%d and maxRequestCount=%d must be positive"
+              .formatted(timeout, maxDecisionCount, maxRequestCount));
+    }
+  }
+
+  public ClientOptions withTimeout(Duration value) {
+    return new ClientOptions(
+        value,
+        maxDecisionCount,
+        maxRequestCount,
+        isSpeculationEnabled,
+        fallbackPolicy,
+        evidenceListener);
+  }
+
+  public ClientOptions withMaxDecisionCount(int value) {
+    return new ClientOptions(
+        timeout, value, maxRequestCount, isSpeculationEnabled, fallbackPolicy, evidenceListener);
+  }
+
+  public ClientOptions withMaxRequestCount(int value) {
+    return new ClientOptions(
+        timeout, maxDecisionCount, value, isSpeculationEnabled, fallbackPolicy, evidenceListener);
+  }
+
+  public ClientOptions withSpeculationEnabled(boolean value) {
+    return new ClientOptions(
+        timeout, maxDecisionCount, maxRequestCount, value, fallbackPolicy, evidenceListener);
+  }
+
+  public ClientOptions withFallbackPolicy(FallbackPolicy value) {
+    return new ClientOptions(
+        timeout, maxDecisionCount, maxRequestCount, isSpeculationEnabled, value, evidenceListener);
+  }
+
+  public ClientOptions withEvidenceListener(Consumer<Evidence> value) {
+    return new ClientOptions(
+        timeout, maxDecisionCount, maxRequestCount, isSpeculationEnabled, fallbackPolicy, value);
+  }
+}

@@ -1,0 +1,35 @@
+package dev.fenceline.client;
+
+import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.Evidence;
+import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.ReplicaStatus;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Calls for operators, consumers and tools. Futures fail with {@link FencelineException}. */
+public interface ClusterOperations {
+  /** A group's answer, with a certificate if the read went through the log. */
+  record QueryResult(Answer answer, Optional<Certificate> certificate) {}
+
+  /** Returns one replica's own account. It fails as soon as a connection attempt fails. */
+  CompletableFuture<ReplicaStatus> readStatus(
+      int group, int replicaIndex, boolean includeDetails, Duration timeout);
+
+  /** As the operator, makes a group's leader hand over, and completes with the new epoch. */
+  CompletableFuture<Long> requestHandover(int group);
+
+  /** As the operator, resumes the pruning that a forward clock jump paused. */
+  CompletableFuture<Void> resumePruning(int group, long pausedAtSequence);
+
+  /** As a consumer, records that every block up to {@code sequence} is durably processed. */
+  CompletableFuture<Void> acknowledgeBlocks(int group, long sequence);
+
+  /** Runs any query, with the guarantees of a read. */
+  CompletableFuture<QueryResult> runQuery(int group, Query query);
+
+  /** Distrusts the group that valid evidence names, and sends the evidence to its replicas. */
+  void reportEvidence(Evidence evidence);
+}

@@ -1,0 +1,91 @@
+package dev.fenceline.client;
+
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A coordinator's access to a cluster. It is thread-safe and no method blocks, except {@code open}
+ * and {@link #close}.
+ *
+ * <p>Invalid input throws {@link IllegalArgumentException}. A missing grant, an exhausted client
+ * limit or a closed client throws {@link FencelineException}. Futures complete on the client's
+ * thread, so a dependent action that blocks needs its own executor.
+ */
+@SuppressWarnings("DoNotCallSuggester")
+public interface FencelineClient extends AutoCloseable {
+  /** Opens a client with the cluster file and this coordinator's keys in {@code directory}. */
+  static FencelineClient open(Path directory, int coordinatorIndex) {
+    return open(directory, Principal.ofCoordinator(coordinatorIndex), ClientOptions.DEFAULTS);
+  }
+
+  /** Opens a client. Only a coordinator can launch, commit and abort. */
+  static FencelineClient open(Path directory, Principal principal, ClientOptions options) {
+    throw new UnsupportedOperationException();
+  }
+
+  ClusterConfig getConfig();
+
+  /** Returns an id with the current date. Keep it: a retry on a later date needs the same id. */
+  DecisionId createDecisionId(String home, String name);
+
+  /**
+   * Connects to the groups of {@code terminals}, and completes once 5 replicas of each are active.
+   * Without it, the client connects to a group on first use.
+   */
+  CompletableFuture<Void> connect(Collection<String> terminals);
+
+  /** Runs rival branches early, best first, as provisional effects that nobody else sees. */
+  default Decision launch(DecisionId id, List<Branch> branches) {
+    return launch(id, branches, DecisionListener.NONE);
+  }
+
+  Decision launch(DecisionId id, List<Branch> branches, DecisionListener listener);
+
+  /** Launches the branches and commits the first feasible one, or returns the earlier outcome. */
+  CompletableFuture<Outcome> commit(DecisionId id, List<Branch> branches);
+
+  CompletableFuture<Outcome> commit(DecisionId id, List<Branch> branches, Duration timeout);
+
+  /** Records {@link Outcome.Aborted}, or returns the earlier outcome. */
+  CompletableFuture<Outcome> abort(DecisionId id);
+
+  /** Completes once every group of the winner has applied its effects. */
+  CompletableFuture<Void> awaitApplied(Outcome.Committed committed);
+
+  /** Reverses a committed decision's leases and ledger lines, at most once. */
+  CompletableFuture<Compensation> compensate(DecisionId original);
+
+  /** Reads a resource and the first {@link Limits#MAX_PAGE_SIZE} of its leases. */
+  default CompletableFuture<ResourceState> readResource(String resource) {
+    return readResource(resource, TimeWindow.ALL, Limits.MAX_PAGE_SIZE);
+  }
+
+  /** Reads a resource and up to {@code leaseLimit} of the leases that overlap {@code window}. */
+  CompletableFuture<ResourceState> readResource(String resource, TimeWindow window, int leaseLimit);
+
+  /** Returns the gaps of at least {@code minimumLength} between the leases in {@code window}. */
+  CompletableFuture<List<TimeWindow>> findFreeWindows(
+      String resource, TimeWindow window, Duration minimumLength);
+
+  /** Reads up to {@code limit} committed branches. The first version of a resource is 1. */
+  CompletableFuture<HistoryPage> readHistory(String resource, long fromVersion, int limit);
+
+  /** Returns a decision's outcome and certificate, or nothing while it is undecided. */
+  CompletableFuture<Optional<Outcome.Certified>> readOutcome(DecisionId id);
+
+  /** Explains why a decision waits or was rejected. */
+  CompletableFuture<Explanation> explainDecision(DecisionId id);
+
+  ClusterOperations getOperations();
+
+  /** Ends running commits as {@link Outcome.Unknown} and closes the connections. */
+  @Override
+  void close();
+}

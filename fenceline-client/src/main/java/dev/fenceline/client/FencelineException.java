@@ -1,0 +1,48 @@
+package dev.fenceline.client;
+
+/**
+ * A call that was refused, or a read that failed. A commit that fails with it has committed
+ * nothing; it says nothing about other calls for the same decision.
+ */
+public final class FencelineException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  /** The cause of a failure. */
+  public enum Code {
+    INVALID_ARGUMENT(false),
+    PERMISSION_DENIED(false),
+    DATE_OUT_OF_RETENTION(false),
+    /** The client holds evidence that more than 2 members of a group are faulty. */
+    GROUP_DISTRUSTED(false),
+    /** The client or the decision is closed. */
+    CLOSED(false),
+    /** A quota of the client or of the replicas is exhausted. */
+    RESOURCE_EXHAUSTED(true),
+    DISK_FULL(true),
+    /** No quorum answered within the timeout. A commit reports this as {@link Outcome.Unknown}. */
+    UNAVAILABLE(true);
+
+    private final boolean isRetryable;
+
+    Code(boolean isRetryable) {
+      this.isRetryable = isRetryable;
+    }
+  }
+
+  private final Code code;
+
+  public FencelineException(Code code, String message) {
+    // An overloaded client creates many of these, so a retryable one has no stack trace.
+    super(code + ": " + message, null, true, !code.isRetryable);
+    this.code = code;
+  }
+
+  public Code getCode() {
+    return code;
+  }
+
+  /** Returns whether the same call may succeed later. */
+  public boolean isRetryable() {
+    return code.isRetryable;
+  }
+}
