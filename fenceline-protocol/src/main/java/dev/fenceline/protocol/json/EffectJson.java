@@ -1,0 +1,168 @@
+package dev.fenceline.protocol.json;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.effect.Effect;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * The JSON form of effects in traces, histories, the gateway and the CLI. Parsing throws an {@link
+ * IllegalArgumentException} that names the cause.
+ */
+public final class EffectJson {
+  private static final List<String> ACQUIRE_FIELDS =
+      List.of("op", "resource", "start", "end", "holder");
+  private static final List<String> RELEASE_FIELDS = List.of("op", "resource", "start", "holder");
+  private static final List<String> LEDGER_FIELDS =
+      List.of("op", "resource", "amount", "min_balance", "memo");
+  private static final List<String> COMMAND_FIELDS = List.of("op", "resource", "command");
+  private static final List<String> VERSION_FIELDS = List.of("op", "resource", "version");
+  private static final List<String> BRANCH_FIELDS = List.of("effects");
+
+  private EffectJson() {}
+
+  /** Parses an effect whose lease times are integer seconds. */
+  public static Effect parseEffect(JsonNode value) {
+    return parseEffect(new JsonFields(value), false);
+  }
+
+  /** Parses an effect whose lease times are Unix seconds or ISO 8601 with an offset. */
+  public static Effect parseEffectWithIsoTimes(JsonNode value) {
+    return parseEffect(new JsonFields(value), true);
+  }
+
+  /** Parses {@code {"effects": [...]}} with one of the effect parsers, and checks the count. */
+  public static List<Effect> parseBranch(JsonNode value, Function<JsonNode, Effect> effectParser) {
+    List<Effect> effects =
+        new JsonFields(value).checkNames(BRANCH_FIELDS).getList("effects", effectParser);
+    if (effects.isEmpty() || effects.size() > Limits.MAX_EFFECTS_PER_BRANCH) {
+      throw new IllegalArgumentException(
+          "effect count=%d; expected 1 to %d"
+              .formatted(effects.size(), Limits.MAX_EFFECTS_PER_BRANCH));
+    }
+    return effects;
+  }
+
+  /** Returns the array that {@link #writeEffects} writes. */
+  public static JsonNode formatEffects(List<? extends Effect> effects) {
+    try (TokenBuffer buffer = new TokenBuffer(Json.MAPPER, false)) {
+      writeEffects(buffer, effects);
+      return Json.MAPPER.readTree(buffer.asParser());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  public static void writeEffects(JsonGenerator output, List<? extends Effect> effects)
+      throws IOException {
+    output.writeStartArray();
+    for (Effect effect : effects) {
+      writeEffect(output, effect);
+    }
+    output.writeEndArray();
+  }
+
+  public static void writeEffect(JsonGenerator output, Effect effect) throws IOException {
+    if (effect instanceof Effect.AcquireLease lease) {
+      startEffect(output, "acquire_lease", effect);
+      output.writeNumberField("start", lease.start());
+      output.writeNumberField("end", lease.end());
+      output.writeStringField("holder", lease.holder());
+    } else if (effect instanceof Effect.ReleaseLease lease) {
+      startEffect(output, "release_lease", effect);
+      output.writeNumberField("start", lease.start());
+      output.writeStringField("holder", lease.holder());
+    } else if (effect instanceof Effect.PostLedgerLine line) {
+      startEffect(output, "post_ledger_line", effect);
+      output.writeNumberField("amount", line.amount());
+      if (line.minBalance() != Effect.PostLedgerLine.NO_MINIMUM) {
+        output.writeNumberField("min_balance", line.minBalance());
+      }
+      if (!line.memo().isEmpty()) {
+        output.writeStringField("memo", line.memo());
+      }
+    } else if (effect instanceof Effect.ExternalCommand command) {
+      startEffect(output, "external_command", effect);
+      output.writeStringField("command", command.command());
+    } else {
+      startEffect(output, "expect_version", effect);
+      output.writeNumberField("version", ((Effect.ExpectVersion) effect).version());
+    }
+    output.writeEndObject();
+  }
+
+  /** Parses a time in Unix seconds or in ISO 8601 with an offset. */
+  public static long parseIsoTime(JsonFields fields, String name) {
+    if (!fields.getValue(name).isTextual()) {
+      return fields.getLong(name);
+    }
+    String text = fields.getText(name);
+    String expectation =
+        " must be Unix seconds, or ISO 8601 in whole seconds with an offset, such as"
+            + " 2030-01-31T08:00:00Z; found ";
+    try {
+      OffsetDateTime time = OffsetDateTime.parse(text);
+      if (time.getNano() != 0) {
+        throw new IllegalArgumentException("field " + name + expectation + Names.quote(text));
+      }
+      return time.toEpochSecond();
+    } catch (DateTimeParseException exception) {
+      throw new IllegalArgumentException(
+          "field " + name + expectation + Names.quote(text), exception);
+    }
+  }
+
+  private static void startEffect(JsonGenerator output, String operation, Effect effect)
+      throws IOException {
+    output.writeStartObject();
+    output.writeStringField("op", operation);
+    output.writeStringField("resource", effect.resource());
+  }
+
+  private static Effect parseEffect(JsonFields fields, boolean allowsIsoTimes) {
+    String operation = fields.getText("op");
+    return switch (operation) {
+      case "acquire_lease" ->
+          new Effect.AcquireLease(
+              fields.checkNames(ACQUIRE_FIELDS).getText("resource"),
+              parseTime(fields, "start", allowsIsoTimes),
+              parseTime(fields, "end", allowsIsoTimes),
+              fields.getText("holder"));
+      case "release_lease" ->
+          new Effect.ReleaseLease(
+              fields.checkNames(RELEASE_FIELDS).getText("resource"),
+              parseTime(fields, "start", allowsIsoTimes),
+              fields.getText("holder"));
+      case "post_ledger_line" ->
+          new Effect.PostLedgerLine(
+              fields.checkNames(LEDGER_FIELDS).getText("resource"),
+              fields.getLong("amount"),
+              fields.getLong("min_balance", Effect.PostLedgerLine.NO_MINIMUM),
+              fields.getText("memo", ""));
+      case "external_command" ->
+          new Effect.ExternalCommand(
+              fields.checkNames(COMMAND_FIELDS).getText("resource"), fields.getText("command"));
+      case "expect_version" ->
+          new Effect.ExpectVersion(
+              fields.checkNames(VERSION_FIELDS).getText("resource"), fields.getLong("version"));
+      default ->
+          throw new IllegalArgumentException(
+              "unknown op "
+                  + Names.quote(operation)
+                  + "; expected acquire_lease, release_lease, post_ledger_line, external_command"
+                  + " or expect_version");
+    };
+  }
+
+  private static long parseTime(JsonFields fields, String name, boolean allowsIsoTimes) {
+    return allowsIsoTimes ? parseIsoTime(fields, name) : fields.getLong(name);
+  }
+}
