@@ -26,7 +26,7 @@ public record ClusterConfig(
    * One principal's public data.
    *
    * @param publicKey the raw 32-byte Ed25519 key
-   * @param port the protocol port of a replica or consumer, otherwise 0
+   * @param port the protocol port of a replica or consumer, the gateway port of a coordinator, or 0
    * @param metricsPort the HTTP port for metrics and health checks, otherwise 0
    * @param grantedTerminals the terminals on which a coordinator may act
    * @param consumedGroups the groups that a consumer streams, and whose pruning waits for it

@@ -1,5 +1,6 @@
 package dev.fenceline.protocol.config;
 
+import dev.fenceline.protocol.Names;
 import java.util.Locale;
 
 /** A cluster-wide integer setting. Its key in the cluster file is its name in lower case. */
@@ -30,6 +31,16 @@ public enum Setting {
     this.defaultValue = defaultValue;
     this.minimum = minimum;
     this.maximum = maximum;
+  }
+
+  /** Throws {@link IllegalArgumentException} if no setting has {@code key}. */
+  public static Setting parseKey(String key) {
+    for (Setting setting : values()) {
+      if (setting.getKey().equals(key)) {
+        return setting;
+      }
+    }
+    throw new IllegalArgumentException("unknown setting " + Names.quote(key));
   }
 
   public String getKey() {

@@ -13,6 +13,9 @@ public interface Connection {
    */
   boolean send(Frame frame);
 
+  /** Writes the queued frames now. Call it before slow work that they must not wait for. */
+  default void flush() {}
+
   boolean isConnected();
 
   /** Returns whether it is connected and its queue is short enough for bulk data. */

@@ -1,0 +1,104 @@
+package dev.fenceline.cli;
+
+import java.nio.file.FileSystemException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code fenceline} command. It exits with 0 on success, 1 on failure and 2 on bad usage. */
+@Command(
+    name = "fenceline",
+    description = "A Byzantine fault-tolerant commit service for speculative plan branches.",
+    synopsisSubcommandLabel = "COMMAND")
+public final class Main {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help and exit.")
+  boolean isHelpRequested;
+
+  @Option(
+      names = {"-V", "--version"},
+      versionHelp = true,
+      description = "Show the version and exit.")
+  boolean isVersionRequested;
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine(arguments).execute(arguments));
+  }
+
+  /**
+   * Builds only the subcommand that {@code arguments} name, since building one loads its classes.
+   */
+  public static CommandLine createCommandLine(String... arguments) {
+    var commandLine = new CommandLine(new Main());
+    commandLine
+        .getCommandSpec()
+        .version(
+            "fenceline "
+                + Objects.requireNonNullElse(
+                    Main.class.getPackage().getImplementationVersion(), "(development build)"));
+    List<Class<?>> selected =
+        Subcommands.CLASSES.stream()
+            .filter(
+                type ->
+                    arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
+    (selected.isEmpty() ? Subcommands.CLASSES : selected).forEach(commandLine::addSubcommand);
+    return commandLine
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler(Main::reportUsageError)
+        .setExecutionExceptionHandler(Main::reportFailure);
+  }
+
+  private static int reportUsageError(ParameterException exception, String[] arguments) {
+    CommandLine command = exception.getCommandLine();
+    command.getErr().println("fenceline: " + exception.getMessage());
+    if (!command.getSubcommands().isEmpty()) {
+      command.usage(command.getErr());
+    } else if (!UnmatchedArgumentException.printSuggestions(exception, command.getErr())) {
+      command
+          .getErr()
+          .println("Run `" + command.getCommandSpec().qualifiedName() + " --help` for usage.");
+    }
+    return ExitCode.USAGE;
+  }
+
+  private static int reportFailure(
+      Exception exception, CommandLine command, ParseResult parseResult) {
+    Throwable failure = exception;
+    while (failure.getCause() != null
+        && (failure instanceof CompletionException
+            || failure instanceof ExecutionException
+            || failure.getCause().toString().equals(failure.getMessage()))) {
+      failure = failure.getCause();
+    }
+    boolean isDefect =
+        failure instanceof NullPointerException
+            || failure instanceof IndexOutOfBoundsException
+            || failure instanceof ClassCastException;
+    // The message of a FileSystemException can be a bare path.
+    boolean needsClassName = failure.getMessage() == null || failure instanceof FileSystemException;
+    command
+        .getErr()
+        .println("fenceline: " + (needsClassName ? failure.toString() : failure.getMessage()));
+    if (isDefect || System.getenv("FENCELINE_DEBUG") != null) {
+      exception.printStackTrace(command.getErr());
+    }
+    return ExitCode.SOFTWARE;
+  }
+}

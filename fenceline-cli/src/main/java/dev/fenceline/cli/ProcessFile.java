@@ -1,0 +1,79 @@
+package dev.fenceline.cli;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The pid file of a member's process. The process holds a lock on it until it ends, so a pid that
+ * is read from a locked file has not been recycled.
+ */
+public final class ProcessFile {
+  // Two one-byte regions: the first excludes a second process, the second marks the pid as valid.
+  private static final long OWNERSHIP_POSITION = 0;
+  private static final long VALIDITY_POSITION = 1;
+
+  /** Closing any channel to a file releases this process's locks on it, so these stay open. */
+  private static final Map<Path, FileChannel> OWNED_FILES = new HashMap<>();
+
+  private ProcessFile() {}
+
+  /** Registers this process as the one that runs {@code principal}. Fails if another does. */
+  public static synchronized void acquire(ClusterDirectory directory, Principal principal)
+      throws IOException {
+    directory.getConfig().getMember(principal);
+    Path file = getPath(directory, principal);
+    if (OWNED_FILES.containsKey(file)) {
+      return;
+    }
+    Files.createDirectories(directory.getDataRoot());
+    FileChannel channel = FileChannel.open(file, CREATE, WRITE);
+    if (channel.tryLock(OWNERSHIP_POSITION, 1, false) == null) {
+      channel.close();
+      throw new IOException(
+          principal + " is already running with pid " + Files.readString(file).strip());
+    }
+    OWNED_FILES.put(file, channel);
+    channel
+        .truncate(0)
+        .write(StandardCharsets.US_ASCII.encode(ProcessHandle.current().pid() + "\n"));
+    channel.lock(VALIDITY_POSITION, 1, false);
+  }
+
+  /** Returns the process that runs {@code principal}, if there is one. */
+  public static synchronized Optional<ProcessHandle> findProcess(
+      ClusterDirectory directory, Principal principal) {
+    Path file = getPath(directory, principal);
+    if (OWNED_FILES.containsKey(file)) {
+      return Optional.of(ProcessHandle.current());
+    }
+    try (FileChannel channel = FileChannel.open(file, READ)) {
+      if (channel.tryLock(VALIDITY_POSITION, 1, true) != null) {
+        return Optional.empty();
+      }
+      String pid = Files.readString(file).strip();
+      return pid.isEmpty() ? Optional.empty() : ProcessHandle.of(Long.parseLong(pid));
+    } catch (NoSuchFileException exception) {
+      return Optional.empty();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static Path getPath(ClusterDirectory directory, Principal principal) {
+    return directory.getDataRoot().resolve(principal + ".pid");
+  }
+}

@@ -1,0 +1,28 @@
+package dev.fenceline.cli;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The subcommands of {@code fenceline}, in the order of its help text. */
+final class Subcommands {
+  static final List<Class<?>> CLASSES = listClasses();
+
+  private Subcommands() {}
+
+  private static List<Class<?>> listClasses() {
+    List<Class<?>> classes = new ArrayList<>();
+    // Demonstration and load.
+
+    // Running a cluster.
+
+    // Replicas and their data.
+
+    // Decisions and resources.
+
+    // The external service and verification.
+
+    // Simulation.
+
+    return List.copyOf(classes);
+  }
+}

@@ -1,0 +1,150 @@
+package dev.fenceline.protocol.crypto;
+
+import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.Signature;
+import java.security.SignatureException;
+import java.security.spec.X509EncodedKeySpec;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ed25519 through the Amazon Corretto provider. There is no fallback provider: verifiers disagree
+ * on edge cases, and a faulty signer could use the difference to split the replicas.
+ */
+public final class Ed25519Keyring implements Keyring {
+  private static final String ALGORITHM = "Ed25519";
+  private static final int SIGNATURE_BYTES = 64;
+
+  /** The DER encoding of a SubjectPublicKeyInfo, up to the raw key. */
+  private static final ByteString PUBLIC_KEY_PREFIX =
+      ByteString.fromHex("302a300506032b6570032100");
+
+  private final ClusterConfig config;
+  private final Principal principal;
+  private final @Nullable Signature signer;
+  private final Map<Domain, byte[]> messagePrefixes = new EnumMap<>(Domain.class);
+
+  /** Initialized instances, so that each key is converted to its native form once. */
+  private final Map<Principal, Signature> verifiers = new ConcurrentHashMap<>();
+
+  /** A null {@code privateKey} gives a keyring that only verifies. */
+  public Ed25519Keyring(
+      ClusterConfig config, Principal principal, @Nullable PrivateKey privateKey) {
+    AmazonCorrettoCryptoProvider.INSTANCE.assertHealthy();
+    this.config = config;
+    this.principal = principal;
+    this.signer = privateKey == null ? null : createSigner(privateKey);
+    for (Domain domain : Domain.values()) {
+      ByteString tag = ByteString.copyFromUtf8(domain.getTag() + "\0");
+      messagePrefixes.put(domain, tag.concat(config.clusterId()).toByteArray());
+    }
+  }
+
+  /** Returns a keyring that cannot sign, for offline verification. */
+  public static Keyring createVerifier(ClusterConfig config) {
+    return new Ed25519Keyring(config, Principal.OPERATOR, null);
+  }
+
+  public static KeyPair generateKeyPair() {
+    try {
+      return KeyPairGenerator.getInstance(ALGORITHM, AmazonCorrettoCryptoProvider.INSTANCE)
+          .generateKeyPair();
+    } catch (GeneralSecurityException exception) {
+      throw new IllegalStateException("cannot generate an Ed25519 key", exception);
+    }
+  }
+
+  /** Returns the 32-byte form that the cluster file holds. */
+  public static ByteString encodePublicKey(PublicKey key) {
+    return ByteString.copyFrom(key.getEncoded()).substring(PUBLIC_KEY_PREFIX.size());
+  }
+
+  @Override
+  public Principal getPrincipal() {
+    return principal;
+  }
+
+  @Override
+  public ByteString sign(Domain domain, ByteString message) {
+    if (signer == null) {
+      throw new IllegalStateException("this keyring has no private key");
+    }
+    byte[] content = buildSignedContent(domain, message);
+    try {
+      synchronized (signer) {
+        signer.update(content);
+        return UnsafeByteOperations.unsafeWrap(signer.sign());
+      }
+    } catch (SignatureException exception) {
+      throw new IllegalStateException("cannot sign as " + principal, exception);
+    }
+  }
+
+  @Override
+  public boolean verify(Principal signer, Domain domain, ByteString message, ByteString signature) {
+    if (signature.size() != SIGNATURE_BYTES) {
+      return false;
+    }
+    Signature verifier = verifiers.get(signer);
+    if (verifier == null) {
+      if (!config.members().containsKey(signer)) {
+        return false;
+      }
+      verifier = verifiers.computeIfAbsent(signer, this::createMemberVerifier);
+    }
+    byte[] content = buildSignedContent(domain, message);
+    try {
+      synchronized (verifier) {
+        verifier.update(content);
+        return verifier.verify(signature.toByteArray());
+      }
+    } catch (SignatureException exception) {
+      // The state of the instance is unspecified after an exception.
+      verifiers.remove(signer);
+      return false;
+    }
+  }
+
+  private byte[] buildSignedContent(Domain domain, ByteString message) {
+    byte[] prefix = Objects.requireNonNull(messagePrefixes.get(domain));
+    byte[] content = Arrays.copyOf(prefix, prefix.length + message.size());
+    message.copyTo(content, prefix.length);
+    return content;
+  }
+
+  private static Signature createSigner(PrivateKey privateKey) {
+    try {
+      Signature signature = Signature.getInstance(ALGORITHM, AmazonCorrettoCryptoProvider.INSTANCE);
+      signature.initSign(privateKey);
+      return signature;
+    } catch (GeneralSecurityException exception) {
+      throw new IllegalArgumentException("privateKey is not an Ed25519 key", exception);
+    }
+  }
+
+  private Signature createMemberVerifier(Principal member) {
+    byte[] encoded = PUBLIC_KEY_PREFIX.concat(config.getMember(member).publicKey()).toByteArray();
+    try {
+      Signature signature = Signature.getInstance(ALGORITHM, AmazonCorrettoCryptoProvider.INSTANCE);
+      signature.initVerify(
+          KeyFactory.getInstance(ALGORITHM).generatePublic(new X509EncodedKeySpec(encoded)));
+      return signature;
+    } catch (GeneralSecurityException exception) {
+      throw new IllegalStateException("cannot load the public key of " + member, exception);
+    }
+  }
+}

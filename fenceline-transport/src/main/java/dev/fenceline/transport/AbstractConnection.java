@@ -1,0 +1,82 @@
+package dev.fenceline.transport;
+
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.wire.Frame;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Connection} that is carried by at most one established session at a time. */
+abstract class AbstractConnection implements Connection, Session.Owner {
+  final NodeContext context;
+  final Principal peer;
+  private @Nullable Session session;
+
+  AbstractConnection(NodeContext context, Principal peer) {
+    this.context = context;
+    this.peer = peer;
+  }
+
+  @Override
+  public Principal getPeer() {
+    return peer;
+  }
+
+  @Override
+  public boolean send(Frame frame) {
+    return session != null && session.send(frame);
+  }
+
+  @Override
+  public void flush() {
+    if (session != null) {
+      session.flush();
+    }
+  }
+
+  @Override
+  public boolean isConnected() {
+    return session != null && session.isOpen();
+  }
+
+  @Override
+  public boolean isWritable() {
+    return session != null && session.isWritable();
+  }
+
+  @Override
+  public void onFrame(Session source, Frame frame) {
+    try {
+      context.getEndpoint().onFrame(this, frame);
+    } catch (Throwable failure) {
+      source.close();
+      context.loop.reportFailure(failure);
+    }
+  }
+
+  @Nullable Session getSession() {
+    return session;
+  }
+
+  void attachSession(Session newSession) {
+    session = newSession;
+    context.loop.runCallback(() -> context.getEndpoint().onConnected(this));
+  }
+
+  /** Closes the current session, if any, and tells the endpoint that the peer is unreachable. */
+  void detachSession() {
+    closeSession();
+    session = null;
+    context.loop.runCallback(() -> context.getEndpoint().onDisconnected(this));
+  }
+
+  void closeSession() {
+    if (session != null) {
+      session.close();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "connection to " + peer;
+  }
+}

@@ -1,0 +1,110 @@
+package dev.fenceline.transport;
+
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.wire.Frame;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Owns accepted sockets until their peer is authenticated, and enforces the connection limits. */
+final class Acceptor implements Session.Owner {
+  static final int MAX_UNAUTHENTICATED = 256;
+  static final int MAX_CONNECTIONS_PER_PRINCIPAL = 32;
+
+  /** Only replicas have a reason to send larger frames to a listener. */
+  static final int MAX_CLIENT_FRAME_BYTES = 4 << 20;
+
+  private final NodeContext context;
+  private final Function<Principal, PersistentConnection> getGroupConnection;
+  private final Map<Session, InetAddress> unauthenticated = new LinkedHashMap<>();
+  private final Map<Principal, Set<Session>> sessionsByPeer = new HashMap<>();
+
+  Acceptor(NodeContext context, Function<Principal, PersistentConnection> getGroupConnection) {
+    this.context = context;
+    this.getGroupConnection = getGroupConnection;
+  }
+
+  void onAccepted(Session session) {
+    unauthenticated.put(
+        session, ((InetSocketAddress) session.getChannel().remoteAddress()).getAddress());
+    if (unauthenticated.size() > MAX_UNAUTHENTICATED) {
+      evictUnauthenticated();
+    }
+  }
+
+  @Override
+  public void onAuthenticated(Session session, String peerName) {
+    unauthenticated.remove(session);
+    Principal peer = context.findMember(peerName);
+    if (peer == null) {
+      refuseSession(session, Names.quote(peerName), "it is not in the cluster file");
+      return;
+    }
+    Set<Session> peerSessions = sessionsByPeer.computeIfAbsent(peer, key -> new HashSet<>());
+    if (peerSessions.size() >= MAX_CONNECTIONS_PER_PRINCIPAL) {
+      refuseSession(
+          session, peerName, "it has " + MAX_CONNECTIONS_PER_PRINCIPAL + " connections already");
+      return;
+    }
+    peerSessions.add(session);
+    session.addCloseListener(() -> peerSessions.remove(session));
+    if (peer.role() != Principal.Role.REPLICA) {
+      session.setMaxFrameBytes(MAX_CLIENT_FRAME_BYTES);
+    }
+    if (context.isGroupPeer(peer)) {
+      getGroupConnection.apply(peer).onAuthenticated(session, peerName);
+    } else {
+      new InboundConnection(context, peer).onAuthenticated(session, peerName);
+    }
+  }
+
+  @Override
+  public void onGreeting(Session session) {
+    session.close();
+  }
+
+  @Override
+  public void onFrame(Session session, Frame frame) {
+    session.close();
+  }
+
+  @Override
+  public void onClosed(Session session) {
+    unauthenticated.remove(session);
+  }
+
+  private void refuseSession(Session session, String peerName, String reason) {
+    context.logWarning("Refused " + peerName + ": " + reason);
+    session.close();
+  }
+
+  /**
+   * Closes the oldest socket of the address that has the most, so a flood displaces only itself.
+   */
+  private void evictUnauthenticated() {
+    Map<InetAddress, Long> counts =
+        unauthenticated.values().stream()
+            .collect(Collectors.groupingBy(address -> address, Collectors.counting()));
+    InetAddress busiestAddress =
+        Collections.max(counts.entrySet(), Map.Entry.comparingByValue()).getKey();
+    Session oldest =
+        unauthenticated.entrySet().stream()
+            .filter(entry -> entry.getValue().equals(busiestAddress))
+            .findFirst()
+            .orElseThrow()
+            .getKey();
+    unauthenticated.remove(oldest);
+    refuseSession(
+        oldest,
+        busiestAddress.getHostAddress(),
+        "more than " + MAX_UNAUTHENTICATED + " connections are unauthenticated");
+  }
+}

@@ -1,0 +1,34 @@
+package dev.fenceline.transport;
+
+import dev.fenceline.protocol.Principal;
+
+/** A connection that a client opened. It ends with its socket. */
+final class InboundConnection extends AbstractConnection {
+  InboundConnection(NodeContext context, Principal peer) {
+    super(context, peer);
+  }
+
+  @Override
+  public void onAuthenticated(Session session, String peerName) {
+    session.setOwner(this);
+  }
+
+  @Override
+  public void onGreeting(Session session) {
+    session.sendGreeting();
+    attachSession(session);
+  }
+
+  @Override
+  public void onClosed(Session session) {
+    context.logClosure(peer, session);
+    if (getSession() != null) {
+      detachSession();
+    }
+  }
+
+  @Override
+  public void close() {
+    closeSession();
+  }
+}

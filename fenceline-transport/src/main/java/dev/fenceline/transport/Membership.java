@@ -1,0 +1,75 @@
+package dev.fenceline.transport;
+
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.ClusterFileReader;
+import dev.fenceline.protocol.config.ConfigException;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The current members and their addresses. They follow changes to the cluster file, so that a
+ * removed member is refused and a moved one is found without a restart.
+ */
+final class Membership {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
+
+  private record Snapshot(ClusterConfig config, Map<String, Principal> principalsByName) {}
+
+  private final Path clusterFile;
+  private volatile Snapshot snapshot;
+  private FileTime modifiedTime;
+
+  Membership(ClusterDirectory directory) {
+    clusterFile = directory.getClusterFile();
+    modifiedTime = readModifiedTime();
+    snapshot = createSnapshot(directory.getConfig());
+  }
+
+  @Nullable Principal findPrincipal(String name) {
+    return snapshot.principalsByName().get(name);
+  }
+
+  ClusterConfig.@Nullable Member findMember(Principal principal) {
+    return snapshot.config().members().get(principal);
+  }
+
+  /** Returns whether it loaded a new cluster file. It blocks on the disk. */
+  synchronized boolean reloadIfModified() {
+    FileTime newModifiedTime = readModifiedTime();
+    if (newModifiedTime.equals(modifiedTime)) {
+      return false;
+    }
+    modifiedTime = newModifiedTime;
+    try {
+      ClusterConfig config = ClusterFileReader.readFile(clusterFile);
+      if (!config.clusterId().equals(snapshot.config().clusterId())) {
+        throw new ConfigException(clusterFile + " has another cluster_id");
+      }
+      snapshot = createSnapshot(config);
+      return true;
+    } catch (ConfigException exception) {
+      LOGGER.warn("Keeping the current members and addresses: {}", exception.getMessage());
+      return false;
+    }
+  }
+
+  private FileTime readModifiedTime() {
+    return FileTime.fromMillis(clusterFile.toFile().lastModified());
+  }
+
+  private static Snapshot createSnapshot(ClusterConfig config) {
+    Map<String, Principal> principalsByName = new HashMap<>();
+    config
+        .members()
+        .keySet()
+        .forEach(principal -> principalsByName.put(principal.toString(), principal));
+    return new Snapshot(config, principalsByName);
+  }
+}

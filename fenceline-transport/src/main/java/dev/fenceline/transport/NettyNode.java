@@ -1,0 +1,188 @@
+package dev.fenceline.transport;
+
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Endpoint;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.Network;
+import dev.fenceline.protocol.runtime.Scheduler;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The {@link Scheduler} and {@link Network} of one principal, on one epoll thread. That thread
+ * reads the sockets, runs the {@link Endpoint} and writes its output, with no hand-off in between.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+public final class NettyNode implements Scheduler, Network, AutoCloseable {
+  private final Environment environment;
+  private final EventLoopGroup eventLoopGroup;
+  private final EventLoop eventLoop;
+  private final NodeContext context;
+  private final Map<Principal, PersistentConnection> connections = new HashMap<>();
+
+  /** Throws {@link ConfigException} if {@code directory} lacks valid keys for {@code principal}. */
+  public NettyNode(ClusterDirectory directory, Principal principal) {
+    Keyring keyring = directory.loadKeyring(principal);
+    var tls = new TlsContext(directory, principal);
+    eventLoopGroup =
+        new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory(principal.toString(), true), EpollIoHandler.newFactory());
+    eventLoop = eventLoopGroup.next();
+    context = new NodeContext(principal, eventLoop, tls, new Membership(directory));
+    environment = new Environment(directory.getConfig(), keyring, this, this, new SecureRandom());
+  }
+
+  /**
+   * Returns where a member with the address {@code host} listens: on that address if it is a
+   * loopback address, otherwise on all interfaces, since a host's public address need not be local.
+   */
+  public static InetSocketAddress getListenAddress(String host, int port) {
+    InetAddress address = NetUtil.createInetAddressFromIpAddressString(host);
+    boolean isLoopback = address == null ? host.equals("localhost") : address.isLoopbackAddress();
+    return isLoopback ? new InetSocketAddress(host, port) : new InetSocketAddress(port);
+  }
+
+  public Environment getEnvironment() {
+    return environment;
+  }
+
+  /** Returns the loop, so that other sockets of this process can share its thread. */
+  public EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  /** Sets the receiver of whatever a callback throws. The default logs it. */
+  public void setFailureHandler(Consumer<Throwable> handler) {
+    context.loop.setFailureHandler(handler);
+  }
+
+  /** Creates the endpoint on the node's thread, and delivers all network events to it. */
+  public <E extends Endpoint> E start(Function<Environment, E> endpointFactory) {
+    return call(
+        () -> {
+          try {
+            E endpoint = endpointFactory.apply(environment);
+            context.start(endpoint);
+            return endpoint;
+          } catch (RuntimeException exception) {
+            context.stop();
+            throw exception;
+          }
+        });
+  }
+
+  /** Accepts connections on this principal's port. Call it after {@link #start}, off the loop. */
+  public void listen() {
+    ClusterConfig.Member member = environment.config().getMember(context.principal);
+    InetSocketAddress address = getListenAddress(member.host(), member.port());
+    var acceptor = new Acceptor(context, this::getPersistentConnection);
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoop)
+            .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    acceptor.onAccepted(context.createSession(channel, false, acceptor));
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new UncheckedIOException(
+          context.principal + " cannot listen on " + address + ": " + binding.cause().getMessage(),
+          new IOException(binding.cause()));
+    }
+  }
+
+  /** Runs {@code task} on the node's thread, waits for it and returns or rethrows its result. */
+  public <T> T call(Callable<T> task) {
+    return eventLoop.submit(task).syncUninterruptibly().getNow();
+  }
+
+  /** Returns whether the caller is the node's thread, which must never block. */
+  public boolean isOnLoop() {
+    return eventLoop.inEventLoop();
+  }
+
+  /** Also reaches a consumer, which listens like a replica. */
+  @Override
+  public Connection getConnection(Principal replica) {
+    return getPersistentConnection(replica);
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return context.loop.getMonotonicNanos();
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return context.loop.getWallClockMillis();
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
+    return context.loop.schedule(delayNanos, task);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    context.loop.execute(task);
+  }
+
+  /**
+   * Runs the tasks submitted so far, flushes, closes every socket and ends the thread. Off the
+   * loop, it waits for that.
+   */
+  @Override
+  public void close() {
+    execute(
+        () -> {
+          context.stop();
+          eventLoopGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        });
+    if (context.loop.isStopped()) {
+      eventLoopGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
+    if (!isOnLoop()) {
+      eventLoopGroup.terminationFuture().awaitUninterruptibly();
+    }
+  }
+
+  private PersistentConnection getPersistentConnection(Principal peer) {
+    PersistentConnection connection = connections.get(peer);
+    if (connection == null) {
+      connection = new PersistentConnection(context, peer, () -> connections.remove(peer));
+      connections.put(peer, connection);
+    }
+    return connection;
+  }
+}

@@ -1,0 +1,202 @@
+package dev.fenceline.transport;
+
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.runtime.Endpoint;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The sockets of one node, and what its connections share. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class NodeContext {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NettyNode.class);
+  private static final int CONNECT_TIMEOUT_MILLIS = 3_500;
+
+  /** Ends a connection with unacknowledged data before TCP's retransmission backoff grows long. */
+  private static final int ACKNOWLEDGEMENT_TIMEOUT_MILLIS = 6_000;
+
+  private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final Executor HANDSHAKE_EXECUTOR =
+      createExecutor(
+          "fenceline-handshake", Math.min(4, Runtime.getRuntime().availableProcessors()));
+  private static final Executor BLOCKING_EXECUTOR = createExecutor("fenceline-resolver", 4);
+
+  final Principal principal;
+  final NodeLoop loop;
+  private final EventLoop eventLoop;
+  private final TlsContext tls;
+  private final Membership membership;
+  private final Set<Session> sessions = new HashSet<>();
+  private @Nullable Endpoint endpoint;
+  private long nextWarningNanos = System.nanoTime();
+
+  NodeContext(Principal principal, EventLoop eventLoop, TlsContext tls, Membership membership) {
+    this.principal = principal;
+    this.eventLoop = eventLoop;
+    this.tls = tls;
+    this.membership = membership;
+    loop = new NodeLoop(eventLoop);
+  }
+
+  void start(Endpoint newEndpoint) {
+    endpoint = newEndpoint;
+    loop.schedule(Session.TICK_NANOS, this::onTick);
+  }
+
+  void stop() {
+    loop.stop();
+    List.copyOf(sessions).forEach(Session::close);
+  }
+
+  Endpoint getEndpoint() {
+    return Objects.requireNonNull(endpoint, "the node is not started");
+  }
+
+  boolean isGroupPeer(Principal peer) {
+    return principal.role() == Principal.Role.REPLICA
+        && peer.isReplicaOf(principal.group())
+        && !peer.equals(principal);
+  }
+
+  @Nullable Principal findMember(String name) {
+    return membership.findPrincipal(name);
+  }
+
+  /**
+   * Passes the address of {@code peer}, or null, to {@code callback}. DNS never blocks the loop.
+   */
+  void resolveAddress(Principal peer, Consumer<@Nullable InetSocketAddress> callback) {
+    ClusterConfig.Member member = membership.findMember(peer);
+    if (member == null) {
+      callback.accept(null);
+    } else if (NetUtil.isValidIpV4Address(member.host())) {
+      callback.accept(new InetSocketAddress(member.host(), member.port()));
+    } else {
+      BLOCKING_EXECUTOR.execute(
+          () -> {
+            var address = new InetSocketAddress(member.host(), member.port());
+            loop.execute(
+                () -> {
+                  if (address.isUnresolved()) {
+                    logWarning("Cannot resolve " + member.host() + ", the host of " + peer);
+                  }
+                  callback.accept(address.isUnresolved() ? null : address);
+                });
+          });
+    }
+  }
+
+  /** Starts to connect. Returns null if the process cannot open another socket. */
+  @Nullable Session connect(InetSocketAddress address, Session.Owner owner) {
+    Channel channel;
+    try {
+      channel = new EpollSocketChannel();
+    } catch (ChannelException exception) {
+      logWarning("Cannot open a socket: " + exception.getMessage());
+      return null;
+    }
+    channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
+    Session session = createSession(channel, true, owner);
+    eventLoop
+        .register(channel)
+        .addListener(
+            registration ->
+                channel
+                    .connect(address)
+                    .addListener(
+                        attempt -> {
+                          if (!attempt.isSuccess()) {
+                            session.closeWithFailure(attempt.cause());
+                          }
+                        }));
+    return session;
+  }
+
+  Session createSession(Channel channel, boolean isClient, Session.Owner owner) {
+    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
+    SslHandler tlsHandler = tls.createHandler(isClient, HANDSHAKE_EXECUTOR);
+    var session = new Session(loop, channel, tlsHandler, owner);
+    channel.pipeline().addLast(tlsHandler, session);
+    sessions.add(session);
+    session.addCloseListener(() -> sessions.remove(session));
+    return session;
+  }
+
+  /** Warns of protocol and identity errors. A peer that is merely down is not worth a warning. */
+  void logClosure(Principal peer, Session session) {
+    Throwable failure = session.getFailure();
+    if (failure instanceof DecoderException
+        || failure instanceof SSLException
+        || failure instanceof PeerRefusedException) {
+      logWarning("Closed the connection to " + peer + ": " + failure.getMessage());
+    } else {
+      LOGGER.debug("{}: the connection to {} ended", principal, peer, failure);
+    }
+  }
+
+  /** Logs at most one warning every 10 seconds, so that a peer cannot fill the log. */
+  void logWarning(String message) {
+    if (System.nanoTime() - nextWarningNanos >= 0) {
+      nextWarningNanos = System.nanoTime() + WARNING_INTERVAL_NANOS;
+      LOGGER.warn("{}: {}", principal, message);
+    } else {
+      LOGGER.debug("{}: {}", principal, message);
+    }
+  }
+
+  private void onTick() {
+    loop.schedule(Session.TICK_NANOS, this::onTick);
+    List.copyOf(sessions).forEach(Session::onTick);
+    BLOCKING_EXECUTOR.execute(
+        () -> {
+          if (membership.reloadIfModified()) {
+            loop.execute(this::closeRemovedMembers);
+          }
+        });
+  }
+
+  private void closeRemovedMembers() {
+    for (Session session : List.copyOf(sessions)) {
+      String peerName = session.getPeerName();
+      if (peerName != null && findMember(peerName) == null) {
+        session.closeWithFailure(new PeerRefusedException("it was removed from the cluster file"));
+      }
+    }
+  }
+
+  private static Executor createExecutor(String name, int threadCount) {
+    var executor =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            30,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory(name, true));
+    executor.allowCoreThreadTimeOut(true);
+    return executor;
+  }
+}

@@ -1,0 +1,236 @@
+package dev.fenceline.transport;
+
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.wire.Frame;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One socket: the TLS handshake, the exchange of greetings, and then frames in both directions. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class Session extends ByteToMessageDecoder {
+  /** Receives a session's events. None is delivered inside {@link #send} or {@link #close}. */
+  interface Owner {
+    /** The peer has proved that it holds the certificate with {@code peerName}. */
+    void onAuthenticated(Session session, String peerName);
+
+    void onGreeting(Session session);
+
+    void onFrame(Session session, Frame frame);
+
+    void onClosed(Session session);
+  }
+
+  static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(2_500);
+
+  // Timeouts count ticks, so that a pause of this process does not expire them.
+  private static final int KEEPALIVE_TICKS = 4;
+  private static final int SETUP_TIMEOUT_TICKS = 8;
+  private static final int READ_TIMEOUT_TICKS = 12;
+
+  static final int MAX_QUEUED_BYTES = 8 << 20;
+  private static final int WRITABLE_QUEUED_BYTES = 1 << 20;
+  private static final int MAX_READ_BYTES = 64 << 10;
+  private static final byte[] KEEPALIVE = new byte[FrameCodec.HEADER_BYTES];
+  private static final Logger LOGGER = LoggerFactory.getLogger(Session.class);
+
+  private final NodeLoop loop;
+  private final Channel channel;
+  private final SslHandler tls;
+  private final List<Runnable> closeListeners = new ArrayList<>();
+  private Owner owner;
+  private @Nullable String peerName;
+  private @Nullable ByteBuf output;
+  private @Nullable Throwable failure;
+  private long queuedBytes;
+  private int maxFrameBytes = Limits.MAX_FRAME_BYTES;
+  private int ticksSinceRead;
+  private int ticksSinceWrite;
+  private boolean hasPeerGreeted;
+  private boolean isClosed;
+
+  Session(NodeLoop loop, Channel channel, SslHandler tls, Owner owner) {
+    this.loop = loop;
+    this.channel = channel;
+    this.tls = tls;
+    this.owner = owner;
+    channel
+        .config()
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(4 << 10, 16 << 10, MAX_READ_BYTES));
+    setReadsPerIteration(1);
+  }
+
+  void setOwner(Owner newOwner) {
+    owner = newOwner;
+  }
+
+  void setMaxFrameBytes(int limit) {
+    maxFrameBytes = limit;
+  }
+
+  /** Bounds this socket's share of a loop iteration, in reads of at most 64 KiB. */
+  void setReadsPerIteration(int readCount) {
+    AdaptiveRecvByteBufAllocator allocator = channel.config().getRecvByteBufAllocator();
+    allocator.maxMessagesPerRead(readCount);
+  }
+
+  void addCloseListener(Runnable listener) {
+    closeListeners.add(listener);
+  }
+
+  /** Returns the name in the peer's certificate, or null during the handshake. */
+  @Nullable String getPeerName() {
+    return peerName;
+  }
+
+  Channel getChannel() {
+    return channel;
+  }
+
+  /** Returns the error that closed this session, if any. */
+  @Nullable Throwable getFailure() {
+    return failure;
+  }
+
+  boolean isOpen() {
+    return !isClosed;
+  }
+
+  boolean isWritable() {
+    return !isClosed && queuedBytes < WRITABLE_QUEUED_BYTES;
+  }
+
+  void sendGreeting() {
+    enqueueBytes(FrameCodec.encodeGreeting());
+  }
+
+  boolean send(Frame frame) {
+    if (isClosed || queuedBytes >= MAX_QUEUED_BYTES) {
+      return false;
+    }
+    if (frame.getSerializedSize() > Limits.MAX_FRAME_BYTES) {
+      LOGGER.error(
+          "Dropped a {} frame of {} bytes; the limit is {}",
+          frame.getKindCase(),
+          frame.getSerializedSize(),
+          Limits.MAX_FRAME_BYTES);
+      return false;
+    }
+    enqueueBytes(loop.encodeFrame(frame));
+    return true;
+  }
+
+  /**
+   * Passes all queued frames to TLS as one buffer, so that they share records and a system call.
+   */
+  void flush() {
+    ByteBuf buffer = output;
+    if (buffer != null) {
+      output = null;
+      int byteCount = buffer.readableBytes();
+      channel.writeAndFlush(buffer).addListener(future -> queuedBytes -= byteCount);
+    }
+  }
+
+  /** Closes the socket without waiting for a TLS close_notify to reach an unresponsive peer. */
+  void close() {
+    if (!isClosed) {
+      isClosed = true;
+      flush();
+      ChannelHandlerContext tlsContext = channel.pipeline().context(tls);
+      if (tlsContext != null) {
+        tlsContext.close();
+      }
+    }
+  }
+
+  void closeWithFailure(Throwable cause) {
+    if (!isClosed) {
+      failure = cause;
+      close();
+    }
+  }
+
+  void onTick() {
+    if (++ticksSinceRead >= (hasPeerGreeted ? READ_TIMEOUT_TICKS : SETUP_TIMEOUT_TICKS)) {
+      closeWithFailure(new IOException("read timeout"));
+    } else if (hasPeerGreeted && ++ticksSinceWrite >= KEEPALIVE_TICKS && isWritable()) {
+      enqueueBytes(KEEPALIVE);
+    }
+  }
+
+  private void enqueueBytes(byte[] bytes) {
+    if (output == null) {
+      // The JDK's TLS engine works on heap arrays.
+      output = channel.alloc().heapBuffer(Math.max(bytes.length, 2 << 10));
+      loop.requestFlush(this);
+    }
+    output.writeBytes(bytes);
+    queuedBytes += bytes.length;
+    ticksSinceWrite = 0;
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+    if (!hasPeerGreeted && !isClosed) {
+      if (peerName == null || !FrameCodec.readGreeting(input)) {
+        return;
+      }
+      hasPeerGreeted = true;
+      owner.onGreeting(this);
+    }
+    ticksSinceRead = 0;
+    while (!isClosed) {
+      Frame frame = FrameCodec.readFrame(input, maxFrameBytes);
+      if (frame == null) {
+        return;
+      }
+      owner.onFrame(this, frame);
+      loop.flushOverdueOutput();
+    }
+    input.skipBytes(input.readableBytes());
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event)
+      throws SSLPeerUnverifiedException {
+    if (event instanceof SslHandshakeCompletionEvent completion && !isClosed) {
+      if (completion.isSuccess()) {
+        peerName = TlsContext.getPeerName(tls.engine());
+        owner.onAuthenticated(this, peerName);
+      } else {
+        closeWithFailure(completion.cause());
+      }
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    closeWithFailure(cause);
+    if (cause instanceof Error) {
+      loop.reportFailure(cause);
+    }
+  }
+
+  /** Follows both a failed connect and the end of an established connection. */
+  @Override
+  public void channelUnregistered(ChannelHandlerContext context) {
+    isClosed = true;
+    flush();
+    closeListeners.forEach(Runnable::run);
+    owner.onClosed(this);
+  }
+}
