@@ -1,0 +1,36 @@
+package dev.fenceline.client.stream;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Result;
+import java.util.List;
+
+/** A committed block's receipt and all of its serialized results, verified against its root. */
+public record StreamBlock(Receipt receipt, ByteString receiptBytes, List<ByteString> results) {
+  /** Returns the kind of a serialized result without parsing it. */
+  public static Result.KindCase getKind(ByteString result) {
+    // A result has one field, whose tag is its first byte.
+    Result.KindCase kind =
+        result.isEmpty() ? null : Result.KindCase.forNumber((result.byteAt(0) & 0xff) >> 3);
+    return kind == null ? Result.KindCase.KIND_NOT_SET : kind;
+  }
+
+  /** Parses a certified result, which is malformed only if more than 2 replicas are faulty. */
+  public static Result parseResult(ByteString result) {
+    try {
+      return Result.parseFrom(result);
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IllegalArgumentException("malformed result: " + exception.getMessage(), exception);
+    }
+  }
+
+  /** Returns the effects that became visible in this block, in order. */
+  public List<Applied> listApplied() {
+    return results.stream()
+        .filter(result -> getKind(result) == Result.KindCase.APPLIED)
+        .map(result -> parseResult(result).getApplied())
+        .toList();
+  }
+}

@@ -1,0 +1,171 @@
+package dev.fenceline.client.stream;
+
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.evidence.Fork;
+import dev.fenceline.protocol.evidence.ForkDetector;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Endpoint;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.Evidence;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.Receipt;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Streams groups' committed results from any one replica each, and delivers a block only once a
+ * 5-of-7 proof covers it and all of its results. Deterministic; use it only on the scheduler's
+ * thread. It ignores frames that are not its own, so it can share a node with a client.
+ */
+public final class StreamConsumer implements Endpoint {
+  private static final long TICK_MS = 50;
+  private static final int RECEIPT_WINDOW = 1024;
+
+  /** Exceeds the results between two checkpoints, which an honest source may send unproven. */
+  private static final long DEFAULT_MAX_UNPROVEN_BYTES = 256L << 20;
+
+  private final StreamContext context;
+  private final Consumer<Fork> onFork;
+  private final long maxUnprovenBytes;
+  private final Map<Integer, GroupStream> streams = new TreeMap<>();
+  private boolean isTicking;
+
+  /** Calls {@code onFork} once for each group that forks; the caller saves the evidence. */
+  public StreamConsumer(Environment environment, Consumer<Fork> onFork) {
+    this(environment, onFork, DEFAULT_MAX_UNPROVEN_BYTES);
+  }
+
+  /** {@code maxUnprovenBytes} bounds the blocks that await a proof, over all groups. */
+  public StreamConsumer(Environment environment, Consumer<Fork> onFork, long maxUnprovenBytes) {
+    CertificateVerifier verifier =
+        new CertificateVerifier(environment.config(), environment.keyring());
+    this.onFork = onFork;
+    this.maxUnprovenBytes = maxUnprovenBytes;
+    this.context =
+        new StreamContext(
+            environment, verifier, new ForkDetector(verifier, this::handleFork, RECEIPT_WINDOW, 0));
+  }
+
+  /**
+   * Streams the blocks after {@code position}, and closes the group's previous stream: a connection
+   * carries one stream at a time.
+   *
+   * @throws IllegalArgumentException if the group is unknown, or the position's proof is invalid
+   */
+  public GroupStream subscribe(int group, StreamPosition position, StreamListener listener) {
+    if (group < 0 || group >= context.environment().config().groupCount()) {
+      throw new IllegalArgumentException("group=" + group + " is not in the cluster file");
+    }
+    CommitProof proof = position.proof();
+    if (proof != null) {
+      observePosition(group, position.sequence(), proof);
+    }
+    GroupStream stream = new GroupStream(context, group, position, listener);
+    GroupStream previous = streams.put(group, stream);
+    if (previous != null) {
+      previous.close();
+    }
+    context.environment().scheduler().execute(() -> startStream(group, stream));
+    if (!isTicking) {
+      isTicking = true;
+      context.schedule(TICK_MS, this::onTick);
+    }
+    return stream;
+  }
+
+  /** Verifies saved or received evidence, and stops the stream of the group that it names. */
+  public void observeEvidence(Evidence evidence) {
+    context.forkDetector().observeEvidence(evidence);
+  }
+
+  @Override
+  public void onConnected(Connection connection) {
+    GroupStream stream = findStream(connection);
+    if (stream != null) {
+      stream.onConnected(connection.getPeer().index());
+    }
+  }
+
+  @Override
+  public void onFrame(Connection connection, Frame frame) {
+    GroupStream stream = findStream(connection);
+    if (stream != null) {
+      stream.onFrame(connection.getPeer().index(), frame);
+      if (frame.hasStreamPage() && stream.getUnprovenByteCount() > 0) {
+        limitUnprovenBytes();
+      }
+    }
+  }
+
+  @Override
+  public void onDisconnected(Connection connection) {
+    GroupStream stream = findStream(connection);
+    if (stream != null) {
+      stream.onDisconnected(connection.getPeer().index());
+    }
+  }
+
+  private void observePosition(int group, long sequence, CommitProof proof) {
+    try {
+      Receipt receipt = context.verifier().verifyProof(proof);
+      if (receipt.getGroup() != group || receipt.getSequence() != sequence) {
+        throw new IllegalArgumentException(
+            "the position's proof is not for group=%d sequence=%d".formatted(group, sequence));
+      }
+      context.forkDetector().observeProof(proof, receipt);
+    } catch (InvalidCertificateException exception) {
+      throw new IllegalArgumentException(
+          "the position's proof is invalid: " + exception.getMessage(), exception);
+    }
+  }
+
+  private void startStream(int group, GroupStream stream) {
+    for (Fork fork : context.forkDetector().listForks()) {
+      if (fork.group() == group) {
+        stream.onFork(fork.formatAlarm());
+      }
+    }
+    if (!stream.isClosed()) {
+      stream.onTick();
+    }
+  }
+
+  private @Nullable GroupStream findStream(Connection connection) {
+    Principal peer = connection.getPeer();
+    GroupStream stream = peer.role() == Principal.Role.REPLICA ? streams.get(peer.group()) : null;
+    return stream == null || stream.isClosed() ? null : stream;
+  }
+
+  private void limitUnprovenBytes() {
+    if (streams.values().stream().mapToLong(GroupStream::getUnprovenByteCount).sum()
+        > maxUnprovenBytes) {
+      Collections.max(streams.values(), Comparator.comparingLong(GroupStream::getUnprovenByteCount))
+          .changeSource("it sent too many blocks without a proof");
+    }
+  }
+
+  private void handleFork(Fork fork) {
+    onFork.accept(fork);
+    GroupStream stream = streams.get(fork.group());
+    if (stream != null) {
+      stream.onFork(fork.formatAlarm());
+    }
+  }
+
+  private void onTick() {
+    streams.values().removeIf(GroupStream::isClosed);
+    List.copyOf(streams.values()).forEach(GroupStream::onTick);
+    isTicking = !streams.isEmpty();
+    if (isTicking) {
+      context.schedule(TICK_MS, this::onTick);
+    }
+  }
+}
