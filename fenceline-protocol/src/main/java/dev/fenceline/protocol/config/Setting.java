@@ -19,6 +19,14 @@ public enum Setting {
   // Agreement.
 
   // Storage.
+  STATE_CACHE_BYTES(128 << 20, 1 << 20, 1L << 40),
+  STATE_FLUSH_INTERVAL_MS(30_000, 0, 3_600_000),
+  MIN_FREE_DISK_BYTES(1 << 30, 0, 1L << 50),
+  // Log writes up to this size are synced on the event loop, which saves two thread wake-ups.
+  LOG_INLINE_SYNC_BYTES(0, 0, 1 << 20),
+  // Checkpoints that stay available to a lagging peer, along with the blocks after them.
+  SNAPSHOT_RETAINED_CHECKPOINTS(8, 2, 1024),
+  SNAPSHOT_CHUNK_BYTES(256 << 10, 256, 1 << 20),
 
   // Clients.
   ATTEMPT_LIFETIME_MS(2_000, 50, 600_000);

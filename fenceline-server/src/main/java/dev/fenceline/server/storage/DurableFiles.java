@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -55,7 +56,7 @@ public final class DurableFiles {
 
   /** Deletes a file or a directory tree, if it exists. The deletion is not synced. */
   public static void deleteRecursively(Path path) throws IOException {
-    if (Files.isDirectory(path, java.nio.file.LinkOption.NOFOLLOW_LINKS)) {
+    if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
       for (Path child : listFiles(path)) {
         deleteRecursively(child);
       }
@@ -70,7 +71,17 @@ public final class DurableFiles {
     }
   }
 
-  static void writeFully(FileChannel channel, ByteBuffer content, long offset) throws IOException {
+  /** Renames {@code path} to its name plus ".damaged", replacing an earlier one, and returns it. */
+  public static Path setAside(Path path) throws IOException {
+    Path damaged = path.resolveSibling(path.getFileName() + ".damaged");
+    deleteRecursively(damaged);
+    renameFile(path, damaged);
+    return damaged;
+  }
+
+  /** Writes the remaining bytes of {@code content} at {@code offset}, without a sync. */
+  public static void writeFully(FileChannel channel, ByteBuffer content, long offset)
+      throws IOException {
     for (long next = offset; content.hasRemaining(); ) {
       next += channel.write(content, next);
     }

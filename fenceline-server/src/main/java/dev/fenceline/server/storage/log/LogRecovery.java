@@ -1,0 +1,142 @@
+package dev.fenceline.server.storage.log;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.consensus.WriteAheadLog;
+import dev.fenceline.server.storage.DurableFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens a log after any kind of stop: repairs a torn tail, and replaces a damaged log. */
+final class LogRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
+  private static final int SCAN_BYTES = 1 << 20;
+
+  /** A log whose records are durable up to {@code endPosition}, with no valid header after it. */
+  record RecoveredLog(Segments segments, long endPosition) {}
+
+  private final Segments segments;
+  private final RecordCodec codec;
+
+  private LogRecovery(Segments segments) {
+    this.segments = segments;
+    codec = new RecordCodec(segments.getManifest().salt());
+  }
+
+  static RecoveredLog recoverLog(Path directory, int segmentBytes) throws IOException {
+    if (!Files.exists(directory)) {
+      LOGGER.warn("log {} is missing; this replica rejoins from its peers", directory);
+      Segments.createLog(directory, segmentBytes, true);
+    }
+    try {
+      return openLog(directory);
+    } catch (DamagedLogException exception) {
+      Path damaged = DurableFiles.setAside(directory);
+      LOGGER.error(
+          "log {} is damaged: {}; moved it to {}, and this replica rejoins from its peers",
+          directory,
+          exception.getMessage(),
+          damaged);
+      Segments.createLog(directory, segmentBytes, true);
+      copyValidPrefix(damaged, directory);
+      return openLog(directory);
+    }
+  }
+
+  /** Visits the valid records from {@code position} on, and returns the position after them. */
+  static long visitRecords(Segments segments, long position, WriteAheadLog.Visitor visitor)
+      throws IOException {
+    RecordCodec codec = new RecordCodec(segments.getManifest().salt());
+    long next = position;
+    for (ByteString payload; (payload = codec.readPayload(segments, next)) != null; ) {
+      visitor.visitRecord(next, payload);
+      next += RecordCodec.getRecordBytes(payload.size());
+    }
+    return next;
+  }
+
+  private static RecoveredLog openLog(Path directory) throws IOException {
+    Segments segments = new Segments(directory);
+    try {
+      return new RecoveredLog(segments, new LogRecovery(segments).repairTail());
+    } catch (IOException exception) {
+      segments.close();
+      throw exception;
+    }
+  }
+
+  private long repairTail() throws IOException {
+    segments.checkSegments();
+    LogManifest manifest = segments.getManifest();
+    long endPosition = visitRecords(segments, manifest.startPosition(), (_, _) -> {});
+    long syncedPosition = Math.max(manifest.startPosition(), segments.getSyncMark().readPosition());
+    Map<Long, RecordCodec.Header> laterHeaders = findHeaders(endPosition);
+    for (RecordCodec.Header header : laterHeaders.values()) {
+      syncedPosition = Math.max(syncedPosition, header.durablePosition());
+    }
+    if (syncedPosition > endPosition) {
+      throw new DamagedLogException(
+          "the record at position=%d is invalid, but the log was synced up to position=%d"
+              .formatted(endPosition, syncedPosition));
+    }
+    // A surviving part of the torn write must not join the records that are appended next.
+    for (long position : laterHeaders.keySet()) {
+      segments.writeBytes(position, ByteBuffer.allocate(RecordCodec.HEADER_BYTES));
+    }
+    rewriteRange(syncedPosition, endPosition);
+    segments.syncRange(syncedPosition, manifest.allocatedPosition());
+    segments.getSyncMark().writePosition(endPosition);
+    return endPosition;
+  }
+
+  private Map<Long, RecordCodec.Header> findHeaders(long fromPosition) throws IOException {
+    Map<Long, RecordCodec.Header> headers = new TreeMap<>();
+    long allocatedPosition = segments.getManifest().allocatedPosition();
+    ByteBuffer window = ByteBuffer.allocate(SCAN_BYTES + RecordCodec.HEADER_BYTES);
+    for (long start = fromPosition; start < allocatedPosition; start += SCAN_BYTES) {
+      segments.readBytes(start, window.clear());
+      int lastOffset = window.position() - RecordCodec.HEADER_BYTES;
+      for (int offset = 0; offset <= lastOffset; offset += RecordCodec.ALIGNMENT) {
+        RecordCodec.Header header = codec.decodeHeader(window, offset, start + offset);
+        if (header != null) {
+          headers.put(start + offset, header);
+        }
+      }
+    }
+    return headers;
+  }
+
+  /** After a failed sync Linux keeps unwritten pages as clean, and a second sync skips them. */
+  private void rewriteRange(long fromPosition, long toPosition) throws IOException {
+    for (long start = fromPosition; start < toPosition; start += SCAN_BYTES) {
+      ByteBuffer bytes = ByteBuffer.allocate((int) Math.min(SCAN_BYTES, toPosition - start));
+      segments.readBytes(start, bytes);
+      segments.writeBytes(start, bytes.flip());
+    }
+  }
+
+  private static void copyValidPrefix(Path damaged, Path directory) throws IOException {
+    try (Segments source = new Segments(damaged);
+        Segments target = new Segments(directory)) {
+      RecordCodec sourceCodec = new RecordCodec(source.getManifest().salt());
+      RecordCodec targetCodec = new RecordCodec(target.getManifest().salt());
+      long startPosition = source.getManifest().startPosition();
+      long position = 0;
+      for (ByteString payload;
+          (payload = sourceCodec.readPayload(source, startPosition + position)) != null; ) {
+        ByteBuffer record = ByteBuffer.allocate(RecordCodec.getRecordBytes(payload.size()));
+        payload.copyTo(record.position(RecordCodec.HEADER_BYTES));
+        targetCodec.encodeHeader(record, 0, position, 0, payload.size());
+        target.writeBytes(position, record.clear());
+        position += record.capacity();
+      }
+    } catch (DamagedLogException exception) {
+      LOGGER.debug("no record of {} is readable: {}", damaged, exception.getMessage());
+    }
+  }
+}

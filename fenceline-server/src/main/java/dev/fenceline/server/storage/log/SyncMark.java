@@ -1,0 +1,50 @@
+package dev.fenceline.server.storage.log;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.fenceline.server.storage.DurableFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/**
+ * A lower bound of the durable position, rewritten after each sync and never synced itself. It is
+ * exact after a process crash, and so tells damage to the last synced records from a torn write.
+ */
+final class SyncMark implements AutoCloseable {
+  static final String FILE_NAME = "sync-mark";
+
+  private final FileChannel channel;
+  private final long salt;
+  private final ByteBuffer content = ByteBuffer.allocateDirect(16);
+
+  SyncMark(Path directory, long salt) throws IOException {
+    channel = FileChannel.open(directory.resolve(FILE_NAME), CREATE, READ, WRITE);
+    this.salt = salt;
+  }
+
+  /** Returns the position, or 0 if the file is empty or invalid. */
+  long readPosition() throws IOException {
+    boolean isValid =
+        channel.read(content.clear(), 0) == content.capacity()
+            && content.getLong(8) == computeChecksum();
+    return isValid ? content.getLong(0) : 0;
+  }
+
+  void writePosition(long position) throws IOException {
+    content.clear().putLong(0, position);
+    DurableFiles.writeFully(channel, content.putLong(8, computeChecksum()), 0);
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  private long computeChecksum() {
+    return salt ^ RecordCodec.computeChecksum(content, 0, Long.BYTES);
+  }
+}

@@ -1,0 +1,163 @@
+package dev.fenceline.server.storage.rocks;
+
+import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.server.storage.DurableFiles;
+import dev.fenceline.server.storage.StorageException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.DBOptions;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * One RocksDB instance, without RocksDB's write-ahead log: after a crash it holds the rows of its
+ * last flush. It closes when its last reference is released. One thread at a time may write.
+ */
+final class Database {
+  /** The empty key belongs to no key space. Its value is the checkpoint's sequence. */
+  static final byte[] SEQUENCE_KEY = {};
+
+  private static final long FLUSH_THRESHOLD_BYTES = 64 << 20;
+
+  /** Approximate memtable bytes per row, beyond its key and value. */
+  private static final int ROW_OVERHEAD_BYTES = 32;
+
+  private final Path path;
+  private final DBOptions databaseOptions;
+  private final RocksDB rocks;
+  private final List<ColumnFamilyHandle> families = new ArrayList<>();
+  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+  private final ReadOptions latestRows = new ReadOptions();
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
+  private volatile boolean isObsolete;
+  private long unflushedBytes;
+
+  Database(Path path, RocksOptions options, boolean isNew) throws RocksDBException {
+    this.path = path;
+    databaseOptions = options.createDatabaseOptions(isNew);
+    rocks = RocksDB.open(databaseOptions, path.toString(), options.listColumnFamilies(), families);
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  ReadOptions getLatestRows() {
+    return latestRows;
+  }
+
+  ColumnFamilyHandle selectFamily(byte[] key) {
+    return families.get(key.length > 0 && key[0] == StateReader.OUTBOX_SPACE ? 1 : 0);
+  }
+
+  /** Returns the sequence of the last checkpoint that was written, or 0. */
+  long readSequence() throws RocksDBException {
+    byte[] value = rocks.get(SEQUENCE_KEY);
+    return value == null ? 0 : ByteBuffer.wrap(value).getLong();
+  }
+
+  byte @Nullable [] get(ReadOptions source, byte[] key) {
+    try {
+      return rocks.get(selectFamily(key), source, key);
+    } catch (RocksDBException exception) {
+      throw reportFailure("read", exception);
+    }
+  }
+
+  void scan(ReadOptions source, byte[] fromKey, byte[] toKey, StateReader.RowVisitor visitor) {
+    try (Slice upperBound = new Slice(toKey);
+        ReadOptions options = new ReadOptions(source).setIterateUpperBound(upperBound);
+        RocksIterator rows = rocks.newIterator(selectFamily(fromKey), options)) {
+      rows.seek(fromKey.length == 0 ? new byte[1] : fromKey);
+      while (rows.isValid() && visitor.visitRow(rows.key(), rows.value())) {
+        rows.next();
+      }
+      rows.status();
+    } catch (RocksDBException exception) {
+      throw reportFailure("read", exception);
+    }
+  }
+
+  void writeBatch(WriteBatch batch) {
+    try {
+      rocks.write(writeOptions, batch);
+      unflushedBytes += batch.getDataSize() + (long) batch.count() * ROW_OVERHEAD_BYTES;
+    } catch (RocksDBException exception) {
+      throw reportFailure("write", exception);
+    }
+  }
+
+  boolean isFlushDue() {
+    return unflushedBytes >= FLUSH_THRESHOLD_BYTES;
+  }
+
+  /** Makes every written row durable, atomically across the column families. */
+  void flushRows() {
+    try (FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
+      rocks.flush(options, families);
+      unflushedBytes = 0;
+    } catch (RocksDBException exception) {
+      throw reportFailure("flush", exception);
+    }
+  }
+
+  /** Returns a snapshot, which holds a reference until {@link #releaseSnapshot}. */
+  Snapshot createSnapshot() {
+    referenceCount.incrementAndGet();
+    return rocks.getSnapshot();
+  }
+
+  void releaseSnapshot(Snapshot snapshot) {
+    rocks.releaseSnapshot(snapshot);
+    releaseReference();
+  }
+
+  /** Releases the owner's reference. The files are deleted once the database closes. */
+  void discardDatabase() {
+    isObsolete = true;
+    releaseReference();
+  }
+
+  void releaseReference() {
+    if (referenceCount.decrementAndGet() > 0) {
+      return;
+    }
+    families.forEach(ColumnFamilyHandle::close);
+    rocks.close();
+    latestRows.close();
+    writeOptions.close();
+    databaseOptions.close();
+    try {
+      if (isObsolete) {
+        DurableFiles.deleteRecursively(path);
+      }
+    } catch (IOException exception) {
+      throw new StorageException("delete database " + path, exception);
+    }
+  }
+
+  StorageException reportFailure(String operation, RocksDBException cause) {
+    StorageException failure = new StorageException(operation + " database " + path, cause);
+    try {
+      if (StateDirectory.isDamage(cause)) {
+        StateDirectory.markDamaged(path);
+      }
+    } catch (IOException exception) {
+      failure.addSuppressed(exception);
+    }
+    return failure;
+  }
+}

@@ -1,0 +1,119 @@
+package dev.fenceline.server.storage.rocks;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.RocksDB;
+import org.rocksdb.util.Environment;
+
+/** The RocksDB configuration, shared by a store's current database and its replacement. */
+final class RocksOptions implements AutoCloseable {
+  /** Above the size at which {@link Database} flushes, so that RocksDB rarely does so itself. */
+  private static final long WRITE_BUFFER_BYTES = 96 << 20;
+
+  private final Cache cache;
+  private final BloomFilter filter = new BloomFilter(10);
+  private final DBOptions databaseOptions;
+  private final ColumnFamilyOptions stateOptions;
+  private final ColumnFamilyOptions outboxOptions;
+
+  /** Needs {@link #loadLibrary} first. */
+  RocksOptions(long cacheBytes) {
+    cache = new LRUCache(cacheBytes, 2, false, 0.6);
+    databaseOptions =
+        new DBOptions()
+            .setAtomicFlush(true)
+            .setAvoidFlushDuringShutdown(true)
+            .setAvoidUnnecessaryBlockingIO(true)
+            .setAllowConcurrentMemtableWrite(false)
+            .setMaxBackgroundJobs(2)
+            .setMaxFileOpeningThreads(1)
+            .setMaxOpenFiles(1024)
+            .setMaxManifestFileSize(16 << 20)
+            // Incremental writeback keeps a table's final sync from delaying the log's.
+            .setBytesPerSync(1 << 20)
+            // Otherwise RocksDB reserves disk space for a write-ahead log that stays empty.
+            .setAllowFAllocate(false)
+            .setStatsDumpPeriodSec(0)
+            .setStatsPersistPeriodSec(0)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setMaxLogFileSize(1 << 20)
+            .setKeepLogFileNum(3);
+    // Filters and indexes are partitioned and cached, so memory does not grow with the state.
+    stateOptions =
+        createFamilyOptions(createTableConfig().setFilterPolicy(filter).setPartitionFilters(true))
+            .setMemtablePrefixBloomSizeRatio(0.01)
+            .setMemtableWholeKeyFiltering(true);
+    // Values go to blob files, which compaction never rewrites: pruning empties them in order.
+    outboxOptions =
+        createFamilyOptions(createTableConfig())
+            .setEnableBlobFiles(true)
+            .setMinBlobSize(0)
+            .setMaxBytesForLevelBase(16 << 20)
+            .setTargetFileSizeBase(4 << 20);
+  }
+
+  /**
+   * Loads the native library from java.library.path. Otherwise unpacks it under a fixed name in
+   * {@code directory} and unlinks it once it is mapped, so that killed processes leave no copies.
+   */
+  static void loadLibrary(Path directory) throws IOException {
+    NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
+    RocksDB.loadLibrary();
+    Files.deleteIfExists(directory.resolve(Environment.getJniLibraryFileName("rocksdb")));
+  }
+
+  /** Returns options that the caller closes. */
+  DBOptions createDatabaseOptions(boolean isNew) {
+    return new DBOptions(databaseOptions)
+        .setCreateIfMissing(isNew)
+        .setCreateMissingColumnFamilies(isNew);
+  }
+
+  /** Returns the state's column family, then the outbox's. */
+  List<ColumnFamilyDescriptor> listColumnFamilies() {
+    return List.of(
+        new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, stateOptions),
+        new ColumnFamilyDescriptor("outbox".getBytes(StandardCharsets.UTF_8), outboxOptions));
+  }
+
+  @Override
+  public void close() {
+    outboxOptions.close();
+    stateOptions.close();
+    databaseOptions.close();
+    filter.close();
+    cache.close();
+  }
+
+  private BlockBasedTableConfig createTableConfig() {
+    return new BlockBasedTableConfig()
+        .setBlockCache(cache)
+        .setIndexType(IndexType.kTwoLevelIndexSearch)
+        .setCacheIndexAndFilterBlocks(true)
+        .setCacheIndexAndFilterBlocksWithHighPriority(true)
+        .setPinTopLevelIndexAndFilter(true)
+        .setPinL0FilterAndIndexBlocksInCache(true);
+  }
+
+  private static ColumnFamilyOptions createFamilyOptions(BlockBasedTableConfig tableConfig) {
+    return new ColumnFamilyOptions()
+        .setTableFormatConfig(tableConfig)
+        .setWriteBufferSize(WRITE_BUFFER_BYTES)
+        .setMaxWriteBufferNumber(2)
+        .setCompressionType(CompressionType.NO_COMPRESSION);
+  }
+}

@@ -1,0 +1,210 @@
+package dev.fenceline.server.storage.rocks;
+
+import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.server.storage.DataDirectory;
+import dev.fenceline.server.storage.StateStore;
+import dev.fenceline.server.storage.StorageException;
+import dev.fenceline.server.storage.StorageThread;
+import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/**
+ * The committed state in RocksDB. One thread applies checkpoints and flushes them by size and by
+ * time, which bounds the blocks that a restart executes again.
+ */
+public final class RocksStateStore implements StateStore, AutoCloseable {
+  /** At this count {@link #storeCheckpoint} blocks, which bounds the memory of queued changes. */
+  private static final int MAX_PENDING_CHECKPOINTS = 8;
+
+  private static final long FREE_SPACE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * How a store is opened.
+   *
+   * @param flushIntervalMs the time after a flush from which a checkpoint triggers the next one
+   * @param minFreeDiskBytes the free space below which the store is nearly full
+   */
+  public record Options(long cacheBytes, long flushIntervalMs, long minFreeDiskBytes) {}
+
+  private final Options options;
+  private final RocksOptions rocksOptions;
+  private final StateDirectory directory;
+  private final FileStore volume;
+  private final Scheduler scheduler;
+  private final StorageThread checkpointThread;
+  private final StorageThread backgroundThread;
+  private final Set<RocksView> openViews = ConcurrentHashMap.newKeySet();
+  private final List<RocksReplacement> replacements = new CopyOnWriteArrayList<>();
+  private final Semaphore checkpointPermits = new Semaphore(MAX_PENDING_CHECKPOINTS);
+  private volatile Database database;
+  private volatile long durableSequence;
+  private long lastFlushNanos = System.nanoTime();
+  private long freeSpaceDeadlineNanos = System.nanoTime();
+  private boolean isNearlyFull;
+
+  private RocksStateStore(
+      DataDirectory data, Options options, Scheduler scheduler, Consumer<Throwable> onFailure)
+      throws IOException, RocksDBException {
+    this.options = options;
+    this.scheduler = scheduler;
+    volume = Files.getFileStore(data.getPath());
+    rocksOptions = new RocksOptions(options.cacheBytes);
+    directory = new StateDirectory(data.getStatePath(), rocksOptions);
+    database = directory.openDatabase();
+    durableSequence = database.readSequence();
+    Consumer<Throwable> onCheckpointFailure =
+        failure -> {
+          // Unblocks storeCheckpoint, whose later checkpoints the failed thread skips.
+          checkpointPermits.release(Integer.MAX_VALUE / 2);
+          onFailure.accept(failure);
+        };
+    checkpointThread = new StorageThread("state-checkpoints", onCheckpointFailure);
+    backgroundThread = new StorageThread("state-background", onFailure);
+  }
+
+  /**
+   * Opens the state of {@code data}. A missing or damaged one is replaced by the initial state.
+   *
+   * @param onFailure receives a failure of background work, on any thread
+   */
+  public static RocksStateStore open(
+      DataDirectory data, Options options, Scheduler scheduler, Consumer<Throwable> onFailure)
+      throws IOException {
+    RocksOptions.loadLibrary(data.getPath());
+    try {
+      return new RocksStateStore(data, options, scheduler, onFailure);
+    } catch (RocksDBException exception) {
+      throw new IOException(
+          "cannot open state " + data.getStatePath() + ": " + exception.getMessage(), exception);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    Database current = database;
+    return current.get(current.getLatestRows(), key);
+  }
+
+  @Override
+  public void scan(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
+    Database current = database;
+    current.scan(current.getLatestRows(), fromKey, toKey, visitor);
+  }
+
+  @Override
+  public void storeCheckpoint(Checkpoint checkpoint, Consumer<View> onStored) {
+    checkpointPermits.acquireUninterruptibly();
+    checkpointThread.execute(
+        () -> {
+          try (BatchWriter writer = new BatchWriter(database)) {
+            checkpoint.writeTo(writer);
+            writer.putSequence(checkpoint.getSequence());
+            writer.applyChanges();
+          }
+          View view = new RocksView(database, backgroundThread, openViews);
+          scheduler.execute(() -> onStored.accept(view));
+          checkpointPermits.release();
+          flushIfDue(checkpoint.getSequence());
+        });
+  }
+
+  @Override
+  public void awaitCheckpoints() {
+    checkpointThread.awaitTasks();
+  }
+
+  @Override
+  public long getDurableSequence() {
+    return durableSequence;
+  }
+
+  @Override
+  public Replacement createReplacement() {
+    try {
+      RocksReplacement replacement = new RocksReplacement(directory.createDatabase());
+      replacements.removeIf(RocksReplacement::isClosed);
+      replacements.add(replacement);
+      return replacement;
+    } catch (RocksDBException exception) {
+      throw new StorageException("create a database for a snapshot", exception);
+    }
+  }
+
+  @Override
+  public void installReplacement(Replacement replacement, long sequence) {
+    awaitCheckpoints();
+    Database installed = ((RocksReplacement) replacement).finishDatabase(sequence);
+    try {
+      directory.selectDatabase(installed);
+    } catch (IOException exception) {
+      throw new StorageException("install database " + installed.getPath(), exception);
+    }
+    backgroundThread.execute(database::discardDatabase);
+    database = installed;
+    durableSequence = sequence;
+  }
+
+  @Override
+  public boolean isNearlyFull() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - freeSpaceDeadlineNanos >= 0) {
+      freeSpaceDeadlineNanos = nowNanos + FREE_SPACE_INTERVAL_NANOS;
+      isNearlyFull = getFreeDiskBytes() < options.minFreeDiskBytes;
+    }
+    return isNearlyFull;
+  }
+
+  /** Any thread may call it. */
+  public long getFreeDiskBytes() {
+    try {
+      return volume.getUsableSpace();
+    } catch (IOException exception) {
+      throw new StorageException("read the free space of " + volume, exception);
+    }
+  }
+
+  /** Any thread may call it. */
+  public int getPendingCheckpointCount() {
+    return Math.max(0, MAX_PENDING_CHECKPOINTS - checkpointPermits.availablePermits());
+  }
+
+  @Override
+  public void runInBackground(Runnable work, Runnable onDone) {
+    backgroundThread.execute(
+        () -> {
+          work.run();
+          scheduler.execute(onDone);
+        });
+  }
+
+  /** Closes the store and its views without a flush, as in a crash. Stop the scheduler first. */
+  @Override
+  public void close() {
+    checkpointThread.close();
+    backgroundThread.close();
+    openViews.forEach(RocksView::releaseSnapshot);
+    replacements.forEach(RocksReplacement::close);
+    database.releaseReference();
+    rocksOptions.close();
+  }
+
+  private void flushIfDue(long sequence) {
+    long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastFlushNanos);
+    if (database.isFlushDue() || elapsedMs >= options.flushIntervalMs) {
+      database.flushRows();
+      durableSequence = sequence;
+      lastFlushNanos = System.nanoTime();
+    }
+  }
+}

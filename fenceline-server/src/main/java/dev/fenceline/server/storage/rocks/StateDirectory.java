@@ -1,0 +1,119 @@
+package dev.fenceline.server.storage.rocks;
+
+import dev.fenceline.server.storage.DurableFiles;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The directory of a store. It holds one database for each generation, and the file {@code
+ * current}, which names the generation in use. Installing a snapshot replaces that file.
+ */
+final class StateDirectory {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StateDirectory.class);
+  private static final String CURRENT_FILE = "current";
+  private static final String DAMAGE_FILE = "damaged";
+  private static final String GENERATION_PREFIX = "generation-";
+
+  private final Path path;
+  private final RocksOptions options;
+  private long lastGeneration;
+
+  StateDirectory(Path path, RocksOptions options) {
+    this.path = path;
+    this.options = options;
+  }
+
+  /** Returns whether {@code exception} shows lost data, as opposed to a full or failing disk. */
+  static boolean isDamage(RocksDBException exception) {
+    Status status = exception.getStatus();
+    String message = String.valueOf(exception.getMessage());
+    return (status != null && status.getCode() == Status.Code.Corruption)
+        || message.contains("No such file or directory")
+        || message.contains("does not exist")
+        || message.contains("Column family not found");
+  }
+
+  /** Makes the next start set the database at {@code databasePath} aside. */
+  static void markDamaged(Path databasePath) throws IOException {
+    DurableFiles.replaceFile(databasePath.resolve(DAMAGE_FILE), new byte[0]);
+  }
+
+  /** Opens the current database, or an empty one if it is missing or damaged. */
+  Database openDatabase() throws IOException, RocksDBException {
+    if (Files.exists(path.resolve(CURRENT_FILE))) {
+      try {
+        return openCurrentGeneration();
+      } catch (RocksDBException exception) {
+        if (!isDamage(exception)) {
+          throw exception;
+        }
+        setAside(String.valueOf(exception.getMessage()));
+      }
+    } else if (Files.exists(path)) {
+      setAside("the file 'current' is missing");
+    }
+    DurableFiles.createDirectories(path);
+    Database database = createDatabase();
+    selectDatabase(database);
+    return database;
+  }
+
+  synchronized Database createDatabase() throws RocksDBException {
+    return new Database(path.resolve(GENERATION_PREFIX + ++lastGeneration), options, true);
+  }
+
+  /** Durably makes {@code database} the one that the next start opens. */
+  void selectDatabase(Database database) throws IOException {
+    DurableFiles.syncFile(path);
+    DurableFiles.replaceFile(
+        path.resolve(CURRENT_FILE),
+        database.getPath().getFileName().toString().getBytes(StandardCharsets.UTF_8));
+  }
+
+  private Database openCurrentGeneration() throws IOException, RocksDBException {
+    Path currentFile = path.resolve(CURRENT_FILE);
+    String name = Files.readString(currentFile, StandardCharsets.ISO_8859_1).strip();
+    if (!name.matches(GENERATION_PREFIX + "[0-9]{1,18}")) {
+      throw createCorruption("the file 'current' has invalid content");
+    }
+    Path databasePath = path.resolve(name);
+    if (Files.exists(databasePath.resolve(DAMAGE_FILE))) {
+      throw createCorruption("an earlier process found corrupt data");
+    }
+    lastGeneration = Long.parseLong(name.substring(GENERATION_PREFIX.length()));
+    Database database = new Database(databasePath, options, false);
+    try {
+      database.readSequence();
+    } catch (RocksDBException exception) {
+      database.releaseReference();
+      throw exception;
+    }
+    DurableFiles.syncFile(path);
+    for (Path file : DurableFiles.listFiles(path)) {
+      if (!file.equals(currentFile) && !file.equals(databasePath)) {
+        DurableFiles.deleteRecursively(file);
+      }
+    }
+    return database;
+  }
+
+  private void setAside(String reason) throws IOException {
+    Path damaged = DurableFiles.setAside(path);
+    LOGGER.error(
+        "state {} is damaged: {}; moved it to {}, and this replica rebuilds it from its peers",
+        path,
+        reason,
+        damaged);
+  }
+
+  private static RocksDBException createCorruption(String message) {
+    return new RocksDBException(
+        message, new Status(Status.Code.Corruption, Status.SubCode.None, message));
+  }
+}
