@@ -193,7 +193,7 @@
                 <id>default-compile</id>
                 <configuration>
                   <compilerArgs combine.children="append">
-                    <arg>${error-prone.options} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.fenceline -XepOpt:NullAway:UnannotatedSubPackages=dev.fenceline.protocol.wire</arg>
+                    <arg>${error-prone.options} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.fenceline -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Spec,picocli.CommandLine.Mixin,picocli.CommandLine.ArgGroup,picocli.CommandLine.ParentCommand -XepOpt:NullAway:UnannotatedSubPackages=dev.fenceline.protocol.wire</arg>
                   </compilerArgs>
                 </configuration>
               </execution>

@@ -1,5 +1,6 @@
 package dev.fenceline.cli;
 
+import dev.fenceline.cli.cluster.ClusterCommand;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,6 +15,7 @@ final class Subcommands {
     // Demonstration and load.
 
     // Running a cluster.
+    classes.add(ClusterCommand.class);
 
     // Replicas and their data.
 

@@ -1,0 +1,17 @@
+package dev.fenceline.cli.cluster;
+
+import picocli.CommandLine.Command;
+
+/** The parent of the commands that create and run a cluster. */
+@Command(
+    name = "cluster",
+    description = "Create, start, stop and inspect a cluster.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      InitCommand.class,
+      StartCommand.class,
+      StopCommand.class,
+      StatusCommand.class,
+      ReplaceHostCommand.class
+    })
+public final class ClusterCommand {}

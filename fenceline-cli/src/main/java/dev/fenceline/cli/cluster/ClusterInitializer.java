@@ -1,0 +1,138 @@
+package dev.fenceline.cli.cluster;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.ClusterGenerator;
+import dev.fenceline.server.storage.DataDirectory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Creates the directory of a new cluster. */
+final class ClusterInitializer {
+  private ClusterInitializer() {}
+
+  /** Returns the parent of the bundles: one cluster directory for each host. */
+  static Path getBundleRoot(Path root) {
+    return root.resolve("hosts");
+  }
+
+  static ClusterDirectory writeLocalCluster(Path root, ClusterGenerator generator)
+      throws IOException {
+    checkEmpty(root);
+    ClusterDirectory directory = generator.writeTo(root);
+    formatReplicas(directory, directory.getConfig().members().keySet());
+    return directory;
+  }
+
+  /** Only the bundles get data directories, so that no replica can start from two new ones. */
+  static ClusterDirectory writeDistributedCluster(Path root, ClusterGenerator generator)
+      throws IOException {
+    checkEmpty(root);
+    ClusterDirectory directory = generator.writeTo(root);
+    groupByHost(directory.getConfig()).entrySet().parallelStream()
+        .forEach(
+            host -> {
+              try {
+                formatReplicas(
+                    generator.writeBundle(
+                        getBundleRoot(root).resolve(host.getKey()), host.getValue()),
+                    host.getValue());
+              } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+              }
+            });
+    return directory;
+  }
+
+  /** Returns the members of each host. The operator has no host. */
+  static Map<String, List<Principal>> groupByHost(ClusterConfig config) {
+    Map<String, List<Principal>> hosts = new TreeMap<>();
+    config
+        .members()
+        .forEach(
+            (principal, member) -> {
+              if (!principal.equals(Principal.OPERATOR)) {
+                hosts.computeIfAbsent(member.host(), host -> new ArrayList<>()).add(principal);
+              }
+            });
+    return hosts;
+  }
+
+  /**
+   * Replaces each unused data directory inside the cluster directory by one under the data root. It
+   * deletes before it formats, so that a crash cannot leave two directories that claim to be new.
+   */
+  static void moveUnusedData(ClusterDirectory directory, List<Principal> replicas)
+      throws IOException {
+    ByteString clusterId = directory.getConfig().clusterId();
+    for (Principal replica : listUnmovedReplicas(directory, replicas)) {
+      Path source = getDefaultDataDirectory(directory, replica);
+      try (DataDirectory data = DataDirectory.open(source, clusterId, replica)) {
+        if (!data.isNew()) {
+          throw new IOException(
+              source
+                  + " has been used; stop "
+                  + replica
+                  + " and move it to "
+                  + directory.getDataRoot()
+                  + " with mv");
+        }
+      }
+      try (Stream<Path> files = Files.walk(source)) {
+        for (Path file : files.toList().reversed()) {
+          Files.delete(file);
+        }
+      }
+      DataDirectory.format(directory.getDataDirectory(replica), clusterId, replica);
+    }
+  }
+
+  /** Returns the replicas that have data in the cluster directory but none under the data root. */
+  static List<Principal> listUnmovedReplicas(ClusterDirectory directory, List<Principal> members) {
+    return members.stream()
+        .filter(
+            member ->
+                member.role() == Principal.Role.REPLICA
+                    && Files.exists(getDefaultDataDirectory(directory, member))
+                    && !Files.exists(directory.getDataDirectory(member)))
+        .toList();
+  }
+
+  private static Path getDefaultDataDirectory(ClusterDirectory directory, Principal replica) {
+    return ClusterDirectory.ofConfig(directory.getRoot(), directory.getConfig())
+        .getDataDirectory(replica);
+  }
+
+  private static void formatReplicas(ClusterDirectory directory, Collection<Principal> members)
+      throws IOException {
+    for (Principal member : members) {
+      if (member.role() == Principal.Role.REPLICA) {
+        DataDirectory.format(
+            directory.getDataDirectory(member), directory.getConfig().clusterId(), member);
+      }
+    }
+  }
+
+  private static void checkEmpty(Path root) throws IOException {
+    for (Path entry :
+        List.of(
+            ClusterDirectory.getClusterFile(root),
+            root.resolve("keys"),
+            root.resolve("data"),
+            getBundleRoot(root))) {
+      if (Files.exists(entry)) {
+        throw new IOException(entry + " already exists; init never overwrites a cluster");
+      }
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package dev.fenceline.cli.cluster;
+
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.ClusterGenerator;
+import dev.fenceline.protocol.config.ClusterLayout;
+import dev.fenceline.protocol.config.Setting;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "init",
+    sortOptions = false,
+    description = "Write a cluster file, keys and formatted data directories.")
+final class InitCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Option(
+      names = "--directory",
+      required = true,
+      paramLabel = "D",
+      description = "Where to create the cluster.")
+  Path root;
+
+  @Option(
+      names = "--groups",
+      required = true,
+      paramLabel = "N",
+      description = "The number of groups, each of 7 replicas.")
+  int groupCount;
+
+  @Option(
+      names = "--terminals",
+      required = true,
+      paramLabel = "N",
+      description = "The number of terminals, named T01, T02 and so on.")
+  int terminalCount;
+
+  @Option(
+      names = "--coordinators",
+      required = true,
+      paramLabel = "N",
+      description = "The number of coordinators.")
+  int coordinatorCount;
+
+  @Option(
+      names = "--consumers",
+      paramLabel = "N",
+      description = "The number of ledger shards. Default: one for each ledger host, or 1.")
+  @Nullable Integer consumerCount;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description = "The first port on each host. Default: ${DEFAULT-VALUE}.")
+  int basePort = 7000;
+
+  @Option(
+      names = "--hosts",
+      paramLabel = "FILE",
+      description =
+          "A host list, with lines `HOST [replica|coordinator|ledger]...`. Each host gets a bundle in D/hosts with only its own private keys. Default: everything on loopback.")
+  @Nullable Path hostFile;
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "Override a setting; see docs/configuration.md. Repeatable.")
+  Map<String, Long> settingValues = new LinkedHashMap<>();
+
+  @Option(
+      names = "--grant",
+      paramLabel = "INDEX=T01,T02",
+      description = "Limit a coordinator to these terminals. Default: all. Repeatable.")
+  Map<Integer, String> grants = new LinkedHashMap<>();
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterGenerator generator;
+    try {
+      Map<Setting, Long> settings = new EnumMap<>(Setting.class);
+      settingValues.forEach((key, value) -> settings.put(Setting.parseKey(key), value));
+      generator = new ClusterGenerator(createLayout(), settings);
+    } catch (IllegalArgumentException exception) {
+      throw new ParameterException(spec.commandLine(), exception.getMessage(), exception);
+    }
+    ClusterDirectory directory =
+        hostFile == null
+            ? ClusterInitializer.writeLocalCluster(root, generator)
+            : ClusterInitializer.writeDistributedCluster(root, generator);
+    var output = spec.commandLine().getOut();
+    output.printf(
+        "Created %s: groups=%d, replicas=%d, terminals=%d, coordinators=%d.%n",
+        directory.getClusterFile(),
+        groupCount,
+        groupCount * Quorums.GROUP_SIZE,
+        terminalCount,
+        coordinatorCount);
+    if (hostFile != null) {
+      output.printf(
+          "Copy each directory in %s to its host, and run `fenceline cluster start` on it there.%n",
+          ClusterInitializer.getBundleRoot(directory.getRoot()));
+    }
+    return 0;
+  }
+
+  private ClusterLayout createLayout() throws IOException {
+    HostList hosts = hostFile == null ? null : HostList.readFile(hostFile);
+    int ledgerHostCount = hosts == null ? 0 : Math.min(hosts.ledgerHosts().size(), groupCount);
+    var size =
+        new ClusterLayout.Size(
+            groupCount,
+            terminalCount,
+            coordinatorCount,
+            Objects.requireNonNullElse(consumerCount, Math.max(1, ledgerHostCount)));
+    ClusterLayout layout =
+        ClusterLayout.create(
+            size,
+            basePort,
+            hosts == null
+                ? principal -> ClusterLayout.LOOPBACK_HOST
+                : hosts.placeMembers(groupCount));
+    for (var grant : grants.entrySet()) {
+      layout =
+          layout.withGrants(
+              Principal.ofCoordinator(grant.getKey()), List.of(grant.getValue().split(",", -1)));
+    }
+    return layout;
+  }
+}

@@ -1,0 +1,298 @@
+package dev.fenceline.cli.cluster;
+
+import dev.fenceline.cli.ProcessFile;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Principal.Role;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.ClusterGenerator;
+import dev.fenceline.protocol.config.ClusterLayout;
+import dev.fenceline.protocol.config.Setting;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The processes of a cluster directory on this host. A replica's process is named by its principal,
+ * a ledger shard's by its consumer and a gateway's by its coordinator.
+ */
+public final class LocalCluster implements AutoCloseable {
+  public static final Duration DEFAULT_START_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration STATUS_TIMEOUT = Duration.ofMillis(1_500);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final int LOG_TAIL_LINES = 10;
+
+  private final ClusterDirectory directory;
+  private final ProcessLauncher launcher;
+  private final ClusterMonitor monitor;
+  private final boolean isDetached;
+  private final Map<Principal, Process> children = new ConcurrentHashMap<>();
+
+  /** The processes that it starts end with {@link #close}, or when this JVM exits. */
+  public LocalCluster(ClusterDirectory directory) {
+    this(directory, false);
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> children.values().forEach(Process::destroyForcibly)));
+  }
+
+  private LocalCluster(ClusterDirectory directory, boolean isDetached) {
+    this.directory = directory;
+    this.isDetached = isDetached;
+    launcher = new ProcessLauncher(directory, isDetached);
+    monitor = new ClusterMonitor(directory);
+  }
+
+  /** Returns a cluster whose processes outlive {@link #close} and this JVM. */
+  public static LocalCluster openDetached(ClusterDirectory directory) {
+    return new LocalCluster(directory, true);
+  }
+
+  /** Creates a cluster with one ledger shard, on free loopback ports. It starts nothing. */
+  public static LocalCluster initialize(
+      Path root,
+      int groupCount,
+      int terminalCount,
+      int coordinatorCount,
+      Map<Setting, Long> settings)
+      throws IOException {
+    int basePort = FreePorts.findRange(2 * (groupCount * Quorums.GROUP_SIZE + 1) + 1);
+    return initialize(
+        root,
+        ClusterLayout.createLocal(groupCount, terminalCount, coordinatorCount, 1, basePort),
+        settings);
+  }
+
+  public static LocalCluster initialize(
+      Path root, ClusterLayout layout, Map<Setting, Long> settings) throws IOException {
+    return new LocalCluster(
+        ClusterInitializer.writeLocalCluster(root, new ClusterGenerator(layout, settings)));
+  }
+
+  /**
+   * Returns the loopback address on which the gateway of {@code coordinator} listens by default.
+   */
+  public static String getGatewayHost(ClusterConfig config, Principal coordinator) {
+    String host = config.getMember(coordinator).host();
+    return host.matches("127(\\.\\d+){3}") ? host : ClusterLayout.LOOPBACK_HOST;
+  }
+
+  public ClusterDirectory getDirectory() {
+    return directory;
+  }
+
+  /** Returns the members that have a process and whose keys are in the directory. */
+  public List<Principal> listMembers() {
+    ClusterConfig config = directory.getConfig();
+    return Stream.of(Role.REPLICA, Role.CONSUMER, Role.COORDINATOR)
+        .flatMap(role -> config.getPrincipals(role).stream())
+        .filter(member -> config.getMember(member).port() != 0 && directory.hasKeys(member))
+        .filter(member -> member.role() != Role.COORDINATOR)
+        .toList();
+  }
+
+  /** Starts every process that is not running, and waits until all are ready. */
+  public void start() throws IOException, InterruptedException {
+    start(listMembers());
+  }
+
+  /** Like {@link #start}, but without a gateway, which costs a JVM. */
+  public void startWithoutGateway() throws IOException, InterruptedException {
+    start(listMembers().stream().filter(member -> member.role() != Role.COORDINATOR).toList());
+  }
+
+  public void start(List<Principal> members) throws IOException, InterruptedException {
+    for (Principal member : members) {
+      startMember(member);
+    }
+    waitUntilReady(members, member -> true, DEFAULT_START_TIMEOUT);
+  }
+
+  /** Starts {@code member} unless it is running, without waiting. Returns whether it did. */
+  public boolean startMember(Principal member) throws IOException {
+    return startMember(member, launcher.getArguments(member));
+  }
+
+  /** Runs other {@code fenceline} arguments as {@code member}, such as a faulty test replica. */
+  public boolean startMember(Principal member, List<String> arguments) throws IOException {
+    if (getProcess(member).isPresent()) {
+      return false;
+    }
+    children.put(member, launcher.startProcess(member, arguments));
+    return true;
+  }
+
+  /** Stops {@code member} if it is running, starts it and waits until it is ready. */
+  public void restartMember(Principal member) throws IOException, InterruptedException {
+    stopMember(member);
+    start(List.of(member));
+  }
+
+  /** Sends SIGKILL and waits for the exit. */
+  public void killMember(Principal member) throws InterruptedException {
+    kill(List.of(member));
+  }
+
+  /** Sends SIGKILL to all of {@code members} first, and then waits for their exits. */
+  public void kill(List<Principal> members) throws InterruptedException {
+    endProcesses(members, Duration.ZERO);
+  }
+
+  /** Sends SIGTERM, on which a leader hands over, and waits for the exit. */
+  public void stopMember(Principal member) throws InterruptedException {
+    stop(List.of(member));
+  }
+
+  public void stop() throws InterruptedException {
+    stop(listMembers());
+  }
+
+  /** Sends SIGTERM, and SIGKILL to any process that remains after 20 seconds. */
+  public void stop(List<Principal> members) throws InterruptedException {
+    endProcesses(members, STOP_TIMEOUT);
+  }
+
+  /** Returns the running process of {@code member}, whoever started it. */
+  public Optional<ProcessHandle> getProcess(Principal member) {
+    Process child = children.get(member);
+    return child != null && child.isAlive()
+        ? Optional.of(child.toHandle())
+        : ProcessFile.findProcess(directory, member);
+  }
+
+  /** Returns a report for each replica, ordered by group and index. */
+  public List<ReplicaReport> getStatus() {
+    return monitor.readReports(monitor.listReplicas(), STATUS_TIMEOUT);
+  }
+
+  /** Returns the active replica of {@code group} that leads the highest epoch, if there is one. */
+  public Optional<Principal> findLeader(int group) {
+    List<Principal> replicas =
+        monitor.listReplicas().stream().filter(replica -> replica.isReplicaOf(group)).toList();
+    return monitor.readReports(replicas, STATUS_TIMEOUT).stream()
+        .filter(report -> report.isLeader() && report.getState() == ReplicaReport.State.ACTIVE)
+        .max(Comparator.comparingLong(report -> report.status().orElseThrow().getEpoch()))
+        .map(ReplicaReport::replica);
+  }
+
+  /**
+   * Waits until each of {@code members} answers, and is {@code ACTIVE} if it is a replica that
+   * satisfies {@code mustBeActive}.
+   *
+   * @throws IOException on timeout, or with the end of its log if a process exits
+   */
+  public void waitUntilReady(
+      List<Principal> members, Predicate<Principal> mustBeActive, Duration timeout)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    Set<Principal> pending = new LinkedHashSet<>(members);
+    while (true) {
+      List<Principal> registered = new ArrayList<>();
+      for (Principal member : pending) {
+        if (ProcessFile.findProcess(directory, member).isPresent()) {
+          registered.add(member);
+        } else if (getProcess(member).isEmpty()) {
+          throw new IOException(member + " is not running. " + describeLog(member));
+        }
+      }
+      listReadyMembers(registered, mustBeActive).forEach(pending::remove);
+      if (pending.isEmpty()) {
+        return;
+      }
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IOException(
+            "not ready after %d s: %s. %s"
+                .formatted(timeout.toSeconds(), pending, describeLog(pending.iterator().next())));
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /** Kills the processes that this object started, unless it is detached. */
+  @Override
+  public void close() {
+    monitor.close();
+    if (!isDetached) {
+      children.values().forEach(Process::destroyForcibly);
+      children.values().forEach(child -> child.onExit().join());
+    }
+  }
+
+  private List<Principal> listReadyMembers(
+      List<Principal> members, Predicate<Principal> mustBeActive) {
+    List<Principal> replicas =
+        members.stream().filter(member -> member.role() == Role.REPLICA).toList();
+    return Stream.concat(
+            monitor.readReports(replicas, STATUS_TIMEOUT).stream()
+                .filter(
+                    report ->
+                        mustBeActive.test(report.replica())
+                            ? report.getState() == ReplicaReport.State.ACTIVE
+                            : report.status().isPresent())
+                .map(ReplicaReport::replica),
+            members.stream().filter(member -> member.role() != Role.REPLICA && isListening(member)))
+        .toList();
+  }
+
+  private boolean isListening(Principal member) {
+    ClusterConfig.Member address = directory.getConfig().getMember(member);
+    String host =
+        member.role() == Role.COORDINATOR
+            ? getGatewayHost(directory.getConfig(), member)
+            : address.host();
+    try (var socket = new Socket()) {
+      socket.connect(new InetSocketAddress(host, address.port()), (int) STATUS_TIMEOUT.toMillis());
+      return true;
+    } catch (IOException exception) {
+      return false;
+    }
+  }
+
+  private void endProcesses(List<Principal> members, Duration gracePeriod)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + gracePeriod.toNanos();
+    if (gracePeriod.isPositive()) {
+      listProcesses(members).forEach(ProcessHandle::destroy);
+    }
+    for (var remaining = listProcesses(members);
+        !remaining.isEmpty();
+        remaining = listProcesses(members)) {
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        remaining.forEach(ProcessHandle::destroyForcibly);
+      }
+      Thread.sleep(10);
+    }
+  }
+
+  private List<ProcessHandle> listProcesses(List<Principal> members) {
+    return members.stream().flatMap(member -> getProcess(member).stream()).toList();
+  }
+
+  private String describeLog(Principal member) throws IOException {
+    Path file = directory.getLogFile(member);
+    if (!Files.exists(file)) {
+      return "It has no log.";
+    }
+    List<String> lines =
+        new String(Files.readAllBytes(file), StandardCharsets.UTF_8).lines().toList();
+    return file
+        + " ends with:\n  "
+        + String.join(
+            "\n  ", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size()));
+  }
+}

@@ -1,0 +1,108 @@
+package dev.fenceline.cli.cluster;
+
+import dev.fenceline.cli.DirectoryOption;
+import dev.fenceline.cli.Main;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Starts a member's JVM with this JVM's class path and the option files in bin/jvm. */
+final class ProcessLauncher {
+  private static final List<String> OPTION_VARIABLES =
+      List.of("FENCELINE_JAVA_OPTIONS", "FENCELINE_SERVER_JAVA_OPTIONS");
+  private static final Pattern WHITESPACE = Pattern.compile("\\s+");
+
+  private final ClusterDirectory directory;
+  private final boolean isDetached;
+
+  /** A detached process gets its own session, so that it outlives this one's terminal. */
+  ProcessLauncher(ClusterDirectory directory, boolean isDetached) {
+    this.directory = directory;
+    this.isDetached = isDetached;
+  }
+
+  /** Returns the {@code fenceline} arguments that run {@code member}. */
+  List<String> getArguments(Principal member) {
+    String root = directory.getRoot().toString();
+    String index = Integer.toString(member.index());
+    return switch (member.role()) {
+      case REPLICA ->
+          List.of(
+              "replica",
+              "--directory",
+              root,
+              "--group",
+              Integer.toString(member.group()),
+              "--index",
+              index);
+      case CONSUMER -> List.of("ledger", "--directory", root, "--index", index);
+      case COORDINATOR -> List.of("gateway", "--directory", root, "--coordinator", index);
+      case OPERATOR -> throw new IllegalArgumentException("the operator has no process");
+    };
+  }
+
+  Process startProcess(Principal member, List<String> arguments) throws IOException {
+    List<String> command = new ArrayList<>();
+    if (isDetached) {
+      command.add("setsid");
+    }
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(getJvmOptions(member));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
+    command.addAll(arguments);
+    Files.createDirectories(directory.getLogRoot());
+    var builder =
+        new ProcessBuilder(command)
+            .redirectInput(new File("/dev/null"))
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(directory.getLogFile(member).toFile()));
+    builder
+        .environment()
+        .put(DirectoryOption.DATA_ROOT_VARIABLE, directory.getDataRoot().toString());
+    builder.environment().put(DirectoryOption.LOG_ROOT_VARIABLE, directory.getLogRoot().toString());
+    // Each further glibc arena retains freed memory.
+    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+    return builder.start();
+  }
+
+  private static List<String> getJvmOptions(Principal member) throws IOException {
+    Path optionDirectory = findOptionDirectory();
+    List<String> options = new ArrayList<>();
+    options.add("@" + optionDirectory.resolve("common.options"));
+    options.add("@" + optionDirectory.resolve("server.options"));
+    if (member.role() == Principal.Role.CONSUMER) {
+      options.add("@" + optionDirectory.resolve("ledger.options"));
+    }
+    for (String variable : OPTION_VARIABLES) {
+      WHITESPACE
+          .splitAsStream(System.getenv().getOrDefault(variable, ""))
+          .filter(option -> !option.isEmpty())
+          .forEach(options::add);
+    }
+    return options;
+  }
+
+  /** Finds bin/jvm above this class's jar, in a checkout or in an unpacked release. */
+  private static Path findOptionDirectory() throws IOException {
+    Path location;
+    try {
+      location = Path.of(Main.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+    } catch (URISyntaxException exception) {
+      throw new IOException(exception);
+    }
+    for (Path parent = location.getParent(); parent != null; parent = parent.getParent()) {
+      if (Files.isDirectory(parent.resolve("bin/jvm"))) {
+        return parent.resolve("bin/jvm");
+      }
+    }
+    throw new IOException("no parent directory of " + location + " contains bin/jvm");
+  }
+}

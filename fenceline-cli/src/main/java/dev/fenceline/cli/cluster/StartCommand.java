@@ -1,0 +1,91 @@
+package dev.fenceline.cli.cluster;
+
+import dev.fenceline.cli.DirectoryOption;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "start",
+    description = "Start every local process that is not running, and wait until all are ready.")
+final class StartCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+  @Mixin DirectoryOption directoryOption;
+  @Mixin MemberSelection selection;
+
+  @Option(names = "--no-gateway", description = "Do not start a gateway.")
+  boolean skipsGateway;
+
+  @Option(
+      names = "--move-data",
+      description =
+          "At the cluster's first start, move the unused data directories to the data root.")
+  boolean movesData;
+
+  @Option(
+      names = "--wait-active",
+      description =
+          "Wait for ACTIVE even if a replica needs peers that this command does not start.")
+  boolean waitsForActive;
+
+  @Option(
+      names = "--timeout-seconds",
+      paramLabel = "S",
+      description = "How long to wait. Default: ${DEFAULT-VALUE}.")
+  long timeoutSeconds = LocalCluster.DEFAULT_START_TIMEOUT.toSeconds();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterDirectory directory = directoryOption.open();
+    try (LocalCluster cluster = LocalCluster.openDetached(directory)) {
+      List<Principal> members =
+          selection.selectMembers(cluster).stream()
+              .filter(member -> !skipsGateway || member.role() != Principal.Role.COORDINATOR)
+              .toList();
+      prepareData(directory, members);
+      int startedCount = 0;
+      for (Principal member : members) {
+        startedCount += cluster.startMember(member) ? 1 : 0;
+      }
+      spec.commandLine()
+          .getErr()
+          .printf(
+              "Started %d of %d processes; waiting until they are ready. Logs are in %s.%n",
+              startedCount, members.size(), directory.getLogRoot());
+      List<Principal> running =
+          cluster.listMembers().stream()
+              .filter(member -> cluster.getProcess(member).isPresent())
+              .toList();
+      cluster.waitUntilReady(
+          members,
+          replica ->
+              waitsForActive
+                  || running.stream().filter(member -> member.isReplicaOf(replica.group())).count()
+                      == Quorums.GROUP_SIZE,
+          Duration.ofSeconds(timeoutSeconds));
+      new StatusPrinter(cluster).printStatus(spec.commandLine().getOut(), selection.isJson);
+    }
+    return 0;
+  }
+
+  private void prepareData(ClusterDirectory directory, List<Principal> members) throws IOException {
+    if (movesData) {
+      ClusterInitializer.moveUnusedData(directory, members);
+    }
+    List<Principal> unmoved = ClusterInitializer.listUnmovedReplicas(directory, members);
+    if (!unmoved.isEmpty()) {
+      throw new IOException(
+          "%s does not exist. At the cluster's first start, pass --move-data. To replace a lost disk, create it as an empty directory."
+              .formatted(directory.getDataDirectory(unmoved.getFirst())));
+    }
+  }
+}

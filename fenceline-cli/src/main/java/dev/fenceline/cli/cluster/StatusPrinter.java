@@ -1,0 +1,164 @@
+package dev.fenceline.cli.cluster;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Principal.Role;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.wire.ReplicaStatus;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Prints a cluster's status as a table or as JSON. */
+final class StatusPrinter {
+  private static final String ROW_FORMAT = "%-15s %-11s %-9s %6s %10s %12s %8s  %s%n";
+
+  private final LocalCluster cluster;
+  private final ClusterDirectory directory;
+  private final List<ReplicaReport> reports;
+
+  StatusPrinter(LocalCluster cluster) {
+    this.cluster = cluster;
+    directory = cluster.getDirectory();
+    reports = cluster.getStatus();
+  }
+
+  void printStatus(PrintWriter output, boolean isJson) {
+    if (isJson) {
+      output.println(formatJson().toPrettyString());
+    } else {
+      printTable(output);
+    }
+  }
+
+  private ObjectNode formatJson() {
+    ObjectNode json = JsonNodeFactory.instance.objectNode();
+    Optional<Principal> gateway = listMembers(Role.COORDINATOR).stream().findFirst();
+    json.put("gateway_url", gateway.map(this::getGatewayUrl).orElse(null));
+    json.put(
+        "gateway_token_file",
+        gateway.map(member -> directory.getGatewayTokenFile(member).toString()).orElse(null));
+    json.put(
+        "gateway_pid",
+        gateway.map(member -> boxPid(ClusterMonitor.findPid(directory, member))).orElse(null));
+    ArrayNode replicas = json.putArray("replicas");
+    for (ReplicaReport report : reports) {
+      ReplicaStatus status = report.status().orElse(ReplicaStatus.getDefaultInstance());
+      ObjectNode replica =
+          replicas
+              .addObject()
+              .put("group", report.replica().group())
+              .put("index", report.replica().index())
+              .put("pid", boxPid(report.pid()))
+              .put("state", report.getState().name())
+              .put("epoch", status.getEpoch())
+              .put("is_leader", status.getIsLeader())
+              .put("committed_sequence", status.getCommittedSequence())
+              .put("provisional_entry_count", status.getProvisionalEntryCount());
+      putLocation(replica, report.replica());
+    }
+    ArrayNode ledgers = json.putArray("ledgers");
+    for (Principal ledger : listMembers(Role.CONSUMER)) {
+      putLocation(
+          ledgers
+              .addObject()
+              .put("index", ledger.index())
+              .put("pid", boxPid(ClusterMonitor.findPid(directory, ledger))),
+          ledger);
+    }
+    return json;
+  }
+
+  private void putLocation(ObjectNode json, Principal principal) {
+    ClusterConfig.Member member = directory.getConfig().getMember(principal);
+    json.put("data_directory", directory.getDataDirectory(principal).toString())
+        .put("log_file", directory.getLogFile(principal).toString())
+        .put("host", member.host())
+        .put("port", member.port())
+        .put("metrics_port", member.metricsPort());
+  }
+
+  private void printTable(PrintWriter output) {
+    output.printf(
+        ROW_FORMAT,
+        "MEMBER",
+        "STATE",
+        "ROLE",
+        "EPOCH",
+        "COMMITTED",
+        "PROVISIONAL",
+        "PID",
+        "ADDRESS");
+    for (ReplicaReport report : reports) {
+      output.printf(
+          ROW_FORMAT,
+          report.replica(),
+          report.getState(),
+          formatField(report, status -> status.getIsLeader() ? "leader" : "follower"),
+          formatField(report, ReplicaStatus::getEpoch),
+          formatField(report, ReplicaStatus::getCommittedSequence),
+          formatField(report, ReplicaStatus::getProvisionalEntryCount),
+          formatPid(report.pid()),
+          getAddress(report.replica()));
+    }
+    if (Files.isDirectory(ClusterInitializer.getBundleRoot(directory.getRoot()))) {
+      return;
+    }
+    listMembers(Role.CONSUMER)
+        .forEach(ledger -> printService(output, ledger, "ledger", getAddress(ledger)));
+    for (Principal gateway : listMembers(Role.COORDINATOR)) {
+      printService(output, gateway, "gateway", getGatewayUrl(gateway));
+      output.println("The gateway's token is in " + directory.getGatewayTokenFile(gateway));
+    }
+  }
+
+  private void printService(PrintWriter output, Principal member, String role, String address) {
+    OptionalLong pid = ClusterMonitor.findPid(directory, member);
+    output.printf(
+        ROW_FORMAT,
+        member,
+        pid.isPresent() ? "RUNNING" : "DOWN",
+        role,
+        "-",
+        "-",
+        "-",
+        formatPid(pid),
+        address);
+  }
+
+  private List<Principal> listMembers(Role role) {
+    return cluster.listMembers().stream().filter(member -> member.role() == role).toList();
+  }
+
+  private String getAddress(Principal principal) {
+    ClusterConfig.Member member = directory.getConfig().getMember(principal);
+    return member.host() + ":" + member.port();
+  }
+
+  private String getGatewayUrl(Principal coordinator) {
+    return "http://"
+        + LocalCluster.getGatewayHost(directory.getConfig(), coordinator)
+        + ":"
+        + directory.getConfig().getMember(coordinator).port();
+  }
+
+  private static Object formatField(ReplicaReport report, Function<ReplicaStatus, Object> getter) {
+    return report.status().map(getter).orElse("-");
+  }
+
+  private static String formatPid(OptionalLong pid) {
+    return Objects.toString(boxPid(pid), "-");
+  }
+
+  private static @Nullable Long boxPid(OptionalLong pid) {
+    return pid.isPresent() ? pid.getAsLong() : null;
+  }
+}
