@@ -17,6 +17,27 @@ public enum Setting {
   PROVISIONAL_TOTAL_BYTES(384 << 20, 64 << 10, 1L << 40),
 
   // Agreement.
+  /** The silence after which a leader is suspected. Slow hosts and networks extend it. */
+  LEADER_TIMEOUT_MS(350, 35, 60_000),
+  MAX_LEADER_TIMEOUT_MS(8_000, 35, 600_000),
+  /** How long a replica that has just started waits for a first message from the leader. */
+  LEADER_STARTUP_GRACE_MS(10_000, 0, 600_000),
+  /** A leader whose blocks persistently take this much longer than expected is suspected. */
+  SLOW_LEADER_MARGIN_MS(100, 10, 600_000),
+  /** The mean interval between a leader's rounds under load. Raise it on one-core hosts. */
+  MIN_ROUND_INTERVAL_US(2_000, 0, 100_000),
+  /** How long a commit proof waits for a round that can carry it to the followers. */
+  COMMIT_PROOF_DELAY_US(2_000, 0, 50_000),
+  /** The most blocks without a prepare certificate that a saturated leader has in flight. */
+  PIPELINE_DEPTH(2, 1, 6),
+  /** The size of the blocks before the last checkpoint that stay in the log for lagging peers. */
+  RETAINED_LOG_BYTES(128 << 20, 0, 1L << 36),
+  /**
+   * 1 sends votes to all replicas, which saves a message delay per phase. It is off because a
+   * follower then handles 6 times as many messages. Turn it on where cores are plentiful and round
+   * trips are long. See journal/vote-topology.md.
+   */
+  ALL_TO_ALL_VOTES(0, 0, 1),
 
   // Storage.
   STATE_CACHE_BYTES(128 << 20, 1 << 20, 1L << 40),

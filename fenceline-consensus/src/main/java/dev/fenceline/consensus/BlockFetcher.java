@@ -1,0 +1,243 @@
+package dev.fenceline.consensus;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.wire.BlockData;
+import dev.fenceline.protocol.wire.BlockPage;
+import dev.fenceline.protocol.wire.ConsensusMessage;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches certified blocks from the peers that claim to be ahead. Every page is verified against a
+ * certificate before it is used. The source is the peer with the lowest time per block so far.
+ */
+final class BlockFetcher {
+  private static final class Source {
+    final Peer peer;
+    long nanosPerBlock;
+
+    /** The number of the failure that was its latest result, or 0 after a success. */
+    long failureNumber;
+
+    long requestedSequence;
+    long requestNanos;
+    long requestActiveNanos;
+    boolean isCoolingDown;
+
+    Source(Peer peer) {
+      this.peer = peer;
+    }
+  }
+
+  private static final Comparator<Source> PREFERENCE =
+      Comparator.<Source>comparingLong(source -> source.failureNumber)
+          .thenComparingLong(source -> source.nanosPerBlock);
+
+  private final NodeContext context;
+  private final CertificateInbox inbox;
+  private final List<Source> sources;
+  private long failureCount;
+
+  /** The last block of a page whose certificate is for a later block. */
+  private @Nullable ChainBlock cursor;
+
+  /** The source to ask again on the next tick, in case the leader is leaving this replica out. */
+  private @Nullable Source polledSource;
+
+  private boolean isSnapshotOffered;
+
+  BlockFetcher(NodeContext context, CertificateInbox inbox) {
+    this.context = context;
+    this.inbox = inbox;
+    sources = context.peers.stream().map(Source::new).toList();
+  }
+
+  /** Signals that the leader's proposals extend the chain again. */
+  void stopPolling() {
+    polledSource = null;
+  }
+
+  /**
+   * Requests a page if a peer is ahead and no reply is expected.
+   *
+   * @param isUrgent false to ignore a recent claim, whose blocks are probably on their way
+   */
+  void requestPage(boolean isUrgent) {
+    Source best = null;
+    for (Source source : sources) {
+      if (source.requestedSequence != 0 && source.failureNumber == 0) {
+        return;
+      }
+      if (isCandidate(source, isUrgent) && (best == null || PREFERENCE.compare(source, best) < 0)) {
+        best = source;
+      }
+    }
+    if (isSnapshotOffered && (best == null || best.failureNumber > 0)) {
+      isSnapshotOffered = false;
+      context.application.requestSnapshot();
+    }
+    if (best != null) {
+      sendRequest(best);
+    }
+  }
+
+  void onTick() {
+    for (Source source : sources) {
+      source.isCoolingDown = false;
+      long waitNanos = context.timeouts.getActiveNanos() - source.requestActiveNanos;
+      if (source.requestedSequence != 0
+          && (waitNanos > context.timeouts.getFetchTimeoutNanos()
+              || !source.peer.connection.isConnected())) {
+        source.requestedSequence = 0;
+        recordFailure(source);
+      }
+    }
+    if (polledSource != null
+        && sources.stream().allMatch(source -> source.requestedSequence == 0)) {
+      sendRequest(polledSource);
+      polledSource = null;
+    }
+  }
+
+  /** Adds a page's blocks to the chain, and returns whether it advanced. */
+  boolean onPage(Peer peer, ConsensusMessage message) throws InvalidMessageException {
+    Source source = sources.get(context.peers.indexOf(peer));
+    BlockPage page = message.getPage();
+    // A page that comes after its timeout is still used: the network may be slower than assumed.
+    if (source.requestedSequence == page.getFromSequence()) {
+      source.requestedSequence = 0;
+    }
+    long elapsedNanos = context.getNowNanos() - source.requestNanos;
+    boolean hasAdvanced = false;
+    try {
+      hasAdvanced = page.getBlocksCount() > 0 && applyPage(page);
+      if (page.getIsDiscarded()) {
+        checkSnapshotOffer(message);
+      }
+    } finally {
+      if (hasAdvanced) {
+        source.failureNumber = 0;
+        source.nanosPerBlock = 1 + elapsedNanos / page.getBlocksCount();
+        polledSource = source;
+        isSnapshotOffered = false;
+      } else {
+        recordFailure(source);
+      }
+    }
+    return hasAdvanced;
+  }
+
+  private boolean isCandidate(Source source, boolean isUrgent) {
+    Peer peer = source.peer;
+    return source.requestedSequence == 0
+        && !source.isCoolingDown
+        && peer.penaltyTicks == 0
+        && (isUrgent || peer.claimAgeTicks > 1)
+        && (isMissing(peer.claimedProof) || isMissing(peer.claimedPrepared))
+        && peer.connection.isConnected();
+  }
+
+  private boolean isMissing(@Nullable BlockCertificate certificate) {
+    return certificate != null
+        && certificate.rank().sequence() > context.chain.getCommitted().getSequence()
+        && inbox.isUseful(certificate);
+  }
+
+  private void sendRequest(Source source) {
+    ChainBlock highest = context.chain.getHighest();
+    BlockCertificate claim =
+        source.peer.claimedPrepared != null
+            ? source.peer.claimedPrepared
+            : source.peer.claimedProof;
+    // The certified blocks of one epoch form one chain.
+    boolean isOnSameChain = claim != null && claim.rank().epoch() == highest.rank.epoch();
+    ChainBlock start = isOnSameChain ? highest : context.chain.getCommitted();
+    if (cursor != null
+        && context.chain.containsBlock(cursor)
+        && cursor.getSequence() > start.getSequence()) {
+      start = cursor;
+    }
+    source.requestedSequence = start.getSequence() + 1;
+    source.requestNanos = context.getNowNanos();
+    source.requestActiveNanos = context.timeouts.getActiveNanos();
+    source.peer.send(
+        ConsensusMessage.newBuilder()
+            .setEpoch(context.getEpoch())
+            .setRequestedPageSequence(source.requestedSequence));
+  }
+
+  private void recordFailure(Source source) {
+    source.failureNumber = ++failureCount;
+    source.isCoolingDown = true;
+  }
+
+  private void checkSnapshotOffer(ConsensusMessage message) throws InvalidMessageException {
+    if (message.hasCommitProof()) {
+      BlockCertificate proof = BlockCertificate.parseCommitted(message.getCommitProof());
+      if (isMissing(proof)
+          && message.getPage().getFromSequence() > context.chain.getCommitted().getSequence()) {
+        context.signatures.verifyCertificate(proof);
+        isSnapshotOffered = true;
+      }
+    }
+  }
+
+  private boolean applyPage(BlockPage page) throws InvalidMessageException {
+    BlockCertificate certificate =
+        page.hasCommitProof()
+            ? BlockCertificate.parseCommitted(page.getCommitProof())
+            : BlockCertificate.parsePrepared(page.getPrepareCertificate());
+    long distance = certificate.rank().sequence() - context.chain.getCommitted().getSequence();
+    if (!isMissing(certificate) || distance > BlockServer.MAX_LINK_LENGTH) {
+      return false;
+    }
+    List<HashedBlock> blocks = verifyPage(page, certificate);
+    ChainBlock tip = null;
+    for (int index = 0; index < blocks.size(); index++) {
+      HashedBlock hashed = blocks.get(index);
+      ChainBlock parent = context.chain.findBlock(hashed.block().getParentHash());
+      tip = context.chain.findBlock(hashed.hash());
+      if (tip == null && parent != null) {
+        Application.Content content = context.validateTrustedBlock(hashed, page.getBlocks(index));
+        tip = context.chain.appendBlock(parent, hashed, content);
+      }
+    }
+    boolean isRepeated = tip != null && tip.equals(cursor);
+    cursor = page.getLinkDigestsCount() > 0 ? tip : null;
+    if (tip != null && cursor == null) {
+      context.chain.applyCertificate(tip, certificate);
+    }
+    return tip != null && (cursor == null || !isRepeated);
+  }
+
+  private List<HashedBlock> verifyPage(BlockPage page, BlockCertificate certificate)
+      throws InvalidMessageException {
+    if (page.getBlocksCount() > BlockServer.MAX_PAGE_BLOCKS
+        || page.getLinkDigestsCount() > BlockServer.MAX_LINK_LENGTH) {
+      throw new InvalidMessageException("the page has too many blocks or link digests");
+    }
+    List<HashedBlock> blocks = new ArrayList<>();
+    for (BlockData data : page.getBlocksList()) {
+      HashedBlock hashed = HashedBlock.parseBlock(data.getBlock());
+      if (!blocks.isEmpty() && !hashed.block().getParentHash().equals(blocks.getLast().hash())) {
+        throw new InvalidMessageException("the page's blocks do not form a chain");
+      }
+      blocks.add(hashed);
+    }
+    ByteString hash = blocks.getLast().hash();
+    for (ByteString digest : page.getLinkDigestsList()) {
+      if (digest.size() != Digests.SIZE) {
+        throw new InvalidMessageException("link digest size=" + digest.size());
+      }
+      hash = ConsensusEncoding.computeBlockHash(hash, digest);
+    }
+    if (!hash.equals(certificate.hash())) {
+      throw new InvalidMessageException("the page's blocks do not lead to its certificate");
+    }
+    context.signatures.verifyCertificate(certificate);
+    return blocks;
+  }
+}

@@ -1,0 +1,350 @@
+package dev.fenceline.consensus;
+
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.ConsensusMessage;
+import dev.fenceline.protocol.wire.EpochProof;
+import dev.fenceline.protocol.wire.Receipt;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica's agreement: two voting phases under a stable leader per epoch. This class dispatches
+ * events to the parts and changes epochs. The protocol is described in docs/agreement.md.
+ */
+public final class ConsensusNode implements Consensus {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ConsensusNode.class);
+
+  /** How long a peer is ignored after an invalid message, which bounds the work it can cause. */
+  private static final int PENALTY_TICKS = 10;
+
+  /**
+   * A fork this many epochs old is dropped; it is fetched again if it turns out to be certified.
+   */
+  private static final int FORK_LIFETIME_EPOCHS = 3;
+
+  private final NodeContext context;
+  private final WriteAheadLog writeAheadLog;
+  private final Recovery recovery;
+  private final StatusExchange statusExchange;
+  private final CertificateInbox inbox;
+  private final BlockFetcher fetcher;
+  private final BlockServer server;
+  private EpochState epoch;
+  private boolean isStarted;
+  private long countedSequence;
+
+  public ConsensusNode(Environment environment, WriteAheadLog log, Application application) {
+    context = new NodeContext(environment, log, application, this::runStep);
+    writeAheadLog = log;
+    recovery = new Recovery(context, log, environment.random().nextLong());
+    statusExchange = new StatusExchange(context, recovery);
+    epoch = new EpochState(context, 0, statusExchange::setLastOwnVote);
+    inbox = new CertificateInbox(context, () -> epoch);
+    fetcher = new BlockFetcher(context, inbox);
+    server = new BlockServer(context);
+  }
+
+  @Override
+  public void start(Receipt base) {
+    boolean isRestart =
+        new LogReplay(context).replayLog(writeAheadLog, base) || base.getSequence() > 0;
+    recovery.start();
+    countedSequence = context.chain.getCommitted().getSequence();
+    isStarted = true;
+    beginEpoch(context.config.getSetting(Setting.LEADER_STARTUP_GRACE_MS) * 1_000_000);
+    if (isRestart && isLeader()) {
+      // It may have sent a proposal that its log lost.
+      epoch.abdicate("it restarted");
+    }
+    context.timeouts.startClock(context.getNowNanos());
+    context.scheduler.schedule(context.timeouts.getTickNanos(), this::runTick);
+    context.peers.forEach(statusExchange::sendStatus);
+  }
+
+  @Override
+  public void onMessage(int senderIndex, ConsensusMessage message) {
+    if (!isRunning() || senderIndex == context.ownIndex) {
+      return;
+    }
+    Peer sender = context.getPeer(senderIndex);
+    if (sender.penaltyTicks > 0) {
+      return;
+    }
+    sender.hasBeenHeard = true;
+    sender.lastHeardNanos = context.timeouts.getActiveNanos();
+    try {
+      dispatchMessage(sender, message);
+    } catch (InvalidMessageException exception) {
+      penalizePeer(sender, exception);
+    }
+    context.scheduleStep();
+  }
+
+  @Override
+  public void onPeerConnected(int peerIndex) {
+    if (isRunning()) {
+      statusExchange.sendStatus(context.getPeer(peerIndex));
+    }
+  }
+
+  @Override
+  public void onPeerDisconnected(int peerIndex) {
+    context.scheduleStep();
+  }
+
+  @Override
+  public void onRequestsPending() {
+    if (isLeader()) {
+      context.scheduleStep();
+    }
+  }
+
+  @Override
+  public long getRequestTimeoutNanos() {
+    long epochGap = getEpoch() - context.chain.getCommitted().rank.epoch();
+    return context.timeouts.getCommitTimeoutNanos(epochGap);
+  }
+
+  @Override
+  public void suspectLeader(String reason) {
+    if (!isLeader()) {
+      epoch.suspicion.addCause(reason);
+      context.scheduleStep();
+    }
+  }
+
+  @Override
+  public void startHandover() {
+    epoch.startHandover("it handed over");
+  }
+
+  @Override
+  public void onSnapshotInstalled(Receipt base) {
+    context.chain.resetBase(base);
+    if (base.getEpoch() > getEpoch()) {
+      enterEpoch(EpochProof.newBuilder().setEpoch(base.getEpoch()).build());
+    }
+    context.chain.executeHighest();
+    epoch.monitor.restartTimers();
+    updateActivity();
+    context.scheduleStep();
+  }
+
+  @Override
+  public void releaseBlocksThrough(long sequence) {
+    context.scheduler.execute(() -> context.chain.truncateLog(sequence));
+  }
+
+  @Override
+  public long getEpoch() {
+    return context.getEpoch();
+  }
+
+  @Override
+  public boolean isLeader() {
+    return context.isLeader();
+  }
+
+  @Override
+  public boolean isActive() {
+    return context.isActive;
+  }
+
+  private boolean isRunning() {
+    return isStarted && !context.chain.hasDiverged();
+  }
+
+  private void dispatchMessage(Peer sender, ConsensusMessage message)
+      throws InvalidMessageException {
+    if (message.getEpoch() > getEpoch()) {
+      learnEpoch(message);
+    }
+    if (message.hasStatus()) {
+      // Before the envelope's certificates, which would hide that the own log lacks them.
+      recovery.onStatus(sender, message);
+      updateActivity();
+    }
+    if (message.getEpoch() == getEpoch()) {
+      dispatchEpochParts(sender, message);
+    }
+    boolean hasFetched = message.hasPage() && fetcher.onPage(sender, message);
+    inbox.onEnvelope(sender, message);
+    if (hasFetched) {
+      epoch.monitor.restartTimers();
+      context.log.syncIfLarge();
+    }
+    if (message.hasStatus()) {
+      statusExchange.onStatus(sender, message.getStatus());
+    }
+    if (message.getRequestedPageSequence() > 0) {
+      server.servePage(sender, message.getRequestedPageSequence());
+    }
+    if (message.getEpoch() < getEpoch() || !message.getSuspectSignature().isEmpty()) {
+      statusExchange.notifyPeer(sender);
+    }
+    acceptProposals();
+    boolean isLeaderAhead =
+        sender.index == context.getLeaderIndex() && !epoch.proposals.isAwaitingAttachments();
+    if (isLeaderAhead || message.hasPage() || message.hasReport() || !context.isActive) {
+      fetcher.requestPage(true);
+    }
+  }
+
+  /** Handles the parts of a message that count only in the current epoch. */
+  private void dispatchEpochParts(Peer sender, ConsensusMessage message)
+      throws InvalidMessageException {
+    if (message.hasProposal() && sender.index == context.getLeaderIndex()) {
+      epoch.proposals.addProposal(message.getProposal());
+    }
+    epoch.collector.addVotes(sender.index, message);
+    if (!message.getSuspectSignature().isEmpty()) {
+      epoch.suspicion.addSuspect(sender.index, message.getSuspectSignature());
+    }
+    if (message.hasReport() && isLeader()) {
+      epoch.proposer.addReport(sender.index, message.getReport());
+    }
+    long sequence = message.getRequestedAttachmentSequence();
+    if (sequence > 0 && isLeader()) {
+      server.serveAttachments(sender, sequence, epoch.proposer.findProposedBlock(sequence));
+    }
+    if (message.getStatus().getRequestsHandover()
+        && statusExchange.admitHandoverRequest(sender, epoch.startNanos)) {
+      epoch.onHandoverRequest("replica " + sender.index + " needs a new epoch to rejoin");
+    }
+  }
+
+  /** Enters the message's epoch if the message proves it. */
+  private void learnEpoch(ConsensusMessage message) throws InvalidMessageException {
+    EpochProof proof = message.getEpochProof();
+    if (!message.hasEpochProof() && message.hasCommitProof()) {
+      long proofEpoch = BlockCertificate.parseCommitted(message.getCommitProof()).rank().epoch();
+      proof =
+          EpochProof.newBuilder()
+              .setEpoch(proofEpoch)
+              .setCommitProof(message.getCommitProof())
+              .build();
+    }
+    if (proof.getEpoch() > getEpoch()) {
+      context.signatures.verifyEpochProof(proof);
+      enterEpoch(proof);
+    }
+  }
+
+  private void acceptProposals() {
+    if (isLeader()) {
+      return;
+    }
+    try {
+      inbox.applyDeferred();
+      while (epoch.proposals.acceptProposals()) {
+        fetcher.stopPolling();
+        inbox.applyDeferred();
+      }
+    } catch (InvalidMessageException exception) {
+      penalizePeer(context.getPeer(context.getLeaderIndex()), exception);
+    }
+  }
+
+  private void penalizePeer(Peer peer, InvalidMessageException exception) {
+    if (!peer.hasSentInvalidMessage) {
+      peer.hasSentInvalidMessage = true;
+      LOGGER.warn(
+          "Replica {} of group {} sent an invalid message: {}",
+          peer.index,
+          context.group,
+          exception.getMessage());
+    }
+    peer.penaltyTicks = PENALTY_TICKS;
+    peer.claimedPrepared = null;
+    peer.claimedProof = null;
+    if (peer.index == context.getLeaderIndex()) {
+      inbox.clearDeferred();
+      epoch.suspicion.addCause("it sent an invalid message");
+    }
+  }
+
+  private void runStep() {
+    updateActivity();
+    if (!isRunning()) {
+      return;
+    }
+    epoch.runStep();
+    updateActivity();
+    EpochProof nextEpoch = isRunning() ? epoch.checkLeader() : null;
+    if (nextEpoch != null) {
+      enterEpoch(nextEpoch);
+    }
+  }
+
+  private void runTick() {
+    if (!isRunning()) {
+      return;
+    }
+    context.scheduler.schedule(context.timeouts.getTickNanos(), this::runTick);
+    context.timeouts.onTick(context.getNowNanos());
+    long committedSequence = context.chain.getCommitted().getSequence();
+    context.timeouts.recordCommittedBlocks(committedSequence - countedSequence);
+    countedSequence = committedSequence;
+    for (Peer peer : context.peers) {
+      peer.penaltyTicks = Math.max(0, peer.penaltyTicks - 1);
+      peer.claimAgeTicks = Math.min(peer.claimAgeTicks + 1, PENALTY_TICKS);
+    }
+    epoch.onTick();
+    statusExchange.onTick();
+    server.onTick();
+    fetcher.onTick();
+    acceptProposals();
+    fetcher.requestPage(!context.isActive || !epoch.hasFirstBlock());
+    context.log.syncIfLarge();
+    context.scheduleStep();
+  }
+
+  private void updateActivity() {
+    boolean isActive = isStarted && recovery.updateProgress();
+    if (isStarted && isLeader() && recovery.hasForgottenVotes()) {
+      epoch.abdicate("it may have forgotten votes");
+    }
+    if (isActive != context.isActive) {
+      if (isActive) {
+        context.chain.executeHighest();
+        epoch.monitor.restartTimers();
+      }
+      context.isActive = isActive;
+      context.application.onStatusChanged();
+    }
+  }
+
+  private void enterEpoch(EpochProof proof) {
+    LOGGER.info(
+        "Group {} enters epoch={} with leader {}. Replica {} was replaced because {}.",
+        context.group,
+        proof.getEpoch(),
+        Quorums.getLeaderIndex(proof.getEpoch()),
+        context.getLeaderIndex(),
+        epoch.suspicion.getCause());
+    context.state.raiseEpoch(proof);
+    context.chain.pruneForksBefore(proof.getEpoch() - FORK_LIFETIME_EPOCHS);
+    inbox.clearDeferred();
+    beginEpoch(0);
+    epoch.checkLeaderLag(recovery.getTargetSequence());
+    if (isLeader()) {
+      context.broadcast(context.createEnvelope());
+    }
+    context.application.onStatusChanged();
+  }
+
+  private void beginEpoch(long graceNanos) {
+    long number = getEpoch();
+    epoch = new EpochState(context, graceNanos, statusExchange::setLastOwnVote);
+    context.isEpochDurable = false;
+    context.log.appendVotingState();
+    context.log.sync(
+        () -> {
+          context.isEpochDurable |= getEpoch() == number;
+          context.scheduleStep();
+        });
+    context.scheduleStep();
+  }
+}

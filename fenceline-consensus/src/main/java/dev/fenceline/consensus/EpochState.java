@@ -1,0 +1,158 @@
+package dev.fenceline.consensus;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.wire.EpochProof;
+import dev.fenceline.protocol.wire.EpochReport;
+import dev.fenceline.protocol.wire.SignedPrepareVote;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that lasts for one epoch. A leader change replaces it. */
+final class EpochState {
+  private static final int REPORT_RESEND_TICKS = 2;
+
+  /** A leader this far behind a proven commit hands over instead of catching up first. */
+  private static final int MAX_LEADER_LAG = 64;
+
+  /** The time that a leader's blocks in flight get to commit before it hands over. */
+  private static final long DRAIN_TIMEOUT_NANOS = 20_000_000;
+
+  final VoteCollector collector;
+  final Voter voter;
+  final LeaderMonitor monitor;
+  final ProposalQueue proposals;
+  final Proposer proposer;
+  final Suspicion suspicion;
+  final long startNanos;
+
+  private final NodeContext context;
+  private boolean isDraining;
+  private @Nullable String abdicationReason;
+  private int ticksUntilReport;
+  private int handoverRequestCount;
+
+  EpochState(NodeContext context, long graceNanos, Consumer<SignedPrepareVote> onPrepareVote) {
+    this.context = context;
+    collector = new VoteCollector(context);
+    voter = new Voter(context, collector, onPrepareVote);
+    monitor = new LeaderMonitor(context, graceNanos);
+    proposals = new ProposalQueue(context, voter, collector, monitor);
+    proposer = new Proposer(context, voter, collector);
+    suspicion = new Suspicion(context);
+    startNanos = context.getNowNanos();
+  }
+
+  /** Returns whether the epoch's first block is known, which settles what is carried over. */
+  boolean hasFirstBlock() {
+    return proposals.hasAcceptedProposal() || proposer.hasProposed();
+  }
+
+  /** As leader, lets the blocks in flight commit and then ends the epoch. */
+  void startHandover(String reason) {
+    if (context.isLeader() && !isDraining) {
+      isDraining = true;
+      proposer.stopProposing();
+      context.scheduler.schedule(DRAIN_TIMEOUT_NANOS, () -> abdicate(reason));
+      context.scheduleStep();
+    }
+  }
+
+  /** Ends the epoch for a rejoining peer. Followers first leave the leader time to hand over. */
+  void onHandoverRequest(String reason) {
+    if (context.isLeader()) {
+      startHandover(reason);
+    } else if (++handoverRequestCount > 2) {
+      suspicion.addCause(reason);
+    }
+  }
+
+  /** As leader, ends the epoch at once. */
+  void abdicate(String reason) {
+    if (abdicationReason == null) {
+      abdicationReason = reason;
+      proposer.stopProposing();
+      context.scheduleStep();
+    }
+  }
+
+  /** Abdicates if this replica is the leader but too far behind {@code provenSequence}. */
+  void checkLeaderLag(long provenSequence) {
+    if (context.isLeader()
+        && provenSequence - context.chain.getCommitted().getSequence() > MAX_LEADER_LAG) {
+      abdicate("it is catching up");
+    }
+  }
+
+  /** Reports, votes and proposes as far as the chain allows. */
+  void runStep() {
+    sendReport();
+    if (collector.isCollecting()) {
+      collector.formCertificates();
+    }
+    // A leader that relays votes syncs and executes once per round, after it has sent the round.
+    if (context.isAllToAll || !proposer.hasProposed()) {
+      voter.castVotes();
+      context.chain.executeHighest();
+    }
+    if (context.isLeader()) {
+      proposer.runRound();
+    }
+  }
+
+  /** Returns the next epoch's proof once 5 replicas suspect the leader. */
+  @Nullable EpochProof checkLeader() {
+    String fault =
+        context.isLeader() ? findOwnFault() : context.isActive ? monitor.findFault() : null;
+    if (fault != null) {
+      suspicion.addCause(fault);
+    }
+    return suspicion.exchangeSuspects();
+  }
+
+  void onTick() {
+    ticksUntilReport = Math.max(0, ticksUntilReport - 1);
+    suspicion.onTick();
+    voter.onTick();
+    if (context.isLeader()) {
+      proposer.onTick();
+    } else {
+      monitor.onTick();
+      proposals.onTick();
+    }
+  }
+
+  private @Nullable String findOwnFault() {
+    if (isDraining && proposer.isDrained()) {
+      abdicate("it handed over");
+    } else if (proposer.isSuperseded()) {
+      abdicate("it did not propose the epoch's blocks");
+    }
+    return abdicationReason;
+  }
+
+  private void sendReport() {
+    Rank lock = context.state.getLock();
+    if (ticksUntilReport > 0
+        || !context.isActive
+        || !context.isEpochDurable
+        || hasFirstBlock()
+        || lock.epoch() >= context.getEpoch()) {
+      return;
+    }
+    ticksUntilReport = REPORT_RESEND_TICKS;
+    EpochReport.Builder report =
+        EpochReport.newBuilder()
+            .setReplicaIndex(context.ownIndex)
+            .setCertifiedEpoch(lock.epoch())
+            .setCertifiedSequence(lock.sequence());
+    ByteString statement =
+        ConsensusEncoding.encodeReport(context.group, context.getEpoch(), report.build());
+    report.setSignature(context.signatures.sign(Keyring.Domain.EPOCH_REPORT, statement));
+    if (context.isLeader()) {
+      proposer.addOwnReport(report.build());
+    } else {
+      context.getPeer(context.getLeaderIndex()).send(context.createEnvelope().setReport(report));
+    }
+  }
+}

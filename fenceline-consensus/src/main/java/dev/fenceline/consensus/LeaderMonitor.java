@@ -1,0 +1,86 @@
+package dev.fenceline.consensus;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/** A follower's failure detector for the leader of one epoch. */
+final class LeaderMonitor {
+  /** Peers send a status every second, so this much silence marks a next leader as down. */
+  private static final long PEER_DOWN_NANOS = 3_500_000_000L;
+
+  private static final int SLOW_SCORE_LIMIT = 80;
+
+  private record SeenBlock(long sequence, long seenNanos) {}
+
+  private final NodeContext context;
+  private final long graceNanos;
+  private final Deque<SeenBlock> uncommittedBlocks = new ArrayDeque<>();
+  private long startNanos;
+  private int slowScore;
+
+  /** Creates a monitor that waits {@code graceNanos} for a leader that it has never heard. */
+  LeaderMonitor(NodeContext context, long graceNanos) {
+    this.context = context;
+    this.graceNanos = graceNanos;
+    startNanos = context.timeouts.getActiveNanos();
+  }
+
+  void onBlockSeen(long sequence) {
+    if (uncommittedBlocks.isEmpty() || sequence > uncommittedBlocks.getLast().sequence()) {
+      uncommittedBlocks.add(new SeenBlock(sequence, context.timeouts.getActiveNanos()));
+    }
+  }
+
+  /** Restarts the commit timers, because this replica, not the leader, was behind. */
+  void restartTimers() {
+    startNanos = context.timeouts.getActiveNanos();
+  }
+
+  void onTick() {
+    onBlockSeen(context.chain.getHighest().getSequence());
+    boolean isSlow = getOldestBlockAgeNanos() > context.timeouts.getSlowBlockNanos();
+    slowScore = Math.clamp(slowScore + (isSlow ? 2 : -1), 0, SLOW_SCORE_LIMIT + 10);
+  }
+
+  /** Returns why the leader is suspected, or null if it is not. */
+  @Nullable String findFault() {
+    Peer leader = context.getPeer(context.getLeaderIndex());
+    Timeouts timeouts = context.timeouts;
+    long epochAgeNanos = timeouts.getActiveNanos() - startNanos;
+    if (!leader.hasBeenHeard && epochAgeNanos < graceNanos) {
+      return null;
+    }
+    if (!leader.connection.isConnected()) {
+      return "the connection is closed";
+    }
+    long silenceNanos = timeouts.getActiveNanos() - leader.lastHeardNanos;
+    long timeoutNanos = timeouts.getSilenceTimeoutNanos();
+    if (silenceNanos > timeoutNanos
+        && (epochAgeNanos > timeoutNanos || silenceNanos > PEER_DOWN_NANOS)) {
+      return "it is silent";
+    }
+    long epochGap = context.getEpoch() - context.chain.getCommitted().rank.epoch();
+    if (epochGap > 0) {
+      return epochAgeNanos > timeouts.getCommitTimeoutNanos(epochGap - 1)
+          ? "the epoch's first block is not committed"
+          : null;
+    }
+    if (getOldestBlockAgeNanos() > timeouts.getCommitTimeoutNanos(0)) {
+      return "a block is not committed";
+    }
+    return slowScore > SLOW_SCORE_LIMIT ? "blocks are persistently slow" : null;
+  }
+
+  private long getOldestBlockAgeNanos() {
+    long committedSequence = context.chain.getCommitted().getSequence();
+    while (!uncommittedBlocks.isEmpty()
+        && uncommittedBlocks.getFirst().sequence() <= committedSequence) {
+      uncommittedBlocks.removeFirst();
+    }
+    return uncommittedBlocks.isEmpty()
+        ? 0
+        : context.timeouts.getActiveNanos()
+            - Math.max(startNanos, uncommittedBlocks.getFirst().seenNanos());
+  }
+}

@@ -1,0 +1,130 @@
+package dev.fenceline.consensus;
+
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.BlockData;
+import dev.fenceline.protocol.wire.ConsensusMessage;
+import dev.fenceline.protocol.wire.Frame;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The state and services that the parts of a {@link ConsensusNode} share. */
+final class NodeContext {
+  final int group;
+  final int ownIndex;
+  final boolean isAllToAll;
+  final ClusterConfig config;
+  final Scheduler scheduler;
+  final Application application;
+  final Signatures signatures;
+  final VotingState state = new VotingState();
+  final ConsensusLog log;
+  final Chain chain;
+  final List<Peer> peers = new ArrayList<>();
+  final Timeouts timeouts;
+
+  /** Whether the replica may vote, report and answer clients. */
+  boolean isActive;
+
+  /** Whether the log durably holds the current epoch. */
+  boolean isEpochDurable;
+
+  private final Runnable step;
+  private boolean isStepScheduled;
+
+  NodeContext(
+      Environment environment,
+      WriteAheadLog writeAheadLog,
+      Application application,
+      Runnable step) {
+    group = environment.keyring().getPrincipal().group();
+    ownIndex = environment.keyring().getPrincipal().index();
+    config = environment.config();
+    isAllToAll = config.getSetting(Setting.ALL_TO_ALL_VOTES) == 1;
+    scheduler = environment.scheduler();
+    this.application = application;
+    this.step = step;
+    signatures = new Signatures(environment);
+    log = new ConsensusLog(writeAheadLog, state, config.getSetting(Setting.RETAINED_LOG_BYTES));
+    chain = new Chain(application, log, state);
+    for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
+      if (index != ownIndex) {
+        peers.add(
+            new Peer(
+                index, environment.network().getConnection(Principal.ofReplica(group, index))));
+      }
+    }
+    timeouts = new Timeouts(config, peers);
+  }
+
+  long getEpoch() {
+    return state.getEpoch();
+  }
+
+  int getLeaderIndex() {
+    return Quorums.getLeaderIndex(getEpoch());
+  }
+
+  boolean isLeader() {
+    return getLeaderIndex() == ownIndex;
+  }
+
+  /** Requires an index other than the own one. */
+  Peer getPeer(int index) {
+    return peers.get(index < ownIndex ? index : index - 1);
+  }
+
+  long getNowNanos() {
+    return scheduler.getMonotonicNanos();
+  }
+
+  /** Schedules one step for all the events that have already arrived. */
+  void scheduleStep() {
+    if (!isStepScheduled) {
+      isStepScheduled = true;
+      scheduler.execute(
+          () -> {
+            isStepScheduled = false;
+            step.run();
+          });
+    }
+  }
+
+  /** Starts a message that proves this replica's epoch and the head of its chain. */
+  ConsensusMessage.Builder createEnvelope() {
+    ConsensusMessage.Builder message = ConsensusMessage.newBuilder().setEpoch(getEpoch());
+    BlockCertificate.Committed proof = chain.getCommitProof();
+    if (proof != null) {
+      message.setCommitProof(proof.message());
+    }
+    if (chain.getHighestCertificate() instanceof BlockCertificate.Prepared prepared) {
+      message.setPrepareCertificate(prepared.message());
+    }
+    if (state.hasEpochProof() && (proof == null || proof.rank().epoch() < getEpoch())) {
+      message.setEpochProof(state.getEpochProof());
+    }
+    return message;
+  }
+
+  void broadcast(ConsensusMessage.Builder message) {
+    Frame frame = Frame.newBuilder().setConsensus(message).build();
+    for (Peer peer : peers) {
+      peer.connection.send(frame);
+    }
+  }
+
+  /** Validates a block from the own log or under a verified certificate. */
+  Application.Content validateTrustedBlock(HashedBlock hashed, BlockData data)
+      throws InvalidMessageException {
+    Application.Validation validation =
+        application.validateBlock(hashed.block(), data.getAttachmentsList(), true);
+    if (validation instanceof Application.Validation.Valid valid) {
+      return valid.content();
+    }
+    throw new InvalidMessageException("block at " + hashed.getRank() + ": " + validation);
+  }
+}

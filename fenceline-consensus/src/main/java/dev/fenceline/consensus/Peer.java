@@ -1,0 +1,41 @@
+package dev.fenceline.consensus;
+
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.wire.ConsensusMessage;
+import dev.fenceline.protocol.wire.Frame;
+import org.jspecify.annotations.Nullable;
+
+/** One of the other 6 replicas, and what this replica knows about it. */
+final class Peer {
+  final int index;
+  final Connection connection;
+
+  /** On {@link Timeouts#getActiveNanos}. */
+  long lastHeardNanos;
+
+  boolean hasBeenHeard;
+  long roundTripNanos;
+
+  /** The unverified certificates in its latest message that had any. */
+  BlockCertificate.@Nullable Prepared claimedPrepared;
+
+  BlockCertificate.@Nullable Committed claimedProof;
+
+  /** The number of ticks since those claims arrived. */
+  int claimAgeTicks;
+
+  /** The number of ticks for which its messages are dropped, after an invalid one. */
+  int penaltyTicks;
+
+  boolean hasSentInvalidMessage;
+
+  Peer(int index, Connection connection) {
+    this.index = index;
+    this.connection = connection;
+  }
+
+  /** Sends at most once: every message is repeated by some timer for as long as it matters. */
+  void send(ConsensusMessage.Builder message) {
+    connection.send(Frame.newBuilder().setConsensus(message).build());
+  }
+}

@@ -1,0 +1,219 @@
+package dev.fenceline.consensus;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.wire.Block;
+import dev.fenceline.protocol.wire.ConsensusMessage;
+import dev.fenceline.protocol.wire.EpochReport;
+import dev.fenceline.protocol.wire.Proposal;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A follower's proposals of one epoch, from their arrival until they join the chain. */
+final class ProposalQueue {
+  /** A follower accepts no block further above its committed one, except an epoch's first. */
+  static final int MAX_UNCOMMITTED_BLOCKS = 32;
+
+  private static final int MAX_PENDING_COUNT = 64;
+  private static final int MAX_PENDING_BYTES = 32 << 20;
+  private static final int ATTACHMENT_RESEND_TICKS = 3;
+
+  private static final class PendingProposal {
+    final HashedBlock hashed;
+    final List<EpochReport> reports;
+    final int byteCount;
+    final boolean isTimely;
+    Application.@Nullable Content content;
+    boolean hasRequestedAttachments;
+    int ticksSinceRequest;
+
+    PendingProposal(HashedBlock hashed, Proposal proposal, boolean isTimely) {
+      this.hashed = hashed;
+      this.reports = proposal.getReportsList();
+      this.byteCount = proposal.getSerializedSize();
+      this.isTimely = isTimely;
+    }
+  }
+
+  private final NodeContext context;
+  private final Voter voter;
+  private final VoteCollector collector;
+  private final LeaderMonitor monitor;
+  private final long clockToleranceMillis;
+  private final NavigableMap<Long, PendingProposal> pendingProposals = new TreeMap<>();
+  private long acceptedSequence;
+
+  ProposalQueue(NodeContext context, Voter voter, VoteCollector collector, LeaderMonitor monitor) {
+    this.context = context;
+    this.voter = voter;
+    this.collector = collector;
+    this.monitor = monitor;
+    clockToleranceMillis = context.config.getSetting(Setting.CLOCK_TOLERANCE_MS);
+    if (context.state.getLastVote().getEpoch() == context.getEpoch()) {
+      acceptedSequence = context.state.getLastVote().getSequence();
+      monitor.onBlockSeen(acceptedSequence);
+    }
+  }
+
+  boolean hasAcceptedProposal() {
+    return acceptedSequence > 0;
+  }
+
+  /**
+   * Returns whether the epoch's first block waits for the block {@code hash} or its certificate.
+   */
+  boolean isAwaitingParent(ByteString hash) {
+    PendingProposal first = getFirstPending();
+    return first != null
+        && !first.reports.isEmpty()
+        && first.hashed.block().getParentHash().equals(hash);
+  }
+
+  /** Returns whether the next block is missing only attachments that are expected soon. */
+  boolean isAwaitingAttachments() {
+    PendingProposal first = getFirstPending();
+    return first != null
+        && first.hasRequestedAttachments
+        && first.ticksSinceRequest < ATTACHMENT_RESEND_TICKS - 1
+        && context.chain.findBlock(first.hashed.block().getParentHash()) != null;
+  }
+
+  void addProposal(Proposal proposal) throws InvalidMessageException {
+    HashedBlock hashed = HashedBlock.parseBlock(proposal.getData().getBlock());
+    Block block = hashed.block();
+    if (block.getGroup() != context.group || block.getEpoch() != context.getEpoch()) {
+      throw new InvalidMessageException(
+          "the proposal has group=%d and epoch=%d".formatted(block.getGroup(), block.getEpoch()));
+    }
+    if (block.getSequence() <= getSettledSequence()) {
+      return;
+    }
+    PendingProposal pending =
+        pendingProposals.computeIfAbsent(
+            block.getSequence(), _ -> new PendingProposal(hashed, proposal, isTimely(block)));
+    if (proposal.getHasAttachments()
+        && pending.hasRequestedAttachments
+        && pending.content == null) {
+      validateProposal(pending, proposal.getData().getAttachmentsList());
+    }
+    // A replica that is catching up needs the newest proposals, and fetches the older blocks.
+    while (pendingProposals.size() > MAX_PENDING_COUNT
+        || getPendingByteCount() > MAX_PENDING_BYTES) {
+      pendingProposals.pollFirstEntry();
+    }
+  }
+
+  /** Moves the proposals that are ready to the chain, and returns whether there were any. */
+  boolean acceptProposals() throws InvalidMessageException {
+    pendingProposals.headMap(getSettledSequence(), true).clear();
+    long previousSequence = acceptedSequence;
+    Iterator<PendingProposal> iterator = pendingProposals.values().iterator();
+    try {
+      while (iterator.hasNext()) {
+        if (acceptProposal(iterator.next())) {
+          iterator.remove();
+        }
+      }
+    } catch (InvalidMessageException exception) {
+      pendingProposals.clear();
+      throw exception;
+    }
+    return acceptedSequence > previousSequence;
+  }
+
+  void onTick() {
+    for (PendingProposal pending : pendingProposals.values()) {
+      if (pending.hasRequestedAttachments
+          && pending.content == null
+          && ++pending.ticksSinceRequest % ATTACHMENT_RESEND_TICKS == 0) {
+        requestAttachments(pending);
+      }
+    }
+  }
+
+  /** Returns whether {@code pending} has left the queue. */
+  private boolean acceptProposal(PendingProposal pending) throws InvalidMessageException {
+    Block block = pending.hashed.block();
+    if (context.chain.findBlock(pending.hashed.hash()) != null) {
+      return true;
+    }
+    ChainBlock parent = context.chain.findBlock(block.getParentHash());
+    boolean isFirst = parent != null && parent.rank.epoch() < block.getEpoch();
+    long distance = block.getSequence() - context.chain.getCommitted().getSequence();
+    if (distance > MAX_UNCOMMITTED_BLOCKS && !isFirst) {
+      return false;
+    }
+    if (pending.content == null && !pending.hasRequestedAttachments) {
+      monitor.onBlockSeen(block.getSequence());
+      validateProposal(pending, null);
+    }
+    if (pending.content == null || parent == null || (isFirst && !parent.isCertified)) {
+      return false;
+    }
+    if (block.getSequence() != parent.getSequence() + 1) {
+      throw new InvalidMessageException(
+          "the proposal at sequence=" + block.getSequence() + " has its parent at " + parent.rank);
+    }
+    if (isFirst) {
+      context.signatures.verifyReports(block.getEpoch(), pending.reports, parent.rank);
+    }
+    ChainBlock accepted = context.chain.appendBlock(parent, pending.hashed, pending.content);
+    acceptedSequence = block.getSequence();
+    collector.addProposedBlock(accepted);
+    // An untimely block gets no vote, but is executed if the others certify it.
+    if (pending.isTimely) {
+      voter.addCandidate(accepted);
+    }
+    return true;
+  }
+
+  private void validateProposal(PendingProposal pending, @Nullable List<ByteString> attachments)
+      throws InvalidMessageException {
+    switch (context.application.validateBlock(pending.hashed.block(), attachments, false)) {
+      case Application.Validation.Valid valid -> pending.content = valid.content();
+      case Application.Validation.MissingAttachments _ -> {
+        if (attachments == null) {
+          requestAttachments(pending);
+        }
+      }
+      case Application.Validation.Invalid invalid ->
+          throw new InvalidMessageException("invalid proposal: " + invalid.reason());
+    }
+  }
+
+  private void requestAttachments(PendingProposal pending) {
+    pending.hasRequestedAttachments = true;
+    context
+        .getPeer(context.getLeaderIndex())
+        .send(
+            ConsensusMessage.newBuilder()
+                .setEpoch(context.getEpoch())
+                .setRequestedAttachmentSequence(pending.hashed.block().getSequence()));
+  }
+
+  private boolean isTimely(Block block) {
+    long nowMillis = context.scheduler.getWallClockMillis();
+    return block.getTimeMs() >= nowMillis - clockToleranceMillis
+        && block.getTimeMs() <= nowMillis + clockToleranceMillis;
+  }
+
+  private long getSettledSequence() {
+    return Math.max(acceptedSequence, context.chain.getCommitted().getSequence());
+  }
+
+  private long getPendingByteCount() {
+    long byteCount = 0;
+    for (PendingProposal pending : pendingProposals.values()) {
+      byteCount += pending.byteCount;
+    }
+    return byteCount;
+  }
+
+  private @Nullable PendingProposal getFirstPending() {
+    var entry = pendingProposals.higherEntry(getSettledSequence());
+    return entry == null ? null : entry.getValue();
+  }
+}

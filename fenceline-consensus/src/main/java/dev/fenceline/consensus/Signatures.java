@@ -1,0 +1,129 @@
+package dev.fenceline.consensus;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.crypto.Keyring.Domain;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.EpochProof;
+import dev.fenceline.protocol.wire.EpochReport;
+import dev.fenceline.protocol.wire.ReplicaSignature;
+import java.util.List;
+
+/** Signs this replica's statements and verifies those of its group. */
+final class Signatures {
+  static final int MAX_SIGNATURE_BYTES = 64;
+
+  private final Keyring keyring;
+  private final CertificateVerifier verifier;
+  private final int group;
+
+  Signatures(Environment environment) {
+    keyring = new MemoizingKeyring(environment.keyring());
+    verifier = new CertificateVerifier(environment.config(), keyring);
+    group = keyring.getPrincipal().group();
+  }
+
+  ByteString sign(Domain domain, ByteString statement) {
+    return keyring.sign(domain, statement);
+  }
+
+  boolean isValid(int signerIndex, Domain domain, ByteString statement, ByteString signature) {
+    return signerIndex >= 0
+        && signerIndex < Quorums.GROUP_SIZE
+        && keyring.verify(Principal.ofReplica(group, signerIndex), domain, statement, signature);
+  }
+
+  void verifyCertificate(BlockCertificate certificate) throws InvalidMessageException {
+    switch (certificate) {
+      case BlockCertificate.Prepared prepared ->
+          verifyQuorum(
+              Domain.PREPARE,
+              ConsensusEncoding.encodePrepareVote(group, prepared.message().getBlock()),
+              prepared.message().getSignaturesList());
+      case BlockCertificate.Committed committed -> verifyCommitProof(committed.message());
+    }
+  }
+
+  void verifyEpochProof(EpochProof proof) throws InvalidMessageException {
+    if (proof.getSerializedSize() > 2 * BlockCertificate.MAX_BYTES) {
+      throw new InvalidMessageException("epoch proof size=" + proof.getSerializedSize());
+    }
+    if (proof.getSuspectsCount() > 0) {
+      ByteString statement = ConsensusEncoding.encodeSuspect(group, proof.getEpoch() - 1);
+      verifyQuorum(Domain.SUSPECT, statement, proof.getSuspectsList());
+      return;
+    }
+    BlockCertificate certificate =
+        proof.hasCommitProof()
+            ? BlockCertificate.parseCommitted(proof.getCommitProof())
+            : BlockCertificate.parsePrepared(proof.getPrepareCertificate());
+    if (certificate.rank().epoch() != proof.getEpoch()) {
+      throw new InvalidMessageException(
+          "a certificate of " + certificate.rank() + " does not prove epoch=" + proof.getEpoch());
+    }
+    verifyCertificate(certificate);
+  }
+
+  void verifyReport(long epoch, EpochReport report) throws InvalidMessageException {
+    ByteString statement = ConsensusEncoding.encodeReport(group, epoch, report);
+    verifySignature(
+        report.getReplicaIndex(), Domain.EPOCH_REPORT, statement, report.getSignature());
+  }
+
+  /** Verifies that {@code reports} allow the first block of {@code epoch} to extend a parent. */
+  void verifyReports(long epoch, List<EpochReport> reports, Rank parentRank)
+      throws InvalidMessageException {
+    checkSigners(reports.stream().map(EpochReport::getReplicaIndex).toList());
+    for (EpochReport report : reports) {
+      if (Rank.fromReport(report).isAbove(parentRank)) {
+        throw new InvalidMessageException(
+            "a report of " + Rank.fromReport(report) + " outranks the parent at " + parentRank);
+      }
+      verifyReport(epoch, report);
+    }
+  }
+
+  void verifySignature(int signerIndex, Domain domain, ByteString statement, ByteString signature)
+      throws InvalidMessageException {
+    if (!isValid(signerIndex, domain, statement, signature)) {
+      throw new InvalidMessageException(
+          "invalid " + domain + " signature of replica_index=" + signerIndex);
+    }
+  }
+
+  private void verifyCommitProof(CommitProof proof) throws InvalidMessageException {
+    try {
+      int proofGroup = verifier.verifyProof(proof).getGroup();
+      if (proofGroup != group) {
+        throw new InvalidMessageException("the commit proof is from group=" + proofGroup);
+      }
+    } catch (InvalidCertificateException exception) {
+      throw new InvalidMessageException("invalid commit proof: " + exception.getMessage());
+    }
+  }
+
+  private void verifyQuorum(Domain domain, ByteString statement, List<ReplicaSignature> signatures)
+      throws InvalidMessageException {
+    checkSigners(signatures.stream().map(ReplicaSignature::getReplicaIndex).toList());
+    for (ReplicaSignature signature : signatures) {
+      verifySignature(signature.getReplicaIndex(), domain, statement, signature.getSignature());
+    }
+  }
+
+  private static void checkSigners(List<Integer> indexes) throws InvalidMessageException {
+    if (indexes.size() != Quorums.QUORUM) {
+      throw new InvalidMessageException(
+          "signature count=%d; expected %d".formatted(indexes.size(), Quorums.QUORUM));
+    }
+    for (int position = 1; position < indexes.size(); position++) {
+      if (indexes.get(position) <= indexes.get(position - 1)) {
+        throw new InvalidMessageException("signers=" + indexes + " are repeated or out of order");
+      }
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package dev.fenceline.consensus;
+
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.wire.PeerStatus;
+import dev.fenceline.protocol.wire.SignedPrepareVote;
+import java.util.Arrays;
+
+/**
+ * Sends each peer a status once a second. It keeps every link alive, measures round trips, lets a
+ * replica that is left out notice, and carries the probes and requests of a recovering replica.
+ */
+final class StatusExchange {
+  private static final long INTERVAL_NANOS = 1_000_000_000;
+  private static final int RECOVERY_INTERVAL_TICKS = 3;
+  private static final int MAX_VOTE_BYTES = 256;
+
+  /** A peer's n-th handover request is honored once the epoch is 2^n times this old. */
+  private static final long HANDOVER_EPOCH_AGE_NANOS = 500_000_000;
+
+  private static final int MAX_HANDOVER_DOUBLINGS = 9;
+  private static final long HANDOVER_MEMORY_NANOS = 3_600_000_000_000L;
+
+  private static final class Link {
+    SignedPrepareVote lastVote = SignedPrepareVote.getDefaultInstance();
+    long peerClockNanos;
+    long receivedNanos;
+    long sentActiveNanos;
+    long replyNonce;
+    boolean hasSentThisTick;
+    int handoverCount;
+    long handoverEpoch = -1;
+    long handoverNanos;
+  }
+
+  private final NodeContext context;
+  private final Recovery recovery;
+  private final Link[] links = new Link[Quorums.GROUP_SIZE];
+  private SignedPrepareVote lastOwnVote = SignedPrepareVote.getDefaultInstance();
+
+  StatusExchange(NodeContext context, Recovery recovery) {
+    this.context = context;
+    this.recovery = recovery;
+    Arrays.setAll(links, _ -> new Link());
+  }
+
+  void setLastOwnVote(SignedPrepareVote vote) {
+    lastOwnVote = vote;
+  }
+
+  void onStatus(Peer peer, PeerStatus status) {
+    Link link = links[peer.index];
+    link.receivedNanos = context.getNowNanos();
+    link.peerClockNanos = status.getClockNanos();
+    // An echo from before the recipient's restart is on another clock; a probe discards it.
+    if (status.getEchoedClockNanos() != 0 && recovery.getProbeNonce(peer) == 0) {
+      peer.roundTripNanos =
+          Math.clamp(link.receivedNanos - status.getEchoedClockNanos(), 0, 2 * INTERVAL_NANOS);
+    }
+    SignedPrepareVote vote = status.getLastVote();
+    if (vote.getSerializedSize() <= MAX_VOTE_BYTES
+        && Rank.fromBlockId(vote.getBlock()).isAbove(Rank.fromBlockId(link.lastVote.getBlock()))) {
+      link.lastVote = vote;
+    }
+    boolean isNewProbe = status.getProbeNonce() != link.replyNonce;
+    link.replyNonce = status.getProbeNonce();
+    if (link.replyNonce != 0 && (isNewProbe || !link.hasSentThisTick)) {
+      sendStatus(peer);
+    }
+  }
+
+  /** Tells a peer that is behind what it lacks, at most once per tick. */
+  void notifyPeer(Peer peer) {
+    if (!links[peer.index].hasSentThisTick) {
+      sendStatus(peer);
+    }
+  }
+
+  /** Returns whether to end the epoch for {@code peer}. Repeated requests wait ever longer. */
+  boolean admitHandoverRequest(Peer peer, long epochStartNanos) {
+    Link link = links[peer.index];
+    long nowNanos = context.getNowNanos();
+    if (link.handoverEpoch == context.getEpoch()) {
+      return true;
+    }
+    if (nowNanos - link.handoverNanos > HANDOVER_MEMORY_NANOS) {
+      link.handoverCount = 0;
+    }
+    if (nowNanos - epochStartNanos < HANDOVER_EPOCH_AGE_NANOS << link.handoverCount) {
+      return false;
+    }
+    link.handoverCount = Math.min(link.handoverCount + 1, MAX_HANDOVER_DOUBLINGS);
+    link.handoverEpoch = context.getEpoch();
+    link.handoverNanos = nowNanos;
+    return true;
+  }
+
+  void onTick() {
+    long intervalNanos =
+        context.isActive
+            ? INTERVAL_NANOS
+            : RECOVERY_INTERVAL_TICKS * context.timeouts.getTickNanos();
+    for (Peer peer : context.peers) {
+      Link link = links[peer.index];
+      link.hasSentThisTick = false;
+      if (context.timeouts.getActiveNanos() - link.sentActiveNanos >= intervalNanos) {
+        sendStatus(peer);
+      }
+    }
+  }
+
+  void sendStatus(Peer peer) {
+    Link link = links[peer.index];
+    link.hasSentThisTick = true;
+    link.sentActiveNanos = context.timeouts.getActiveNanos();
+    long nowNanos = context.getNowNanos();
+    PeerStatus.Builder status =
+        PeerStatus.newBuilder()
+            .setProbeNonce(recovery.getProbeNonce(peer))
+            .setHasForgottenVotes(recovery.hasForgottenVotes())
+            .setRequestsHandover(recovery.needsHandover())
+            .setLastVote(lastOwnVote)
+            .setClockNanos(nowNanos);
+    if (link.peerClockNanos != 0) {
+      status.setEchoedClockNanos(link.peerClockNanos + (nowNanos - link.receivedNanos));
+    }
+    if (link.replyNonce != 0) {
+      status.setReplyNonce(link.replyNonce).setRecipientLastVote(link.lastVote);
+    }
+    peer.send(context.createEnvelope().setStatus(status));
+  }
+}

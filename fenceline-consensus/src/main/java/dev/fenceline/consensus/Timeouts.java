@@ -1,0 +1,102 @@
+package dev.fenceline.consensus;
+
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Setting;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The failure detector's clock and timeouts. They adapt to what the leader cannot influence: this
+ * replica's own stalls and voting latency, and the round trips to its peers. So a leader cannot
+ * raise its own timeout by being slow.
+ */
+final class Timeouts {
+  private static final int TICKS_PER_TIMEOUT = 7;
+  private static final long MAX_SAMPLE_NANOS = 1_000_000_000;
+
+  /** Until this many blocks have committed, hosts are assumed to be loading and compiling code. */
+  private static final int WARM_UP_BLOCK_COUNT = 128;
+
+  private final long baseNanos;
+  private final long maximumNanos;
+  private final long slowMarginNanos;
+  private final long roundIntervalNanos;
+  private final List<Peer> peers;
+  private long lastTickNanos;
+  private long activeNanos;
+  private long peakDelayNanos;
+  private long roundTripNanos;
+  private long remainingWarmUpBlockCount = WARM_UP_BLOCK_COUNT;
+
+  Timeouts(ClusterConfig config, List<Peer> peers) {
+    baseNanos = config.getSetting(Setting.LEADER_TIMEOUT_MS) * 1_000_000;
+    maximumNanos =
+        Math.max(baseNanos, config.getSetting(Setting.MAX_LEADER_TIMEOUT_MS) * 1_000_000);
+    slowMarginNanos = config.getSetting(Setting.SLOW_LEADER_MARGIN_MS) * 1_000_000;
+    roundIntervalNanos = config.getSetting(Setting.MIN_ROUND_INTERVAL_US) * 1_000;
+    this.peers = peers;
+  }
+
+  long getTickNanos() {
+    return baseNanos / TICKS_PER_TIMEOUT;
+  }
+
+  /** Returns a clock that advances only while this replica runs, so its stalls accuse nobody. */
+  long getActiveNanos() {
+    return activeNanos;
+  }
+
+  void startClock(long nowNanos) {
+    lastTickNanos = nowNanos;
+  }
+
+  void onTick(long nowNanos) {
+    long elapsedNanos = nowNanos - lastTickNanos;
+    lastTickNanos = nowNanos;
+    activeNanos += Math.min(elapsedNanos, getTickNanos() * 3 / 2);
+    peakDelayNanos -= peakDelayNanos / 16;
+    recordDelay(elapsedNanos - getTickNanos());
+    // The third largest round trip is at most an honest peer's.
+    long[] roundTrips = new long[peers.size()];
+    Arrays.setAll(roundTrips, index -> peers.get(index).roundTripNanos);
+    Arrays.sort(roundTrips);
+    roundTripNanos = roundTrips[roundTrips.length - Quorums.WEAK_QUORUM];
+  }
+
+  /** Records how long this replica took to run a due timer, or to make a vote durable. */
+  void recordDelay(long delayNanos) {
+    peakDelayNanos = Math.max(peakDelayNanos, Math.min(delayNanos, MAX_SAMPLE_NANOS));
+  }
+
+  void recordCommittedBlocks(long blockCount) {
+    remainingWarmUpBlockCount = Math.max(0, remainingWarmUpBlockCount - blockCount);
+  }
+
+  long getSilenceTimeoutNanos() {
+    return Math.min(maximumNanos, scaleForWarmUp(baseNanos) + 2 * getRoundNanos());
+  }
+
+  /** Returns the time allowed for a commit after {@code failedEpochCount} epochs without one. */
+  long getCommitTimeoutNanos(long failedEpochCount) {
+    long timeoutNanos = scaleForWarmUp(baseNanos) + 6 * getRoundNanos();
+    return Math.min(maximumNanos, timeoutNanos << Math.clamp(failedEpochCount, 0, 10));
+  }
+
+  /** Returns the age above which an uncommitted block counts toward a slow leader's score. */
+  long getSlowBlockNanos() {
+    return scaleForWarmUp(slowMarginNanos) + 6 * getRoundNanos();
+  }
+
+  long getFetchTimeoutNanos() {
+    return Math.min(maximumNanos, scaleForWarmUp(baseNanos / 2) + 3 * getRoundNanos());
+  }
+
+  private long getRoundNanos() {
+    return peakDelayNanos + roundTripNanos + roundIntervalNanos;
+  }
+
+  private long scaleForWarmUp(long nanos) {
+    return nanos + 3 * nanos * remainingWarmUpBlockCount / WARM_UP_BLOCK_COUNT;
+  }
+}

@@ -1,0 +1,113 @@
+package dev.fenceline.consensus;
+
+import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.wire.BlockId;
+import dev.fenceline.protocol.wire.BlockVote;
+import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.ConsensusMessage;
+import dev.fenceline.protocol.wire.PrepareCertificate;
+import dev.fenceline.protocol.wire.ReplicaSignature;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Turns the votes of one epoch into certificates. It keeps only votes near the chain's head. */
+final class VoteCollector {
+  private final NodeContext context;
+  private final NavigableMap<Long, ChainBlock> proposedBlocks = new TreeMap<>();
+  private final NavigableMap<Long, VoteSet> prepareVotes = new TreeMap<>();
+  private final NavigableMap<Long, VoteSet> commitVotes = new TreeMap<>();
+
+  VoteCollector(NodeContext context) {
+    this.context = context;
+  }
+
+  boolean isCollecting() {
+    return context.isAllToAll || context.isLeader();
+  }
+
+  void addProposedBlock(ChainBlock block) {
+    if (isCollecting()) {
+      proposedBlocks.put(block.getSequence(), block);
+    }
+  }
+
+  void addVotes(int signerIndex, ConsensusMessage message) {
+    if (isCollecting()) {
+      addVotes(prepareVotes, signerIndex, message.getPrepareVotesList());
+      addVotes(commitVotes, signerIndex, message.getCommitVotesList());
+    }
+  }
+
+  boolean hasPrepareVote(int signerIndex, long sequence) {
+    VoteSet votes = prepareVotes.get(sequence);
+    return votes != null && votes.hasSigner(signerIndex);
+  }
+
+  /** Applies the highest commit proof and the highest prepare certificate that the votes form. */
+  void formCertificates() {
+    long committedSequence = context.chain.getCommitted().getSequence();
+    proposedBlocks.headMap(committedSequence, true).clear();
+    prepareVotes.headMap(committedSequence, true).clear();
+    commitVotes.headMap(committedSequence, true).clear();
+    for (ChainBlock block : context.chain.getExecutedPath().reversed()) {
+      if (formCommitProof(block)) {
+        break;
+      }
+    }
+    for (ChainBlock block : proposedBlocks.descendingMap().values()) {
+      if (block.isCertified || formPrepareCertificate(block)) {
+        break;
+      }
+    }
+  }
+
+  private void addVotes(Map<Long, VoteSet> sets, int signerIndex, List<BlockVote> votes) {
+    long maximumSequence =
+        context.chain.getHighest().getSequence() + ProposalQueue.MAX_UNCOMMITTED_BLOCKS;
+    for (BlockVote vote : votes) {
+      if (vote.getSequence() > context.chain.getCommitted().getSequence()
+          && vote.getSequence() <= maximumSequence) {
+        sets.computeIfAbsent(vote.getSequence(), _ -> new VoteSet())
+            .addSignature(signerIndex, vote.getSignature(), signerIndex == context.ownIndex);
+      }
+    }
+  }
+
+  private boolean formPrepareCertificate(ChainBlock block) {
+    VoteSet votes = prepareVotes.get(block.getSequence());
+    if (votes == null || !votes.mayHaveQuorum() || !context.chain.containsBlock(block)) {
+      return false;
+    }
+    BlockId id = block.rank.toBlockId(block.hash);
+    List<ReplicaSignature> quorum =
+        votes.findQuorum(
+            context.signatures,
+            Keyring.Domain.PREPARE,
+            ConsensusEncoding.encodePrepareVote(context.group, id));
+    if (quorum != null) {
+      PrepareCertificate certificate =
+          PrepareCertificate.newBuilder().setBlock(id).addAllSignatures(quorum).build();
+      context.chain.applyCertificate(
+          block, new BlockCertificate.Prepared(block.rank, block.hash, certificate));
+    }
+    return quorum != null;
+  }
+
+  private boolean formCommitProof(ChainBlock block) {
+    VoteSet votes = commitVotes.get(block.getSequence());
+    if (votes == null || !votes.mayHaveQuorum() || block.rank.epoch() != context.getEpoch()) {
+      return false;
+    }
+    List<ReplicaSignature> quorum =
+        votes.findQuorum(context.signatures, Keyring.Domain.COMMIT, block.receipt);
+    if (quorum != null) {
+      CommitProof proof =
+          CommitProof.newBuilder().addReceipts(block.receipt).addAllSignatures(quorum).build();
+      context.chain.applyCertificate(
+          block, new BlockCertificate.Committed(block.rank, block.hash, proof));
+    }
+    return quorum != null;
+  }
+}

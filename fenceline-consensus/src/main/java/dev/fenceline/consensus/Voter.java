@@ -1,0 +1,181 @@
+package dev.fenceline.consensus;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.wire.BlockId;
+import dev.fenceline.protocol.wire.BlockVote;
+import dev.fenceline.protocol.wire.ConsensusMessage;
+import dev.fenceline.protocol.wire.SignedPrepareVote;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Casts the votes of one epoch. Each vote is signed only after the sync that justifies it. */
+final class Voter {
+  private static final int RESEND_TICKS = 2;
+
+  private final NodeContext context;
+  private final VoteCollector collector;
+  private final Consumer<SignedPrepareVote> onPrepareVote;
+  private final long epoch;
+
+  /** Accepted proposals that await a prepare vote, in order. */
+  private final Deque<ChainBlock> candidates = new ArrayDeque<>();
+
+  private final List<BlockId> unsyncedVotes = new ArrayList<>();
+  private long syncRequestedSequence;
+  private @Nullable BlockVote lastPrepareVote;
+  private @Nullable BlockVote lastCommitVote;
+  private int ticksSinceSend;
+
+  Voter(NodeContext context, VoteCollector collector, Consumer<SignedPrepareVote> onPrepareVote) {
+    this.context = context;
+    this.collector = collector;
+    this.onPrepareVote = onPrepareVote;
+    epoch = context.getEpoch();
+    if (hasVoted()) {
+      // The vote may have been logged but not sent before a restart.
+      unsyncedVotes.add(context.state.getLastVote());
+    }
+  }
+
+  /**
+   * Adds a validated proposal. If its parent is from an earlier epoch, its reports are verified.
+   */
+  void addCandidate(ChainBlock block) {
+    candidates.add(block);
+  }
+
+  /** Logs the prepare votes that are due, and sends them with the commit votes after one sync. */
+  void castVotes() {
+    candidates.removeIf(block -> block.isCertified || !context.chain.containsBlock(block));
+    if (!context.isActive) {
+      return;
+    }
+    while (!candidates.isEmpty() && mayPrepare(candidates.getFirst())) {
+      ChainBlock block = candidates.removeFirst();
+      BlockId vote = block.rank.toBlockId(block.hash);
+      context.state.raiseLastVote(vote);
+      context.log.appendVote(vote);
+      unsyncedVotes.add(vote);
+    }
+    ChainBlock highest = context.chain.getHighest();
+    boolean hasNewCertificate =
+        highest.rank.epoch() == epoch
+            && highest.getSequence() > Math.max(syncRequestedSequence, getCommittedSequence());
+    if (hasNewCertificate) {
+      syncRequestedSequence = highest.getSequence();
+    } else if (unsyncedVotes.isEmpty()) {
+      return;
+    }
+    List<BlockId> prepareVotes = List.copyOf(unsyncedVotes);
+    unsyncedVotes.clear();
+    long preparedSequence = syncRequestedSequence;
+    long startNanos = context.getNowNanos();
+    context.log.sync(
+        () -> {
+          if (context.getEpoch() == epoch && context.isActive) {
+            signVotes(prepareVotes, preparedSequence);
+            context.timeouts.recordDelay(context.getNowNanos() - startNanos);
+          }
+        });
+  }
+
+  /** Repeats the latest votes while they are undecided. They imply the earlier ones. */
+  void onTick() {
+    if (++ticksSinceSend < RESEND_TICKS || !context.isActive) {
+      return;
+    }
+    ConsensusMessage.Builder message = ConsensusMessage.newBuilder();
+    if (lastPrepareVote != null && !isCertified(lastPrepareVote.getSequence())) {
+      message.addPrepareVotes(lastPrepareVote);
+    }
+    if (lastCommitVote != null && lastCommitVote.getSequence() > getCommittedSequence()) {
+      message.addCommitVotes(lastCommitVote);
+    }
+    sendVotes(message);
+  }
+
+  /**
+   * Returns whether a vote for {@code block} keeps this epoch's certificates on one chain: it must
+   * extend the last vote, or a certified block at or above that vote.
+   */
+  private boolean mayPrepare(ChainBlock block) {
+    if (!hasVoted() && block.parent != null && block.parent.rank.epoch() < epoch) {
+      return true;
+    }
+    BlockId lastVote = context.state.getLastVote();
+    ChainBlock parent = block.parent;
+    return parent != null
+        && parent.rank.epoch() == epoch
+        && block.rank.isAbove(Rank.fromBlockId(lastVote))
+        && (parent.isCertified || parent.hash.equals(lastVote.getHash()));
+  }
+
+  private void signVotes(List<BlockId> prepareVotes, long preparedSequence) {
+    ConsensusMessage.Builder message = ConsensusMessage.newBuilder();
+    for (BlockId vote : prepareVotes) {
+      if (!isCertified(vote.getSequence())) {
+        ByteString statement = ConsensusEncoding.encodePrepareVote(context.group, vote);
+        lastPrepareVote = signVote(vote.getSequence(), Keyring.Domain.PREPARE, statement);
+        message.addPrepareVotes(lastPrepareVote);
+        onPrepareVote.accept(
+            SignedPrepareVote.newBuilder()
+                .setBlock(vote)
+                .setSignature(lastPrepareVote.getSignature())
+                .build());
+      }
+    }
+    context.chain.executeHighest();
+    for (ChainBlock block : context.chain.getExecutedPath()) {
+      // A carried block gets no commit vote: a hidden certificate could outrank its own.
+      if (block.rank.epoch() == epoch
+          && block.getSequence() <= preparedSequence
+          && (lastCommitVote == null || block.getSequence() > lastCommitVote.getSequence())) {
+        lastCommitVote = signVote(block.getSequence(), Keyring.Domain.COMMIT, block.receipt);
+        message.addCommitVotes(lastCommitVote);
+      }
+    }
+    sendVotes(message);
+  }
+
+  private BlockVote signVote(long sequence, Keyring.Domain domain, ByteString statement) {
+    return BlockVote.newBuilder()
+        .setSequence(sequence)
+        .setSignature(context.signatures.sign(domain, statement))
+        .build();
+  }
+
+  private void sendVotes(ConsensusMessage.Builder message) {
+    if (message.getPrepareVotesCount() + message.getCommitVotesCount() == 0) {
+      return;
+    }
+    ticksSinceSend = 0;
+    message.setEpoch(epoch);
+    if (context.isAllToAll) {
+      context.broadcast(message);
+    } else if (!context.isLeader()) {
+      context.getPeer(context.getLeaderIndex()).send(message);
+    }
+    if (collector.isCollecting()) {
+      collector.addVotes(context.ownIndex, message.build());
+      context.scheduleStep();
+    }
+  }
+
+  private boolean hasVoted() {
+    BlockId lastVote = context.state.getLastVote();
+    return lastVote.getEpoch() == epoch && lastVote.getSequence() > 0;
+  }
+
+  private boolean isCertified(long sequence) {
+    return !new Rank(epoch, sequence).isAbove(context.chain.getHighest().rank);
+  }
+
+  private long getCommittedSequence() {
+    return context.chain.getCommitted().getSequence();
+  }
+}

@@ -1,0 +1,69 @@
+package dev.fenceline.consensus;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.wire.BlockId;
+import dev.fenceline.protocol.wire.EpochProof;
+import dev.fenceline.protocol.wire.VotingRecord;
+
+/** The durable state that keeps a replica from contradicting its own signatures. */
+final class VotingState {
+  private EpochProof epochProof = EpochProof.getDefaultInstance();
+  private BlockId lastVote = BlockId.getDefaultInstance();
+  private Rank lock = Rank.GENESIS;
+
+  long getEpoch() {
+    return epochProof.getEpoch();
+  }
+
+  EpochProof getEpochProof() {
+    return epochProof;
+  }
+
+  /** Returns false in epoch 0, and in an epoch that is known only from the application's state. */
+  boolean hasEpochProof() {
+    return epochProof.getSuspectsCount() > 0
+        || epochProof.hasPrepareCertificate()
+        || epochProof.hasCommitProof();
+  }
+
+  BlockId getLastVote() {
+    return lastVote;
+  }
+
+  /** Returns the highest rank ever certified here. No commit vote of this replica is above it. */
+  Rank getLock() {
+    return lock;
+  }
+
+  void raiseEpoch(EpochProof proof) {
+    if (proof.getEpoch() > getEpoch() || (proof.getEpoch() == getEpoch() && !hasEpochProof())) {
+      epochProof = proof;
+    }
+  }
+
+  void raiseLastVote(BlockId vote) {
+    if (Rank.fromBlockId(vote).isAbove(Rank.fromBlockId(lastVote))) {
+      lastVote = vote;
+    }
+  }
+
+  void raiseLock(Rank rank) {
+    if (rank.isAbove(lock)) {
+      lock = rank;
+    }
+  }
+
+  void mergeRecord(VotingRecord record) {
+    raiseEpoch(record.getEpochProof());
+    raiseLastVote(record.getLastVote());
+    raiseLock(Rank.fromBlockId(record.getLock()));
+  }
+
+  VotingRecord toRecord() {
+    return VotingRecord.newBuilder()
+        .setEpochProof(epochProof)
+        .setLastVote(lastVote)
+        .setLock(lock.toBlockId(ByteString.EMPTY))
+        .build();
+  }
+}
