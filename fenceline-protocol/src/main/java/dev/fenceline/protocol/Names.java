@@ -29,7 +29,7 @@ public final class Names {
     }
     if (byteCount < minimumBytes || byteCount > maximumBytes) {
       throw new IllegalArgumentException(
-          "%s has %d bytes; expected %d to %d"
+          "%s has %s bytes; expected %s to %s"
               .formatted(field, byteCount, minimumBytes, maximumBytes));
     }
   }

@@ -58,7 +58,7 @@ public record ParsedAttempt(
     long granularity = config.getSetting(Setting.DATE_GRANULARITY_SECONDS);
     if (decision.getDate() < 0 || decision.getDate() % granularity != 0) {
       throw new IllegalArgumentException(
-          "date=%d is not a non-negative multiple of date_granularity_seconds=%d"
+          "date=%s is not a non-negative multiple of date_granularity_seconds=%s"
               .formatted(decision.getDate(), granularity));
     }
     // An unknown field would make two encodings of one decision compare as different.
@@ -105,12 +105,16 @@ public record ParsedAttempt(
       }
       previousGroup = part.getGroup();
     }
+    // Every reply for a committed decision repeats its winner, so padding would be amplified.
+    if (candidate.getSerializedSize() > candidate.getPartsCount() * (Digests.SIZE + 8)) {
+      throw new IllegalArgumentException("a candidate has an unknown field");
+    }
   }
 
   private static void checkCount(String item, int count, int maximum) {
     if (count < 1 || count > maximum) {
       throw new IllegalArgumentException(
-          "%s count=%d; expected 1 to %d".formatted(item, count, maximum));
+          "%s count=%s; expected 1 to %s".formatted(item, count, maximum));
     }
   }
 }

@@ -97,7 +97,7 @@ public final class CertificateVerifier {
   private Receipt verifyReceiptChain(List<ByteString> receipts) throws InvalidCertificateException {
     if (receipts.isEmpty() || receipts.size() > Limits.MAX_RECEIPTS_PER_PROOF) {
       throw new InvalidCertificateException(
-          "receipt count=%d; expected 1 to %d"
+          "receipt count=%s; expected 1 to %s"
               .formatted(receipts.size(), Limits.MAX_RECEIPTS_PER_PROOF));
     }
     Receipt first = parseReceipt(receipts.get(0));
@@ -130,7 +130,7 @@ public final class CertificateVerifier {
   private void verifySignatures(int group, CommitProof proof) throws InvalidCertificateException {
     if (proof.getSignaturesCount() != Quorums.QUORUM) {
       throw new InvalidCertificateException(
-          "signature count=%d; expected %d".formatted(proof.getSignaturesCount(), Quorums.QUORUM));
+          "signature count=%s; expected %s".formatted(proof.getSignaturesCount(), Quorums.QUORUM));
     }
     ByteString signedReceipt = proof.getReceipts(proof.getReceiptsCount() - 1);
     int previousIndex = -1;

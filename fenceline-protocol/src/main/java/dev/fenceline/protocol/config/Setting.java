@@ -10,8 +10,16 @@ public enum Setting {
   DATE_GRANULARITY_SECONDS(86_400, 1, 86_400),
   MAX_ATTEMPT_LIFETIME_MS(30_000, 100, 600_000),
   CLOCK_TOLERANCE_MS(2_000, 10, 600_000),
+  CLOCK_JUMP_THRESHOLD_SECONDS(86_400, 10, 3650L * 86_400),
+  CHECKPOINT_INTERVAL_MS(1_000, 1, 60_000),
+  RESERVATION_QUOTA_BYTES(2 << 20, 1 << 10, 8 << 20),
+  CLAIM_LIFETIME_MS(250, 1, 60_000),
+  // 1 lets one decision at a time reserve a resource. That saves the conflict checks, and is off
+  // because it serializes hot resources. Turn it on only to compare: journal/hot-resources.md.
+  EXCLUSIVE_RESERVATIONS(0, 0, 1),
 
   // Speculation and admission.
+  STATE_CACHE_BYTES(192 << 20, 0, 1L << 40),
   PROVISIONAL_TTL_MS(15_000, 100, 3_600_000),
   PROVISIONAL_QUOTA_BYTES(64 << 20, 64 << 10, 1L << 40),
   PROVISIONAL_TOTAL_BYTES(384 << 20, 64 << 10, 1L << 40),

@@ -1,0 +1,129 @@
+package dev.fenceline.engine;
+
+import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.wire.CandidateStatus;
+import dev.fenceline.protocol.wire.CandidateVote;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a part may be reserved or committed. It is admitted if it and every reservation
+ * on its resources stay feasible under every outcome and order of those reservations. Queued
+ * commits need no check, because whatever is admitted now gets a higher timestamp than theirs.
+ */
+final class Admission {
+  private static final CandidateVote ADMITTED =
+      CandidateVote.newBuilder().setStatus(CandidateStatus.RESERVED).build();
+  private static final CandidateVote BLOCKED =
+      CandidateVote.newBuilder().setStatus(CandidateStatus.BLOCKED).build();
+
+  private final int group;
+  private final boolean isExclusive;
+  private final Reservations reservations;
+  private final Claims claims;
+
+  Admission(ClusterConfig config, int group, Reservations reservations, Claims claims) {
+    this.group = group;
+    this.isExclusive = config.getSetting(Setting.EXCLUSIVE_RESERVATIONS) != 0;
+    this.reservations = reservations;
+    this.claims = claims;
+  }
+
+  /** Returns {@code RESERVED} if the part is admitted. Reserves nothing itself. */
+  CandidateVote assessPart(ResolvedPart part, RowKey decisionId, long age) {
+    ReservedDecision own = reservations.findDecision(decisionId);
+    Feasibility.Failure failure = Feasibility.findFailure(part);
+    if (failure == null) {
+      return isBlocked(part, decisionId, own, age) ? BLOCKED : ADMITTED;
+    }
+    if (part.touchesReservedResource()) {
+      failure = Feasibility.findCertainFailure(part, own);
+    }
+    return failure == null
+        ? BLOCKED
+        : CandidateVote.newBuilder()
+            .setStatus(CandidateStatus.INFEASIBLE)
+            .setFailure(failure.toMessage(group))
+            .build();
+  }
+
+  private boolean isBlocked(
+      ResolvedPart part, RowKey decisionId, @Nullable ReservedDecision own, long age) {
+    for (ResolvedEffect effect : part.effects) {
+      Contention contention = effect.resource.contention;
+      if (contention == null || !effect.isChainStart()) {
+        continue;
+      }
+      Footprint footprint = new Footprint(effect);
+      List<Contention.Hold> holds = contention.listHolds(own);
+      BalanceRange balances =
+          footprint.hasLedgerLine ? BalanceRange.computeRange(effect.resource, holds) : null;
+      if (conflictsWithHolds(footprint, holds, balances)
+          || conflictsWithClaims(footprint, contention, balances, decisionId, age)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean conflictsWithHolds(
+      Footprint footprint, List<Contention.Hold> holds, @Nullable BalanceRange balances) {
+    if (balances != null && !footprint.acceptsBalances(balances.low, balances.high)) {
+      return true;
+    }
+    for (Contention.Hold hold : holds) {
+      if (isExclusive || footprint.conflictsWith(hold.footprint())) {
+        return true;
+      }
+      // The hold may run after the part and after any hold of a third decision.
+      if (balances != null
+          && !hold.footprint()
+              .acceptsBalances(
+                  balances.low + hold.decision().escrowedDebit - footprint.debit,
+                  balances.high - hold.decision().escrowedCredit + footprint.credit)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean conflictsWithClaims(
+      Footprint footprint,
+      Contention contention,
+      @Nullable BalanceRange balances,
+      RowKey decisionId,
+      long age) {
+    for (int index = 0; index < contention.claims.size(); ) {
+      Contention.ClaimedFootprint claimed = contention.claims.get(index);
+      Claims.Claim claim = claimed.claim();
+      if (!claim.isOlderThan(age, decisionId)
+          || !wouldDelay(footprint, claimed.footprint(), balances)) {
+        index++;
+      } else if (Feasibility.findCertainFailure(
+              claim.part, reservations.findDecision(claim.decisionId))
+          == null) {
+        return true;
+      } else {
+        // A rival of the claim has committed, so the claim protects nothing.
+        claims.removeClaim(claim.decisionId);
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether admitting {@code footprint} can block the claimed part or make it fail. */
+  private boolean wouldDelay(
+      Footprint footprint, Footprint claimed, @Nullable BalanceRange balances) {
+    if (isExclusive || footprint.conflictsWith(claimed)) {
+      return true;
+    }
+    return balances != null
+        && claimed.hasLedgerLine
+        && ((footprint.debit != 0 && balances.low - footprint.debit < claimed.minimumBalance)
+            || (footprint.credit != 0 && balances.high + footprint.credit > claimed.maximumBalance)
+            || Long.compareUnsigned(claimed.debit, balances.low - footprint.minimumBalance) > 0
+            || Long.compareUnsigned(claimed.credit, footprint.maximumBalance - balances.high) > 0);
+  }
+}

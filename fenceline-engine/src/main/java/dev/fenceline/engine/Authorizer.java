@@ -1,0 +1,124 @@
+package dev.fenceline.engine;
+
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.batch.ParsedAttempt;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.wire.Attempt;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.ErrorCode;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** Checks what belongs to this group, and what each principal may do in it. */
+final class Authorizer {
+  private static final BitSet NO_GRANTS = new BitSet();
+
+  private final ClusterConfig config;
+  private final int group;
+  private final Map<String, Integer> terminalIndexes = new HashMap<>();
+  private final Map<Principal, BitSet> grantedTerminalIndexes = new HashMap<>();
+
+  Authorizer(ClusterConfig config, int group) {
+    this.config = config;
+    this.group = group;
+    for (String terminal : config.terminals().keySet()) {
+      terminalIndexes.put(terminal, terminalIndexes.size());
+    }
+    for (Principal coordinator : config.getPrincipals(Principal.Role.COORDINATOR)) {
+      BitSet granted = new BitSet();
+      terminalIndexes.forEach(
+          (terminal, index) -> granted.set(index, config.isGranted(coordinator, terminal)));
+      grantedTerminalIndexes.put(coordinator, granted);
+    }
+  }
+
+  /**
+   * Returns a number for the resource's terminal, which has a meaning only in this instance.
+   *
+   * @throws IllegalArgumentException if {@code name} is not a resource of this group
+   */
+  int checkResource(String name) {
+    Names.checkResource(name);
+    int resourceGroup = config.getGroup(name);
+    if (resourceGroup != group) {
+      throw new IllegalArgumentException(
+          "resource %s is in group=%s, not in group=%s"
+              .formatted(Names.quote(name), resourceGroup, group));
+    }
+    return Objects.requireNonNull(terminalIndexes.get(Names.getTerminal(name)));
+  }
+
+  /** Validates a decision key and returns its home group. */
+  int checkDecision(DecisionKey decision) throws RefusalException {
+    try {
+      return ParsedAttempt.checkDecision(config, decision);
+    } catch (IllegalArgumentException exception) {
+      throw new RefusalException(exception);
+    }
+  }
+
+  void checkHomeGroup(int homeGroup) throws RefusalException {
+    if (homeGroup != group) {
+      throw new RefusalException(
+          ErrorCode.INVALID_ARGUMENT,
+          "the decision's home is group=%s, not group=%s".formatted(homeGroup, group));
+    }
+  }
+
+  void checkPartGrants(Principal coordinator, ResolvedPart part) throws RefusalException {
+    BitSet granted = grantedTerminalIndexes.getOrDefault(coordinator, NO_GRANTS);
+    for (ResolvedEffect effect : part.effects) {
+      if (!granted.get(effect.resource.terminalIndex)) {
+        throw createGrantRefusal(coordinator, effect.resource.getName());
+      }
+    }
+  }
+
+  void checkGrant(Principal sender, String zoneOrResource) throws RefusalException {
+    if (!config.isGranted(sender, Names.getTerminal(zoneOrResource))) {
+      throw createGrantRefusal(sender, zoneOrResource);
+    }
+  }
+
+  /** Checks that the attempt is the sender's own, and that it may act on the home terminal. */
+  void checkAttemptSender(Principal sender, Attempt attempt) throws RefusalException {
+    if (!sender.equals(Principal.ofCoordinator(attempt.getCoordinator()))) {
+      throw new RefusalException(
+          ErrorCode.PERMISSION_DENIED,
+          "%s sent an attempt of coordinator=%s".formatted(sender, attempt.getCoordinator()));
+    }
+    checkGrant(sender, attempt.getDecision().getHome());
+  }
+
+  void checkReader(Principal reader, String zoneOrResource) throws RefusalException {
+    if (!reader.equals(Principal.OPERATOR) && !isConsumer(reader)) {
+      checkGrant(reader, zoneOrResource);
+    }
+  }
+
+  /** Returns whether {@code principal} is a registered consumer of this group. */
+  boolean isConsumer(Principal principal) {
+    ClusterConfig.Member member = config.members().get(principal);
+    return principal.role() == Principal.Role.CONSUMER
+        && member != null
+        && member.consumedGroups().contains(group);
+  }
+
+  static void checkRole(boolean isAllowed, Principal sender, String action)
+      throws RefusalException {
+    if (!isAllowed) {
+      throw new RefusalException(ErrorCode.PERMISSION_DENIED, sender + " may not " + action);
+    }
+  }
+
+  private static RefusalException createGrantRefusal(Principal sender, String zoneOrResource) {
+    return new RefusalException(
+        ErrorCode.PERMISSION_DENIED,
+        "%s has no grant for terminal %s"
+            .formatted(sender, Names.quote(Names.getTerminal(zoneOrResource))));
+  }
+}

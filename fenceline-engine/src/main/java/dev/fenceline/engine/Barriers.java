@@ -1,0 +1,73 @@
+package dev.fenceline.engine;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Creates barriers on the entries that are unsettled at one logical time. */
+final class Barriers {
+  private Barriers() {}
+
+  /**
+   * Waits until the reservations on a part's resources are settled. The clock has then passed their
+   * commit timestamps, so the part is ordered after them even if they are still queued.
+   */
+  static StateMachine.Barrier createLaunchBarrier(ResolvedPart part, long timestamp) {
+    List<Contention> awaited = null;
+    for (ResolvedEffect effect : part.effects) {
+      Contention contention = effect.resource.contention;
+      if (contention != null && !contention.holds.isEmpty()) {
+        awaited = awaited == null ? new ArrayList<>() : awaited;
+        awaited.add(contention);
+      }
+    }
+    return awaited == null ? StateMachine.Barrier.CLEARED : new LaunchBarrier(awaited, timestamp);
+  }
+
+  /** Waits until the entries on a resource are released or visible. */
+  static StateMachine.Barrier createReadBarrier(Resource resource, long timestamp) {
+    return resource.contention == null
+        ? StateMachine.Barrier.CLEARED
+        : new ReadBarrier(resource.contention, timestamp);
+  }
+
+  private record LaunchBarrier(List<Contention> awaited, long timestamp)
+      implements StateMachine.Barrier {
+    @Override
+    public boolean isCleared() {
+      while (!awaited.isEmpty() && awaited.getLast().getLowestProposal() > timestamp) {
+        awaited.removeLast();
+      }
+      return awaited.isEmpty();
+    }
+  }
+
+  private static final class ReadBarrier implements StateMachine.Barrier {
+    private final Contention contention;
+    private final long timestamp;
+
+    /** The highest commit timestamp among the awaited entries; 0 until all are settled. */
+    private long lastCommitTimestamp;
+
+    ReadBarrier(Contention contention, long timestamp) {
+      this.contention = contention;
+      this.timestamp = timestamp;
+    }
+
+    @Override
+    public boolean isCleared() {
+      if (lastCommitTimestamp == 0) {
+        if (contention.getLowestProposal() <= timestamp) {
+          return false;
+        }
+        lastCommitTimestamp = timestamp;
+        for (Contention.QueuedChain queued : contention.queue) {
+          if (queued.commit().admittedTimestamp <= timestamp) {
+            lastCommitTimestamp = Math.max(lastCommitTimestamp, queued.commit().timestamp);
+          }
+        }
+      }
+      return contention.queue.isEmpty()
+          || contention.queue.element().commit().timestamp > lastCommitTimestamp;
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package dev.fenceline.engine;
+
+import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.engine.state.ResidentRows;
+import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.wire.Attempt;
+import dev.fenceline.protocol.wire.CandidateStatus;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.ClaimRow;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.ReleaseReason;
+import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.Verdict;
+import dev.fenceline.protocol.wire.Vote;
+import java.util.LinkedHashMap;
+
+/**
+ * The parts that blocked decisions will retry. A claim blocks conflicting parts of younger
+ * decisions. It lapses unless a retry renews it, so a dead coordinator delays others only briefly.
+ */
+final class Claims {
+  /** The age of a decision that was never blocked: younger than all others. */
+  static final long NO_AGE = Long.MAX_VALUE;
+
+  private static final long AGE_LIFETIME_MICROSECONDS = 30_000_000;
+
+  /** One decision's claim in this group. */
+  static final class Claim {
+    final RowKey decisionId;
+    final ResolvedPart part;
+    private final ClaimRow row;
+
+    private Claim(RowKey decisionId, ResolvedPart part, ClaimRow row) {
+      this.decisionId = decisionId;
+      this.part = part;
+      this.row = row;
+    }
+
+    /** Returns false for the claim's own decision. */
+    boolean isOlderThan(long age, RowKey otherDecisionId) {
+      int idOrder = decisionId.compareTo(otherDecisionId);
+      return idOrder != 0 && (row.getAge() < age || (row.getAge() == age && idOrder < 0));
+    }
+  }
+
+  private final long lifetimeMs;
+  private final CertificateVerifier verifier;
+  private final GroupClock clock;
+  private final Quotas quotas;
+  private final ResidentRows rows = new ResidentRows(KeySpace.CLAIM);
+
+  /** In order of creation, and so of expiry. */
+  private final LinkedHashMap<RowKey, Claim> claims = new LinkedHashMap<>();
+
+  Claims(ClusterConfig config, CertificateVerifier verifier, GroupClock clock, Quotas quotas) {
+    this.lifetimeMs = config.getSetting(Setting.CLAIM_LIFETIME_MS);
+    this.verifier = verifier;
+    this.clock = clock;
+    this.quotas = quotas;
+  }
+
+  void restoreClaims(StateReader reader, ResourceTable resources) {
+    for (ClaimRow row : rows.loadRows(reader, ClaimRow.parser())) {
+      ResolvedPart part = resources.resolveTrustedPart(row.getPart().toByteArray());
+      insertClaim(new Claim(DecisionIndex.createDecisionId(row.getDecision()), part, row));
+    }
+  }
+
+  /**
+   * Returns a decision's age: the one that {@code proof} shows, or else that of its claim here.
+   *
+   * @param proof the default instance if the request has none
+   */
+  long determineAge(DecisionKey decision, RowKey decisionId, Certificate proof)
+      throws RefusalException {
+    if (proof.hasProof()) {
+      long provenAge = verifyAge(decision, proof);
+      clock.observeTimestamp(provenAge);
+      if (isLive(provenAge)) {
+        return provenAge;
+      }
+    }
+    Claim claim = claims.get(decisionId);
+    return claim != null && isLive(claim.row.getAge()) ? claim.row.getAge() : NO_AGE;
+  }
+
+  /** Replaces the decision's claim, unless the new one exceeds the coordinator's quota. */
+  void putClaim(Attempt attempt, RowKey decisionId, ResolvedPart part, long age) {
+    removeClaim(decisionId);
+    if (quotas.hasRoom(attempt.getCoordinator(), Quotas.computeCost(part))) {
+      ClaimRow row =
+          ClaimRow.newBuilder()
+              .setDecision(attempt.getDecision())
+              .setCoordinator(attempt.getCoordinator())
+              .setCreatedTimestamp(clock.issueTimestamp())
+              .setAge(age)
+              .setExpiryMs(clock.getNowMs() + lifetimeMs)
+              .setPart(part.toByteString())
+              .build();
+      insertClaim(new Claim(decisionId, part, row));
+      rows.putRow(row.getCreatedTimestamp(), () -> row);
+    }
+  }
+
+  void removeClaim(RowKey decisionId) {
+    Claim claim = claims.remove(decisionId);
+    if (claim == null) {
+      return;
+    }
+    rows.deleteRow(claim.row.getCreatedTimestamp());
+    quotas.addUsage(claim.row.getCoordinator(), -Quotas.computeCost(claim.part));
+    for (ResolvedEffect effect : claim.part.effects) {
+      if (effect.isChainStart()) {
+        effect.resource.getOrCreateContention().claims.removeIf(own -> own.claim().equals(claim));
+        effect.resource.dropContentionIfEmpty();
+      }
+    }
+  }
+
+  void removeExpired() {
+    while (!claims.isEmpty()
+        && claims.firstEntry().getValue().row.getExpiryMs() <= clock.getNowMs()) {
+      removeClaim(claims.firstEntry().getKey());
+    }
+  }
+
+  void captureChanges(Checkpoint checkpoint) {
+    rows.captureChanges(checkpoint);
+  }
+
+  private boolean isLive(long age) {
+    return clock.getTimestamp() - age <= AGE_LIFETIME_MICROSECONDS;
+  }
+
+  private long verifyAge(DecisionKey decision, Certificate proof) throws RefusalException {
+    Result result = Results.verifyCertificate(verifier, "age_proof", proof).result();
+    Vote vote = result.getVote();
+    if (vote.getDecision().equals(decision)
+        && vote.getCandidatesList().stream()
+            .anyMatch(candidate -> candidate.getStatus() == CandidateStatus.BLOCKED)) {
+      return vote.getProposedTimestamp();
+    }
+    Verdict verdict = result.getVerdict();
+    if (verdict.getDecision().equals(decision)
+        && verdict.getRelease().getReason() == ReleaseReason.CONTENDED) {
+      return verdict.getRelease().getTimestamp();
+    }
+    throw new RefusalException(
+        ErrorCode.INVALID_ARGUMENT, "age_proof does not show that this decision was blocked");
+  }
+
+  private void insertClaim(Claim claim) {
+    claims.put(claim.decisionId, claim);
+    quotas.addUsage(claim.row.getCoordinator(), Quotas.computeCost(claim.part));
+    for (Footprint footprint : Footprint.listFootprints(claim.part)) {
+      Contention contention = footprint.chain.resource.getOrCreateContention();
+      contention.claims.add(new Contention.ClaimedFootprint(claim, footprint));
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package dev.fenceline.engine;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.engine.state.Outbox;
+import dev.fenceline.engine.state.ResidentRows;
+import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.wire.QueuedCommitRow;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Applies commits to each resource in timestamp order. A commit changes the committed state at
+ * once. It gets the resource's next version, and becomes visible, once no reservation on that
+ * resource has a lower proposal (Skeen's rule).
+ */
+final class CommitOrder {
+  private static final Comparator<Commit> BY_TIMESTAMP =
+      Comparator.comparingLong(commit -> commit.timestamp);
+
+  private final ResourceTable resources;
+  private final DecisionIndex decisions;
+  private final Quotas quotas;
+  private final ResidentRows rows = new ResidentRows(KeySpace.QUEUED_COMMIT);
+  private final Set<RowKey> queuedDecisionIds = new HashSet<>();
+
+  /** The commits that got a version in the current block. */
+  private final List<Commit> visibleCommits = new ArrayList<>();
+
+  CommitOrder(ResourceTable resources, DecisionIndex decisions, Quotas quotas) {
+    this.resources = resources;
+    this.decisions = decisions;
+    this.quotas = quotas;
+  }
+
+  void restoreCommits(StateReader reader) {
+    for (QueuedCommitRow row : rows.loadRows(reader, QueuedCommitRow.parser())) {
+      Commit commit = Commit.restoreCommit(row, resources);
+      commit.queuedChains.stream()
+          .forEach(index -> queueChain(commit, commit.part.effects.get(index)));
+      trackCommit(commit);
+    }
+  }
+
+  boolean isQueued(RowKey decisionId) {
+    return queuedDecisionIds.contains(decisionId);
+  }
+
+  /**
+   * Commits an admitted part. The caller then drains each resource from which it removed a hold.
+   */
+  void addCommit(Commit commit) {
+    for (ResolvedEffect effect : commit.part.effects) {
+      resources.commitEffect(effect);
+      if (effect.isChainStart() && effect.hasWriteInChain()) {
+        Contention contention = effect.resource.contention;
+        if (contention == null
+            || (contention.queue.isEmpty() && commit.timestamp <= contention.getLowestProposal())) {
+          applyChain(commit, effect);
+        } else {
+          commit.queuedChains.set(effect.index);
+          queueChain(commit, effect);
+        }
+      }
+    }
+    if (!commit.queuedChains.isEmpty()) {
+      trackCommit(commit);
+      rows.putRow(commit.timestamp, commit);
+    }
+  }
+
+  /** Applies the queued commits that no reservation on {@code resource} can precede. */
+  void drainQueue(Resource resource) {
+    Contention contention = resource.contention;
+    while (contention != null
+        && !contention.queue.isEmpty()
+        && contention.queue.element().commit().timestamp <= contention.getLowestProposal()) {
+      Contention.QueuedChain queued = contention.queue.remove();
+      queued.commit().queuedChains.clear(queued.chain().index);
+      applyChain(queued.commit(), queued.chain());
+    }
+    resource.dropContentionIfEmpty();
+  }
+
+  /** Ends a block: appends its {@link Applied} results in timestamp order, and indexes them. */
+  void appendApplied(long sequence, long prunedSequence, List<ByteString> results) {
+    visibleCommits.sort(BY_TIMESTAMP);
+    for (Commit commit : visibleCommits) {
+      long[] versions = Objects.requireNonNull(commit.versions);
+      commit.versions = null;
+      long location = Outbox.createLocation(sequence, results.size());
+      results.add(commit.encodeApplied(versions));
+      for (ResolvedEffect effect : commit.part.effects) {
+        if (effect.isChainStart() && isVersioned(effect, versions)) {
+          effect.resource.history.appendLocation(location, prunedSequence);
+        }
+      }
+      commit.appliedLocations.add(location);
+      if (commit.queuedChains.isEmpty()) {
+        completeCommit(commit);
+      } else {
+        rows.putRow(commit.timestamp, commit);
+      }
+    }
+    visibleCommits.clear();
+  }
+
+  void captureChanges(Checkpoint checkpoint) {
+    rows.captureChanges(checkpoint);
+  }
+
+  private static boolean isVersioned(ResolvedEffect chain, long[] versions) {
+    ResolvedEffect effect = chain;
+    while (effect != null && !effect.isWrite()) {
+      effect = effect.next;
+    }
+    return effect != null && versions[effect.index] != 0;
+  }
+
+  private static void queueChain(Commit commit, ResolvedEffect chain) {
+    chain.resource.getOrCreateContention().queue.add(new Contention.QueuedChain(commit, chain));
+  }
+
+  private void applyChain(Commit commit, ResolvedEffect chain) {
+    long[] versions = commit.versions;
+    if (versions == null) {
+      versions = new long[commit.part.effects.size()];
+      commit.versions = versions;
+      visibleCommits.add(commit);
+    }
+    long version = resources.incrementVersion(chain.resource);
+    for (ResolvedEffect effect = chain; effect != null; effect = effect.next) {
+      versions[effect.index] = effect.isWrite() ? version : 0;
+    }
+  }
+
+  private void trackCommit(Commit commit) {
+    commit.isTracked = true;
+    queuedDecisionIds.add(commit.decisionId);
+    quotas.addUsage(commit.coordinator, Quotas.computeCost(commit.part));
+  }
+
+  private void completeCommit(Commit commit) {
+    decisions.recordApplied(commit);
+    if (commit.isTracked) {
+      queuedDecisionIds.remove(commit.decisionId);
+      quotas.addUsage(commit.coordinator, -Quotas.computeCost(commit.part));
+      rows.deleteRow(commit.timestamp);
+    }
+  }
+}

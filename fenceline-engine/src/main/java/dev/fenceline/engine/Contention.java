@@ -1,0 +1,49 @@
+package dev.fenceline.engine;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/** The unsettled entries and the claims on one resource. */
+final class Contention {
+  /** A reserved candidate's effects on the resource. */
+  record Hold(ReservedDecision decision, long proposedTimestamp, Footprint footprint) {}
+
+  /** A claim's effects on the resource. */
+  record ClaimedFootprint(Claims.Claim claim, Footprint footprint) {}
+
+  /** A commit's effects on the resource, which wait for a hold with a lower proposal. */
+  record QueuedChain(Commit commit, ResolvedEffect chain) implements Comparable<QueuedChain> {
+    @Override
+    public int compareTo(QueuedChain other) {
+      return Long.compare(commit.timestamp, other.commit.timestamp);
+    }
+  }
+
+  /** In ascending order of proposal. */
+  final List<Hold> holds = new ArrayList<>(2);
+
+  /** In order of creation. */
+  final List<ClaimedFootprint> claims = new ArrayList<>();
+
+  final PriorityQueue<QueuedChain> queue = new PriorityQueue<>(1);
+
+  boolean isEmpty() {
+    return holds.isEmpty() && claims.isEmpty() && queue.isEmpty();
+  }
+
+  long getLowestProposal() {
+    return holds.isEmpty() ? Long.MAX_VALUE : holds.getFirst().proposedTimestamp();
+  }
+
+  /** Returns the holds, except those of {@code excluded}: at most one of its branches commits. */
+  List<Hold> listHolds(@Nullable ReservedDecision excluded) {
+    if (excluded == null) {
+      return holds;
+    }
+    List<Hold> others = new ArrayList<>(holds);
+    others.removeIf(hold -> hold.decision().equals(excluded));
+    return others;
+  }
+}

@@ -1,0 +1,183 @@
+package dev.fenceline.engine;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.crypto.MerkleTree;
+import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.BlockResults;
+import dev.fenceline.protocol.wire.ConsumerPosition;
+import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.Receipt;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The state machine of one group. See docs/commit-protocol.md. Not thread-safe. */
+public final class Engine implements StateMachine {
+  /** Under load these limits, rather than the interval, bound the work of a restart. */
+  private static final int CHECKPOINT_RESULT_BYTES = 32 << 20;
+
+  private static final int CHECKPOINT_BLOCK_COUNT = 4096;
+
+  private final GroupState state;
+  private final Queries queries;
+  private final BlockExecutor executor;
+  private final long checkpointIntervalMs;
+  private long checkpointClockMs;
+  private long checkpointSequence;
+  private long resultBytesSinceCheckpoint;
+
+  /** Restores the state of the last checkpoint that {@code reader} returns. */
+  public Engine(ClusterConfig config, int group, CertificateVerifier verifier, StateReader reader) {
+    state = new GroupState(config, group, verifier, reader);
+    queries = new Queries(state);
+    executor = new BlockExecutor(state, queries);
+    checkpointIntervalMs = config.getSetting(Setting.CHECKPOINT_INTERVAL_MS);
+    checkpointClockMs = state.clock.getNowMs();
+    checkpointSequence = state.lastReceipt.getSequence();
+  }
+
+  @Override
+  public BlockOutput executeBlock(BlockInput block) {
+    if (block.sequence() != state.lastReceipt.getSequence() + 1) {
+      throw new IllegalArgumentException(
+          "block sequence=%d does not follow sequence=%d"
+              .formatted(block.sequence(), state.lastReceipt.getSequence()));
+    }
+    state.cache.evictEntries();
+    state.startBlock(block);
+    List<ByteString> results = executor.executeRequests(block);
+    MerkleTree tree = new MerkleTree(results);
+    state.lastReceipt = createReceipt(block, tree, results.size());
+    BlockResults blockResults =
+        BlockResults.newBuilder()
+            .setReceipt(state.lastReceipt.toByteString())
+            .addAllResults(results)
+            .build();
+    state.outbox.putBlock(block.sequence(), blockResults);
+    resultBytesSinceCheckpoint += blockResults.getSerializedSize();
+    return new BlockOutput(
+        blockResults,
+        tree,
+        state.committedDecisionCount,
+        state.staleEpochCount,
+        captureCheckpointIfDue());
+  }
+
+  @Override
+  public void onCheckpointStored(long sequence) {
+    state.onCheckpointStored(sequence);
+  }
+
+  @Override
+  public Receipt getLastReceipt() {
+    return state.lastReceipt;
+  }
+
+  @Override
+  public Speculation speculate(Principal coordinator, byte[] part) throws RefusalException {
+    state.cache.evictEntries();
+    ResolvedPart resolved = state.resources.resolvePart(coordinator, part);
+    Feasibility.Failure failure = Feasibility.findFailure(resolved);
+    return new Speculation(
+        failure == null ? null : failure.toMessage(state.group),
+        Barriers.createLaunchBarrier(resolved, state.clock.getTimestamp()));
+  }
+
+  @Override
+  public Barrier createBarrier(Principal reader, Query query) throws RefusalException {
+    state.cache.evictEntries();
+    return queries.createBarrier(reader, query);
+  }
+
+  @Override
+  public Answer answerQuery(Query query) {
+    return queries.answerQuery(query);
+  }
+
+  @Override
+  public long getGroupClockMs(long wallClockMs) {
+    return state.clock.projectTimeMs(GroupClock.clampTimeMs(wallClockMs));
+  }
+
+  @Override
+  public int getReservationCount() {
+    return state.reservations.listAttempts().size();
+  }
+
+  @Override
+  public List<Reservation> listReservations(long wallClockMs, long minimumAgeMs, int limit) {
+    long nowMs = getGroupClockMs(wallClockMs);
+    List<Reservation> listed = new ArrayList<>();
+    for (ReservedAttempt reserved : state.reservations.listAttempts()) {
+      long ageMs = nowMs - reserved.reservedAtMs();
+      if (ageMs < minimumAgeMs || listed.size() >= limit) {
+        break;
+      }
+      List<String> names =
+          reserved.listResources().stream().map(Resource::getName).distinct().toList();
+      listed.add(new Reservation(reserved.attempt(), ageMs, names));
+    }
+    return listed;
+  }
+
+  @Override
+  public List<Integer> listAwaitedWatermarks() {
+    return state.retention.listAwaitedWatermarks();
+  }
+
+  @Override
+  public List<ConsumerPosition> listConsumerPositions() {
+    return state.retention.listConsumerPositions();
+  }
+
+  @Override
+  public long getPrunedSequence() {
+    return state.retention.getPrunedSequence();
+  }
+
+  @Override
+  public long getPruningPausedAtSequence() {
+    return state.retention.getPausedAtSequence();
+  }
+
+  /** Returns the estimated memory of the cached resources and lease pages. */
+  public long getCacheByteCount() {
+    return state.cache.getByteCount();
+  }
+
+  private Receipt createReceipt(BlockInput block, MerkleTree tree, int resultCount) {
+    return Receipt.newBuilder()
+        .setClusterId(state.config.clusterId())
+        .setGroup(state.group)
+        .setSequence(block.sequence())
+        .setEpoch(block.epoch())
+        .setBlockHash(block.blockHash())
+        .setResultsRoot(tree.getRoot())
+        .setResultCount(resultCount)
+        .setParentReceiptHash(
+            block.sequence() == 1
+                ? ByteString.EMPTY
+                : Digests.computeDigest(Digests.Domain.RECEIPT, state.lastReceipt.toByteArray()))
+        .build();
+  }
+
+  private @Nullable Checkpoint captureCheckpointIfDue() {
+    if (state.clock.getNowMs() - checkpointClockMs < checkpointIntervalMs
+        && resultBytesSinceCheckpoint < CHECKPOINT_RESULT_BYTES
+        && state.sequence - checkpointSequence < CHECKPOINT_BLOCK_COUNT) {
+      return null;
+    }
+    checkpointClockMs = state.clock.getNowMs();
+    checkpointSequence = state.sequence;
+    resultBytesSinceCheckpoint = 0;
+    return state.captureCheckpoint();
+  }
+}

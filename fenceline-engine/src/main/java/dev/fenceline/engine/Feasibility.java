@@ -1,0 +1,161 @@
+package dev.fenceline.engine;
+
+import dev.fenceline.engine.calendar.Calendar;
+import dev.fenceline.protocol.effect.EffectCursor;
+import dev.fenceline.protocol.wire.EffectFailure;
+import dev.fenceline.protocol.wire.FailureReason;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a part against committed state without changing it. */
+final class Feasibility {
+  /** The first effect of a part that fails. */
+  record Failure(int effectIndex, FailureReason reason) {
+    EffectFailure toMessage(int group) {
+      return EffectFailure.newBuilder()
+          .setGroup(group)
+          .setEffectIndex(effectIndex)
+          .setReason(reason)
+          .build();
+    }
+  }
+
+  private Feasibility() {}
+
+  /** Returns the first effect that fails if no reservation commits. */
+  static @Nullable Failure findFailure(ResolvedPart part) {
+    return findFirstFailure(part, false, null);
+  }
+
+  /** Returns the first effect that fails under every outcome of other decisions' reservations. */
+  static @Nullable Failure findCertainFailure(ResolvedPart part, @Nullable ReservedDecision own) {
+    return findFirstFailure(part, true, own);
+  }
+
+  private static @Nullable Failure findFirstFailure(
+      ResolvedPart part, boolean includesHolds, @Nullable ReservedDecision own) {
+    Failure first = null;
+    for (ResolvedEffect effect : part.effects) {
+      if (first != null && first.effectIndex() < effect.index) {
+        break;
+      }
+      if (effect.isChainStart()) {
+        Contention contention = includesHolds ? effect.resource.contention : null;
+        Failure failure = checkChain(effect, contention == null ? null : contention.listHolds(own));
+        if (failure != null && (first == null || failure.effectIndex() < first.effectIndex())) {
+          first = failure;
+        }
+      }
+    }
+    return first;
+  }
+
+  private static @Nullable Failure checkChain(
+      ResolvedEffect chain, @Nullable List<Contention.Hold> holds) {
+    Resource resource = chain.resource;
+    BalanceRange balances = null;
+    for (ResolvedEffect effect = chain; effect != null; effect = effect.next) {
+      if (balances == null && effect.operation == EffectCursor.POST_LEDGER_LINE) {
+        balances =
+            holds == null
+                ? new BalanceRange(resource.balance, resource.balance)
+                : BalanceRange.computeRange(resource, holds);
+      }
+      FailureReason reason =
+          switch (effect.operation) {
+            case EffectCursor.ACQUIRE_LEASE ->
+                canAcquire(effect, holds) ? null : FailureReason.LEASE_OVERLAP;
+            case EffectCursor.RELEASE_LEASE ->
+                canRelease(effect, holds) ? null : FailureReason.LEASE_NOT_HELD;
+            case EffectCursor.POST_LEDGER_LINE ->
+                Objects.requireNonNull(balances).postLine(effect.first, effect.second);
+            case EffectCursor.EXPECT_VERSION ->
+                canHaveVersion(effect, holds) ? null : FailureReason.VERSION_MISMATCH;
+            default -> null;
+          };
+      if (reason != null) {
+        return new Failure(effect.index, reason);
+      }
+    }
+    return null;
+  }
+
+  private static boolean canAcquire(ResolvedEffect effect, @Nullable List<Contention.Hold> holds) {
+    for (ResolvedEffect earlier = effect.previous; earlier != null; earlier = earlier.previous) {
+      if (earlier.overlapsAcquire(effect) && !isReleasedBetween(earlier.first, earlier, effect)) {
+        return false;
+      }
+    }
+    Calendar calendar = effect.resource.calendar;
+    long time = effect.first;
+    while (calendar != null && calendar.seekLease(time) && calendar.getStart() < effect.second) {
+      long start = calendar.getStart();
+      if (!isReleasedBetween(start, null, effect)
+          && !hasHeldEffect(holds, held -> held.isRelease() && held.first == start)) {
+        return false;
+      }
+      time = calendar.getEnd();
+    }
+    return true;
+  }
+
+  private static boolean canRelease(ResolvedEffect effect, @Nullable List<Contention.Hold> holds) {
+    for (ResolvedEffect earlier = effect.previous; earlier != null; earlier = earlier.previous) {
+      if ((earlier.isAcquire() || earlier.isRelease()) && earlier.first == effect.first) {
+        return earlier.isAcquire() && earlier.hasSameText(effect);
+      }
+    }
+    Calendar calendar = effect.resource.calendar;
+    return (calendar != null && effect.seekReleasedLease(calendar))
+        || hasHeldEffect(
+            holds,
+            held -> held.isAcquire() && held.first == effect.first && held.hasSameText(effect));
+  }
+
+  private static boolean canHaveVersion(
+      ResolvedEffect effect, @Nullable List<Contention.Hold> holds) {
+    long missingCount = effect.first - effect.resource.getCommittedVersion();
+    if (missingCount <= 0 || holds == null) {
+      return missingCount == 0;
+    }
+    return missingCount
+        <= holds.stream()
+            .filter(hold -> hold.footprint().hasWrite())
+            .map(Contention.Hold::decision)
+            .distinct()
+            .count();
+  }
+
+  /**
+   * Returns whether the chain releases {@code start} after {@code after}, before {@code before}.
+   */
+  private static boolean isReleasedBetween(
+      long start, @Nullable ResolvedEffect after, ResolvedEffect before) {
+    int afterIndex = after == null ? -1 : after.index;
+    for (ResolvedEffect effect = before.previous;
+        effect != null && effect.index > afterIndex;
+        effect = effect.previous) {
+      if (effect.isRelease() && effect.first == start) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasHeldEffect(
+      @Nullable List<Contention.Hold> holds, Predicate<ResolvedEffect> condition) {
+    if (holds == null) {
+      return false;
+    }
+    for (Contention.Hold hold : holds) {
+      for (ResolvedEffect held = hold.footprint().chain; held != null; held = held.next) {
+        if (condition.test(held)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

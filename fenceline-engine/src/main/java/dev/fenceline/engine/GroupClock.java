@@ -1,0 +1,83 @@
+package dev.fenceline.engine;
+
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.wire.ClockState;
+
+/** The group's monotonic clock, for expiry, and its hybrid logical clock, for commit order. */
+final class GroupClock {
+  /**
+   * Two accepted block times can differ by twice the tolerance, and by as much again through the
+   * skew of honest followers. Only a larger step back is a jump, so a leader that alternates
+   * between the extremes cannot increase the offset.
+   */
+  private static final int JUMP_TOLERANCE_MULTIPLE = 4;
+
+  /** Keeps timestamps below 2^53, the largest integer that every JSON parser reads exactly. */
+  private static final long MAX_PHYSICAL_TIME_MS = 8_000_000_000_000L;
+
+  private final int group;
+  private final int groupCount;
+  private final long backwardJumpMs;
+  private long nowMs;
+  private long offsetMs;
+  private long timestamp;
+
+  GroupClock(ClusterConfig config, int group, ClockState state) {
+    this.group = group;
+    this.groupCount = config.groupCount();
+    this.backwardJumpMs = JUMP_TOLERANCE_MULTIPLE * config.getSetting(Setting.CLOCK_TOLERANCE_MS);
+    this.nowMs = state.getGroupClockMs();
+    this.offsetMs = state.getOffsetMs();
+    this.timestamp = state.getTimestamp();
+  }
+
+  /** Limits a block time to a range in which no arithmetic of the engine overflows. */
+  static long clampTimeMs(long timeMs) {
+    return Math.clamp(timeMs, 0, MAX_PHYSICAL_TIME_MS);
+  }
+
+  void advanceTime(long blockTimeMs) {
+    if (nowMs - (blockTimeMs + offsetMs) > backwardJumpMs) {
+      offsetMs = nowMs - blockTimeMs;
+    }
+    nowMs = projectTimeMs(blockTimeMs);
+    observeTimestamp(blockTimeMs * 1000);
+  }
+
+  long getNowMs() {
+    return nowMs;
+  }
+
+  /** Returns the monotonic clock as a block with this time would set it. */
+  long projectTimeMs(long wallClockMs) {
+    return Math.max(nowMs, wallClockMs + offsetMs);
+  }
+
+  long getTimestamp() {
+    return timestamp;
+  }
+
+  void observeTimestamp(long observed) {
+    timestamp = Math.max(timestamp, observed);
+  }
+
+  /** Returns a timestamp above all that this group has issued or observed. */
+  long issueTimestamp() {
+    return ++timestamp;
+  }
+
+  /** Issues a timestamp that is congruent to the group, and so unique in the cluster. */
+  long issueCommitTimestamp() {
+    timestamp += 1 + Math.floorMod(group - (timestamp + 1), groupCount);
+    return timestamp;
+  }
+
+  ClockState captureState() {
+    return ClockState.newBuilder()
+        .setGroupClockMs(nowMs)
+        .setOffsetMs(offsetMs)
+        .setTimestamp(timestamp)
+        .build();
+  }
+}

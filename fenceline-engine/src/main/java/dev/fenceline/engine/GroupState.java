@@ -1,0 +1,146 @@
+package dev.fenceline.engine;
+
+import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.engine.state.ExpiringRecords;
+import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.engine.state.Outbox;
+import dev.fenceline.engine.state.RowCache;
+import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.engine.state.WriteBuffer;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.wire.EngineRow;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.GroupFence;
+import dev.fenceline.protocol.wire.Receipt;
+
+/** The components of one group's replicated state, restored from the store's last checkpoint. */
+final class GroupState {
+  private static final int FORMAT_VERSION = 1;
+
+  final ClusterConfig config;
+  final int group;
+  final CertificateVerifier verifier;
+  final Authorizer authorizer;
+  final GroupClock clock;
+  final Retention retention;
+  final RowCache cache;
+  final ResourceTable resources;
+  final DecisionIndex decisions;
+  final Quotas quotas;
+  final Reservations reservations;
+  final Claims claims;
+  final Admission admission;
+  final CommitOrder commitOrder;
+  final Outbox outbox;
+
+  /** Votes by attempt id, and tombstones by attempt or decision id. */
+  final ExpiringRecords recentRecords;
+
+  Receipt lastReceipt;
+
+  /** The epoch and sequence of the block under execution. */
+  long epoch;
+
+  long sequence;
+
+  /** Counts for the block under execution. */
+  int committedDecisionCount;
+
+  int staleEpochCount;
+
+  private final WriteBuffer rows;
+
+  GroupState(ClusterConfig config, int group, CertificateVerifier verifier, StateReader reader) {
+    this.config = config;
+    this.group = group;
+    this.verifier = verifier;
+    EngineRow row = loadEngineRow(reader);
+    lastReceipt = row.getLastReceipt();
+    authorizer = new Authorizer(config, group);
+    clock = new GroupClock(config, group, row.getClock());
+    retention = new Retention(config, authorizer, row.getRetention());
+    rows = new WriteBuffer(reader);
+    cache = new RowCache(config.getSetting(Setting.STATE_CACHE_BYTES));
+    resources = new ResourceTable(authorizer, reader, rows, cache);
+    decisions = new DecisionIndex(rows, retention);
+    quotas = new Quotas(config);
+    reservations = new Reservations(quotas);
+    claims = new Claims(config, verifier, clock, quotas);
+    admission = new Admission(config, group, reservations, claims);
+    commitOrder = new CommitOrder(resources, decisions, quotas);
+    outbox = new Outbox(reader, lastReceipt.getSequence());
+    recentRecords = new ExpiringRecords(reader, clock.getNowMs());
+    reservations.restoreReservations(config, reader, resources);
+    claims.restoreClaims(reader, resources);
+    commitOrder.restoreCommits(reader);
+  }
+
+  void startBlock(StateMachine.BlockInput block) {
+    epoch = block.epoch();
+    sequence = block.sequence();
+    committedDecisionCount = 0;
+    staleEpochCount = 0;
+    long timeMs = GroupClock.clampTimeMs(block.timeMs());
+    clock.advanceTime(timeMs);
+    retention.advanceTime(sequence, timeMs);
+    claims.removeExpired();
+    recentRecords.removeExpired(clock.getNowMs());
+  }
+
+  /** Returns the latest expiry that an attempt may have now. */
+  long getMaximumExpiryMs() {
+    return clock.getNowMs() + config.getSetting(Setting.MAX_ATTEMPT_LIFETIME_MS);
+  }
+
+  void checkExpiryCap(GroupFence fence) throws RefusalException {
+    if (fence.getExpiryMs() > getMaximumExpiryMs()) {
+      throw new RefusalException(
+          ErrorCode.INVALID_ARGUMENT,
+          "expiry_ms=" + fence.getExpiryMs() + " exceeds the maximum " + getMaximumExpiryMs());
+    }
+  }
+
+  Checkpoint captureCheckpoint() {
+    Checkpoint checkpoint = new Checkpoint(sequence);
+    cache.captureChanges(checkpoint);
+    rows.captureChanges(checkpoint);
+    reservations.captureChanges(checkpoint);
+    claims.captureChanges(checkpoint);
+    commitOrder.captureChanges(checkpoint);
+    recentRecords.captureChanges(checkpoint, clock.getNowMs());
+    outbox.captureChanges(checkpoint);
+    retention.pruneRows(checkpoint);
+    EngineRow row =
+        EngineRow.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .setLastReceipt(lastReceipt)
+            .setClock(clock.captureState())
+            .setRetention(retention.captureState())
+            .build();
+    checkpoint.addChange(writer -> writer.put(KeySpace.ENGINE.createKey(0), row.toByteArray()));
+    return checkpoint;
+  }
+
+  void onCheckpointStored(long storedSequence) {
+    cache.onCheckpointStored(storedSequence);
+    rows.onCheckpointStored(storedSequence);
+    outbox.onCheckpointStored(storedSequence);
+  }
+
+  private static EngineRow loadEngineRow(StateReader reader) {
+    byte[] value = reader.get(KeySpace.ENGINE.createKey(0));
+    if (value == null) {
+      return EngineRow.getDefaultInstance();
+    }
+    EngineRow row = KeySpace.parseRow(EngineRow.parser(), value);
+    if (row.getFormatVersion() != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "the state has format_version=%d; expected %d"
+              .formatted(row.getFormatVersion(), FORMAT_VERSION));
+    }
+    return row;
+  }
+}

@@ -1,0 +1,238 @@
+package dev.fenceline.engine;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.engine.state.ExpiringRecords;
+import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.batch.ParsedAttempt;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.wire.CandidateStatus;
+import dev.fenceline.protocol.wire.CandidateVote;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.GroupFence;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.Release;
+import dev.fenceline.protocol.wire.ReleaseReason;
+import dev.fenceline.protocol.wire.ReserveRequest;
+import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.Verdict;
+import dev.fenceline.protocol.wire.Vote;
+import dev.fenceline.protocol.wire.Watermark;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Executes the requests for decisions with another home. Each returns a serialized result. */
+final class ParticipantRequests {
+  private static final int MAX_REMEMBERED_VOTES_PER_COORDINATOR = 1 << 17;
+  private static final Release CANCELLED =
+      Results.createRelease(ReleaseReason.CANCELLED, "the home group has settled the attempt");
+
+  private final GroupState state;
+
+  ParticipantRequests(GroupState state) {
+    this.state = state;
+  }
+
+  /** {@code parts} has this group's part of each candidate, if the attempt passes the fence. */
+  ByteString reserveAttempt(
+      Principal sender, ReserveRequest request, ParsedAttempt attempt, byte[][] parts)
+      throws RefusalException {
+    GroupFence fence = attempt.findFence(state.group);
+    if (fence == null || attempt.homeGroup() == state.group) {
+      throw new RefusalException(
+          ErrorCode.INVALID_ARGUMENT, "group=" + state.group + " is no participant of the attempt");
+    }
+    state.authorizer.checkAttemptSender(sender, attempt.attempt());
+    DecisionKey decision = attempt.attempt().getDecision();
+    RowKey decisionId = DecisionIndex.createDecisionId(decision);
+    RowKey attemptKey = new RowKey(attempt.id().toByteArray());
+    ReservedAttempt reserved = state.reservations.findAttempt(decisionId, attempt.id());
+    ByteString vote = reserved != null ? reserved.vote() : state.recentRecords.getValue(attemptKey);
+    if (vote != null) {
+      return vote;
+    }
+    if (fence.getExpiryMs() <= state.clock.getNowMs()) {
+      return encodeDeclinedVote(decision, attempt.id(), Results.EXPIRED);
+    }
+    // A vote is remembered until the expiry. What cannot be remembered is refused, without a vote.
+    state.retention.checkDate(decision.getDate());
+    state.checkExpiryCap(fence);
+    if (state.recentRecords.getRecordCount(sender.index())
+        >= MAX_REMEMBERED_VOTES_PER_COORDINATOR) {
+      throw new RefusalException(
+          ErrorCode.RESOURCE_EXHAUSTED,
+          sender + " has " + MAX_REMEMBERED_VOTES_PER_COORDINATOR + " unexpired attempts");
+    }
+    vote = decideVote(request, attempt, decisionId, fence, parts);
+    state.recentRecords.addRecord(attemptKey, vote, fence.getExpiryMs(), sender.index());
+    return vote;
+  }
+
+  ByteString finalizeVerdict(Certificate certificate) throws RefusalException {
+    CertificateVerifier.CertifiedResult certified =
+        Results.verifyCertificate(state.verifier, "verdict", certificate);
+    Verdict verdict = certified.result().getVerdict();
+    if (!verdict.hasOutcome() && !verdict.hasRelease()) {
+      throw new RefusalException(
+          ErrorCode.INVALID_ARGUMENT, "the certificate shows neither an outcome nor a release");
+    }
+    if (certified.receipt().getGroup() != state.group) {
+      RowKey decisionId = DecisionIndex.createDecisionId(verdict.getDecision());
+      if (verdict.hasOutcome()) {
+        settleDecision(decisionId, verdict.getOutcome());
+      } else {
+        releaseAttempt(decisionId, verdict);
+      }
+    }
+    return Results.ACKNOWLEDGED;
+  }
+
+  ByteString issueWatermark(Principal sender, int homeGroup) throws RefusalException {
+    Authorizer.checkRole(
+        sender.isReplicaOf(homeGroup), sender, "request the watermark for group=" + homeGroup);
+    long settledBeforeDate = state.retention.getDateFloor();
+    for (ReservedAttempt reserved : state.reservations.listAttempts()) {
+      if (reserved.attempt().homeGroup() == homeGroup) {
+        settledBeforeDate =
+            Math.min(settledBeforeDate, reserved.attempt().attempt().getDecision().getDate());
+      }
+    }
+    return Result.newBuilder()
+        .setWatermark(
+            Watermark.newBuilder().setHomeGroup(homeGroup).setSettledBeforeDate(settledBeforeDate))
+        .build()
+        .toByteString();
+  }
+
+  private ByteString decideVote(
+      ReserveRequest request,
+      ParsedAttempt attempt,
+      RowKey decisionId,
+      GroupFence fence,
+      byte[][] parts) {
+    DecisionKey decision = attempt.attempt().getDecision();
+    if (state.recentRecords.getValue(decisionId) != null) {
+      return encodeDeclinedVote(decision, attempt.id(), CANCELLED);
+    }
+    if (fence.getEpoch() != state.epoch) {
+      state.staleEpochCount++;
+      return encodeDeclinedVote(
+          decision, attempt.id(), Results.createStaleEpochRelease(fence, state.epoch));
+    }
+    try {
+      long age = state.claims.determineAge(decision, decisionId, request.getAgeProof());
+      return reserveCandidates(attempt, decisionId, age, parts);
+    } catch (RefusalException exception) {
+      return encodeDeclinedVote(decision, attempt.id(), Results.createInvalidRelease(exception));
+    }
+  }
+
+  private ByteString reserveCandidates(
+      ParsedAttempt attempt, RowKey decisionId, long age, byte[][] parts) throws RefusalException {
+    int coordinator = attempt.attempt().getCoordinator();
+    DecisionKey decision = attempt.attempt().getDecision();
+    Vote.Builder vote = Vote.newBuilder().setDecision(decision).setAttemptId(attempt.id());
+    List<@Nullable ResolvedPart> reservedParts = new ArrayList<>(parts.length);
+    ResolvedPart firstReserved = null;
+    ResolvedPart firstBlocked = null;
+    for (byte[] bytes : parts) {
+      ResolvedPart part =
+          bytes == null
+              ? null
+              : state.resources.resolvePart(Principal.ofCoordinator(coordinator), bytes);
+      CandidateVote candidate =
+          part == null
+              ? CandidateVote.getDefaultInstance()
+              : state.admission.assessPart(part, decisionId, age);
+      vote.addCandidates(candidate);
+      boolean isReserved = candidate.getStatus() == CandidateStatus.RESERVED;
+      reservedParts.add(isReserved ? part : null);
+      if (isReserved && firstReserved == null) {
+        firstReserved = part;
+      } else if (candidate.getStatus() == CandidateStatus.BLOCKED && firstBlocked == null) {
+        firstBlocked = part;
+      }
+    }
+    if (firstReserved != null
+        && !state.quotas.hasRoom(
+            coordinator, ReservedAttempt.computeCost(attempt, reservedParts))) {
+      return encodeDeclinedVote(decision, attempt.id(), state.quotas.createRelease(coordinator));
+    }
+    long proposal = state.clock.issueTimestamp();
+    ByteString encodedVote = Results.encodeVote(vote.setProposedTimestamp(proposal));
+    if (firstReserved != null) {
+      state.reservations.addReservation(
+          new ReservedAttempt(
+              attempt, decisionId, proposal, state.clock.getNowMs(), encodedVote, reservedParts));
+    }
+    // A decision that was blocked before also claims what it has reserved. Otherwise two groups
+    // could block it in turn forever.
+    ResolvedPart claimed =
+        firstBlocked != null || age == Claims.NO_AGE ? firstBlocked : firstReserved;
+    if (claimed == null) {
+      state.claims.removeClaim(decisionId);
+    } else {
+      state.claims.putClaim(attempt.attempt(), decisionId, claimed, Math.min(age, proposal));
+    }
+    return encodedVote;
+  }
+
+  private void settleDecision(RowKey decisionId, DecisionOutcome outcome) {
+    state.clock.observeTimestamp(outcome.getCommitTimestamp());
+    state.claims.removeClaim(decisionId);
+    ReservedAttempt winner = state.reservations.findAttempt(decisionId, outcome.getAttemptId());
+    ReservedDecision decision = state.reservations.findDecision(decisionId);
+    List<Resource> releasedResources = new ArrayList<>();
+    while (decision != null && !decision.attempts.isEmpty()) {
+      releasedResources.addAll(state.reservations.removeReservation(decision.attempts.getLast()));
+    }
+    long tombstoneExpiryMs = state.getMaximumExpiryMs();
+    if (winner != null && outcome.getKind() == OutcomeKind.COMMITTED) {
+      commitWinner(winner, outcome);
+      // The common case keeps its tombstone only as long as its vote. A rival attempt that arrives
+      // later still is reserved, and then released by its own verdict.
+      GroupFence fence = Objects.requireNonNull(winner.attempt().findFence(state.group));
+      tombstoneExpiryMs = Math.max(fence.getExpiryMs(), state.clock.getNowMs() + 1);
+    }
+    releasedResources.forEach(state.commitOrder::drainQueue);
+    state.recentRecords.addRecord(
+        decisionId, ByteString.EMPTY, tombstoneExpiryMs, ExpiringRecords.NO_OWNER);
+  }
+
+  private void commitWinner(ReservedAttempt winner, DecisionOutcome outcome) {
+    int index = outcome.getCandidateIndex();
+    ResolvedPart part =
+        index >= 0 && index < winner.parts().size() ? winner.parts().get(index) : null;
+    if (part != null) {
+      Commit commit = Commit.createWinner(winner.attempt(), winner.decisionId(), outcome, part);
+      commit.admittedTimestamp = winner.proposedTimestamp();
+      state.commitOrder.addCommit(commit);
+    }
+  }
+
+  private void releaseAttempt(RowKey decisionId, Verdict verdict) {
+    state.clock.observeTimestamp(verdict.getRelease().getTimestamp());
+    ReservedAttempt reserved = state.reservations.findAttempt(decisionId, verdict.getAttemptId());
+    if (reserved != null) {
+      state.reservations.removeReservation(reserved).forEach(state.commitOrder::drainQueue);
+    } else {
+      state.recentRecords.addRecord(
+          new RowKey(verdict.getAttemptId().toByteArray()),
+          encodeDeclinedVote(verdict.getDecision(), verdict.getAttemptId(), CANCELLED),
+          state.getMaximumExpiryMs(),
+          ExpiringRecords.NO_OWNER);
+    }
+  }
+
+  private static ByteString encodeDeclinedVote(
+      DecisionKey decision, ByteString attemptId, Release release) {
+    return Results.encodeVote(
+        Vote.newBuilder().setDecision(decision).setAttemptId(attemptId).setDeclined(release));
+  }
+}

@@ -1,0 +1,200 @@
+package dev.fenceline.engine;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.engine.state.Outbox;
+import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.effect.EffectCursor;
+import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.AppliedEffectsAnswer;
+import dev.fenceline.protocol.wire.BlockResults;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.DecisionRow;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.HistoryAnswer;
+import dev.fenceline.protocol.wire.HistoryQuery;
+import dev.fenceline.protocol.wire.HistoryRecord;
+import dev.fenceline.protocol.wire.OutcomeAnswer;
+import dev.fenceline.protocol.wire.Query;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Iterator;
+
+/** Validates and answers queries. */
+final class Queries {
+  /** A history page ends at the record that reaches either limit. */
+  private static final int MAX_HISTORY_ANSWER_BYTES = 256 << 10;
+
+  private static final int MAX_HISTORY_READ_BYTES = 4 << 20;
+
+  private final GroupState state;
+
+  Queries(GroupState state) {
+    this.state = state;
+  }
+
+  StateMachine.Barrier createBarrier(Principal reader, Query query) throws RefusalException {
+    return switch (query.getKindCase()) {
+      case RESOURCE ->
+          createResourceBarrier(
+              reader, query.getResource().getResource(), query.getResource().getLeaseLimit());
+      case HISTORY ->
+          createResourceBarrier(
+              reader, query.getHistory().getResource(), query.getHistory().getLimit());
+      case OUTCOME -> {
+        state.authorizer.checkHomeGroup(state.authorizer.checkDecision(query.getOutcome()));
+        state.authorizer.checkReader(reader, query.getOutcome().getHome());
+        yield StateMachine.Barrier.CLEARED;
+      }
+      case APPLIED_EFFECTS -> {
+        state.authorizer.checkDecision(query.getAppliedEffects());
+        state.authorizer.checkReader(reader, query.getAppliedEffects().getHome());
+        RowKey decisionId = DecisionIndex.createDecisionId(query.getAppliedEffects());
+        yield () ->
+            state.reservations.findDecision(decisionId) == null
+                && !state.commitOrder.isQueued(decisionId);
+      }
+      case KIND_NOT_SET ->
+          throw new RefusalException(ErrorCode.INVALID_ARGUMENT, "the query has no known kind");
+    };
+  }
+
+  Answer answerQuery(Query query) {
+    Answer.Builder answer = Answer.newBuilder();
+    try {
+      switch (query.getKindCase()) {
+        case RESOURCE -> {
+          Resource resource = state.resources.getResource(query.getResource().getResource());
+          answer.setResource(VisibleState.readResource(resource, query.getResource()));
+        }
+        case HISTORY -> answer.setHistory(readHistory(query.getHistory()));
+        case OUTCOME -> answer.setOutcome(readOutcome(query.getOutcome()));
+        case APPLIED_EFFECTS -> answer.setAppliedEffects(readApplied(query.getAppliedEffects()));
+        case KIND_NOT_SET -> throw new IllegalArgumentException("the query has no known kind");
+      }
+    } catch (RefusalException exception) {
+      answer.setRefusal(exception.getRefusal());
+    }
+    return answer.build();
+  }
+
+  private StateMachine.Barrier createResourceBarrier(Principal reader, String name, int limit)
+      throws RefusalException {
+    if (limit < 0 || limit > Limits.MAX_PAGE_SIZE) {
+      throw new RefusalException(
+          ErrorCode.INVALID_ARGUMENT,
+          "limit=" + Integer.toUnsignedString(limit) + " exceeds " + Limits.MAX_PAGE_SIZE);
+    }
+    try {
+      Resource resource = state.resources.getResource(name);
+      state.authorizer.checkReader(reader, name);
+      return Barriers.createReadBarrier(resource, state.clock.getTimestamp());
+    } catch (IllegalArgumentException exception) {
+      throw new RefusalException(exception);
+    }
+  }
+
+  private HistoryAnswer readHistory(HistoryQuery query) {
+    Resource resource = state.resources.getResource(query.getResource());
+    HistoryAnswer.Builder answer = HistoryAnswer.newBuilder();
+    if (Long.compareUnsigned(query.getFromVersion(), resource.version) > 0) {
+      return answer.build();
+    }
+    long version =
+        Math.max(
+            query.getFromVersion(),
+            resource.history.findFirstVersion(state.retention.getPrunedSequence()));
+    int count = (int) Math.min(query.getLimit(), resource.version - version + 1);
+    LongArrayList locations = resource.history.listLocations(version, count);
+    BlockResults block = BlockResults.getDefaultInstance();
+    long blockSequence = 0;
+    int readBytes = 0;
+    int answerBytes = 0;
+    for (int index = 0; index < count && answerBytes < MAX_HISTORY_ANSWER_BYTES; index++) {
+      long location = locations.getLong(index);
+      if (Outbox.getSequence(location) != blockSequence) {
+        if (readBytes >= MAX_HISTORY_READ_BYTES) {
+          break;
+        }
+        blockSequence = Outbox.getSequence(location);
+        block = state.outbox.getBlock(blockSequence);
+        readBytes += block.getSerializedSize();
+      }
+      HistoryRecord entry = createRecord(resource, version++, Outbox.parseApplied(block, location));
+      answerBytes += entry.getSerializedSize();
+      answer.addRecords(entry);
+    }
+    return answer.setHasMore(version <= resource.version).build();
+  }
+
+  private static HistoryRecord createRecord(Resource resource, long version, Applied applied) {
+    byte[] part = applied.getPart().toByteArray();
+    ByteString.Output effects = ByteString.newOutput();
+    for (EffectCursor cursor = new EffectCursor(part); cursor.advance(); ) {
+      if (resource.isNamedBy(cursor)) {
+        effects.write(part, cursor.getOffset(), cursor.getEndOffset() - cursor.getOffset());
+      }
+    }
+    return HistoryRecord.newBuilder()
+        .setVersion(version)
+        .setDecision(applied.getDecision())
+        .setBranchId(applied.getBranchId())
+        .setCommitTimestamp(applied.getCommitTimestamp())
+        .setEffects(effects.toByteString())
+        .build();
+  }
+
+  private OutcomeAnswer readOutcome(DecisionKey decision) throws RefusalException {
+    DecisionRow row = readDecision(decision);
+    return DecisionIndex.isDecided(row)
+        ? OutcomeAnswer.newBuilder().setOutcome(row.getOutcome()).build()
+        : OutcomeAnswer.getDefaultInstance();
+  }
+
+  /** Merges the decision's results into one, since each of them repeats the whole part. */
+  private AppliedEffectsAnswer readApplied(DecisionKey decision) throws RefusalException {
+    Applied merged = null;
+    for (long location : readDecision(decision).getAppliedLocationsList()) {
+      long sequence = Outbox.getSequence(location);
+      if (sequence <= state.retention.getPrunedSequence()) {
+        throw createPrunedRefusal(decision);
+      }
+      Applied applied = Outbox.parseApplied(state.outbox.getBlock(sequence), location);
+      merged = merged == null ? applied : mergeApplied(merged, applied);
+    }
+    return merged == null
+        ? AppliedEffectsAnswer.getDefaultInstance()
+        : AppliedEffectsAnswer.newBuilder().addApplied(merged).build();
+  }
+
+  private static Applied mergeApplied(Applied first, Applied second) {
+    Applied.Builder merged = first.toBuilder().clearVersions().clearReleasedLeaseEnds();
+    Iterator<Long> firstEnds = first.getReleasedLeaseEndsList().iterator();
+    Iterator<Long> secondEnds = second.getReleasedLeaseEndsList().iterator();
+    for (EffectCursor cursor = new EffectCursor(first.getPart().toByteArray());
+        cursor.advance(); ) {
+      boolean isInFirst = first.getVersions(cursor.getIndex()) != 0;
+      long version = (isInFirst ? first : second).getVersions(cursor.getIndex());
+      merged.addVersions(version);
+      if (version != 0 && cursor.getOperation() == EffectCursor.RELEASE_LEASE) {
+        merged.addReleasedLeaseEnds((isInFirst ? firstEnds : secondEnds).next());
+      }
+    }
+    return merged.build();
+  }
+
+  private DecisionRow readDecision(DecisionKey decision) throws RefusalException {
+    if (state.retention.isPruned(decision.getDate())) {
+      throw createPrunedRefusal(decision);
+    }
+    return state.decisions.getRow(decision, DecisionIndex.createDecisionId(decision));
+  }
+
+  private static RefusalException createPrunedRefusal(DecisionKey decision) {
+    return new RefusalException(
+        ErrorCode.DATE_OUT_OF_RETENTION,
+        "the decision with date=" + decision.getDate() + " is past retention and pruned");
+  }
+}

@@ -1,0 +1,129 @@
+package dev.fenceline.engine;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.engine.state.ResidentRows;
+import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.batch.ParsedAttempt;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.wire.ReservationRow;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The attempts that this group has reserved as a participant, and their holds on resources. */
+final class Reservations {
+  private final Quotas quotas;
+  private final ResidentRows rows = new ResidentRows(KeySpace.RESERVATION);
+  private final Map<RowKey, ReservedDecision> decisions = new HashMap<>();
+
+  /** By proposed timestamp, oldest first. */
+  private final Long2ObjectLinkedOpenHashMap<ReservedAttempt> attempts =
+      new Long2ObjectLinkedOpenHashMap<>();
+
+  Reservations(Quotas quotas) {
+    this.quotas = quotas;
+  }
+
+  void restoreReservations(ClusterConfig config, StateReader reader, ResourceTable resources) {
+    for (ReservationRow row : rows.loadRows(reader, ReservationRow.parser())) {
+      ParsedAttempt attempt = ParsedAttempt.parseAttempt(config, row.getAttempt());
+      List<@Nullable ResolvedPart> parts = new ArrayList<>();
+      for (ByteString part : row.getPartsList()) {
+        parts.add(part.isEmpty() ? null : resources.resolveTrustedPart(part.toByteArray()));
+      }
+      insertReservation(
+          new ReservedAttempt(
+              attempt,
+              DecisionIndex.createDecisionId(attempt.attempt().getDecision()),
+              row.getProposedTimestamp(),
+              row.getReservedAtMs(),
+              row.getVote(),
+              parts));
+    }
+  }
+
+  @Nullable ReservedDecision findDecision(RowKey decisionId) {
+    return decisions.get(decisionId);
+  }
+
+  @Nullable ReservedAttempt findAttempt(RowKey decisionId, ByteString attemptId) {
+    ReservedDecision decision = decisions.get(decisionId);
+    if (decision != null) {
+      for (ReservedAttempt reserved : decision.attempts) {
+        if (reserved.attempt().id().equals(attemptId)) {
+          return reserved;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns a view, oldest first. */
+  Collection<ReservedAttempt> listAttempts() {
+    return attempts.values();
+  }
+
+  /** Requires a proposed timestamp above that of every other reservation. */
+  void addReservation(ReservedAttempt reserved) {
+    insertReservation(reserved);
+    rows.putRow(reserved.proposedTimestamp(), reserved);
+  }
+
+  /** Removes a reservation, and returns the resources whose queues it may have blocked. */
+  List<Resource> removeReservation(ReservedAttempt reserved) {
+    long proposal = reserved.proposedTimestamp();
+    ReservedDecision decision = Objects.requireNonNull(decisions.get(reserved.decisionId()));
+    decision.attempts.removeIf(rival -> rival.proposedTimestamp() == proposal);
+    if (decision.attempts.isEmpty()) {
+      decisions.remove(reserved.decisionId());
+    }
+    attempts.remove(proposal);
+    rows.deleteRow(proposal);
+    addUsage(reserved, -1);
+    List<Resource> resources = reserved.listResources();
+    for (Resource resource : resources) {
+      List<Contention.Hold> holds = resource.getOrCreateContention().holds;
+      int index = 0;
+      while (holds.get(index).proposedTimestamp() != proposal) {
+        index++;
+      }
+      holds.remove(index);
+    }
+    return resources;
+  }
+
+  void captureChanges(Checkpoint checkpoint) {
+    rows.captureChanges(checkpoint);
+  }
+
+  private void insertReservation(ReservedAttempt reserved) {
+    ReservedDecision decision =
+        decisions.computeIfAbsent(reserved.decisionId(), id -> new ReservedDecision());
+    decision.attempts.add(reserved);
+    attempts.put(reserved.proposedTimestamp(), reserved);
+    addUsage(reserved, 1);
+    for (ResolvedPart part : reserved.parts()) {
+      if (part != null) {
+        for (Footprint footprint : Footprint.listFootprints(part)) {
+          Contention contention = footprint.chain.resource.getOrCreateContention();
+          contention.holds.add(
+              new Contention.Hold(decision, reserved.proposedTimestamp(), footprint));
+        }
+      }
+    }
+  }
+
+  private void addUsage(ReservedAttempt reserved, int sign) {
+    quotas.addUsage(
+        reserved.attempt().attempt().getCoordinator(),
+        sign * ReservedAttempt.computeCost(reserved.attempt(), reserved.parts()));
+  }
+}

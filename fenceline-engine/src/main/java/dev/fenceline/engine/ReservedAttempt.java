@@ -1,0 +1,64 @@
+package dev.fenceline.engine;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.engine.state.ResidentRows;
+import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.protocol.batch.ParsedAttempt;
+import dev.fenceline.protocol.wire.ReservationRow;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An attempt with at least one reserved candidate.
+ *
+ * @param vote a serialized {@link Result}
+ * @param parts by candidate index; null unless that candidate is reserved
+ */
+record ReservedAttempt(
+    ParsedAttempt attempt,
+    RowKey decisionId,
+    long proposedTimestamp,
+    long reservedAtMs,
+    ByteString vote,
+    List<@Nullable ResolvedPart> parts)
+    implements ResidentRows.Source {
+
+  /** Returns what a reservation counts against its coordinator's quota. */
+  static int computeCost(ParsedAttempt attempt, List<@Nullable ResolvedPart> parts) {
+    int cost = attempt.bytes().size();
+    for (ResolvedPart part : parts) {
+      cost += part == null ? 0 : Quotas.computeCost(part);
+    }
+    return cost;
+  }
+
+  /** Lists each resource once for every reserved candidate that uses it. */
+  List<Resource> listResources() {
+    List<Resource> resources = new ArrayList<>();
+    for (ResolvedPart part : parts) {
+      if (part != null) {
+        for (ResolvedEffect effect : part.effects) {
+          if (effect.isChainStart()) {
+            resources.add(effect.resource);
+          }
+        }
+      }
+    }
+    return resources;
+  }
+
+  @Override
+  public ReservationRow createRow() {
+    ReservationRow.Builder row =
+        ReservationRow.newBuilder()
+            .setAttempt(attempt.bytes())
+            .setProposedTimestamp(proposedTimestamp)
+            .setReservedAtMs(reservedAtMs)
+            .setVote(vote);
+    for (ResolvedPart part : parts) {
+      row.addParts(part == null ? ByteString.EMPTY : part.toByteString());
+    }
+    return row.build();
+  }
+}

@@ -1,0 +1,31 @@
+package dev.fenceline.engine;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.List;
+
+/** A valid part whose effects are bound to cached resources. */
+final class ResolvedPart {
+  final byte[] bytes;
+  final List<ResolvedEffect> effects;
+
+  ResolvedPart(byte[] bytes, List<ResolvedEffect> effects) {
+    this.bytes = bytes;
+    this.effects = effects;
+  }
+
+  ByteString toByteString() {
+    return UnsafeByteOperations.unsafeWrap(bytes);
+  }
+
+  /** Returns whether any of the part's resources has a reservation. */
+  boolean touchesReservedResource() {
+    for (ResolvedEffect effect : effects) {
+      Contention contention = effect.resource.contention;
+      if (contention != null && !contention.holds.isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,103 @@
+package dev.fenceline.engine;
+
+import dev.fenceline.engine.calendar.Calendar;
+import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.engine.state.RowCache;
+import dev.fenceline.protocol.effect.EffectCursor;
+import dev.fenceline.protocol.wire.ResourceRow;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cached state of one resource. Its balance and calendar include every commit that this group
+ * knows of. Its version and history include only the commits that are applied, and so visible.
+ */
+final class Resource extends RowCache.Entry {
+  final byte[] name;
+  final int terminalIndex;
+  final ResourceHistory history;
+  long nameHash;
+  long version;
+  long balance;
+
+  /** Null if the resource never had a lease. */
+  @Nullable Calendar calendar;
+
+  /** Null if the resource has no unsettled entry and no claim. */
+  @Nullable Contention contention;
+
+  /** The last part that {@link ResourceTable} saw this resource in, and the effect's index. */
+  long lastPartNumber;
+
+  int lastEffectIndex;
+
+  private final ResourceTable table;
+
+  Resource(ResourceTable table, byte[] name, int terminalIndex, ResourceHistory history) {
+    this.table = table;
+    this.name = name;
+    this.terminalIndex = terminalIndex;
+    this.history = history;
+  }
+
+  static byte[] createRowKey(byte[] name) {
+    return KeySpace.RESOURCE.createKey(name, 0);
+  }
+
+  String getName() {
+    return new String(name, StandardCharsets.UTF_8);
+  }
+
+  boolean isNamedBy(EffectCursor cursor) {
+    int offset = cursor.getResourceOffset();
+    return Arrays.equals(
+        name, 0, name.length, cursor.getPart(), offset, offset + cursor.getResourceLength());
+  }
+
+  /** Returns the version that the resource has once its queued commits are applied. */
+  long getCommittedVersion() {
+    return contention == null ? version : version + contention.queue.size();
+  }
+
+  Contention getOrCreateContention() {
+    if (contention == null) {
+      contention = new Contention();
+    }
+    return contention;
+  }
+
+  void dropContentionIfEmpty() {
+    if (contention != null && contention.isEmpty()) {
+      contention = null;
+    }
+  }
+
+  @Override
+  protected Consumer<Checkpoint.Writer> captureRow() {
+    long capturedVersion = version;
+    long capturedBalance = balance;
+    boolean hasCalendar = calendar != null;
+    Consumer<ResourceRow.Builder> historyState = history.captureState();
+    return writer -> {
+      ResourceRow.Builder row =
+          ResourceRow.newBuilder()
+              .setVersion(capturedVersion)
+              .setBalance(capturedBalance)
+              .setHasCalendar(hasCalendar);
+      historyState.accept(row);
+      writer.put(createRowKey(name), row.build().toByteArray());
+    };
+  }
+
+  @Override
+  protected boolean tryEvict() {
+    if (contention != null || (calendar != null && calendar.hasCachedPages())) {
+      return false;
+    }
+    table.forgetResource(this);
+    return true;
+  }
+}

@@ -1,0 +1,186 @@
+package dev.fenceline.engine;
+
+import dev.fenceline.engine.calendar.Calendar;
+import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.engine.state.RowCache;
+import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.engine.state.WriteBuffer;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.effect.EffectCursor;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.ResourceRow;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds resources by name, and loads them on demand. Lookups go to an open-addressing index on the
+ * name's bytes. Its probe length is bounded, and a map behind it holds every cached resource, so
+ * crafted hash collisions cost one map lookup each.
+ */
+final class ResourceTable {
+  private static final int PROBE_LENGTH = 4;
+  private static final int SLOTS_PER_RESOURCE = 4;
+  private static final int RESOURCE_BYTES = 1024;
+
+  private final Authorizer authorizer;
+  private final StateReader reader;
+  private final WriteBuffer rows;
+  private final RowCache cache;
+  private final Map<String, Resource> resources = new HashMap<>();
+  private @Nullable Resource[] slots = new Resource[256];
+  private long partNumber;
+
+  ResourceTable(Authorizer authorizer, StateReader reader, WriteBuffer rows, RowCache cache) {
+    this.authorizer = authorizer;
+    this.reader = reader;
+    this.rows = rows;
+    this.cache = cache;
+  }
+
+  /** Validates a part, binds its effects to their resources and checks the coordinator's grants. */
+  ResolvedPart resolvePart(Principal coordinator, byte[] bytes) throws RefusalException {
+    if (bytes.length == 0 || bytes.length > Limits.MAX_PART_BYTES) {
+      throw new RefusalException(
+          ErrorCode.INVALID_ARGUMENT,
+          "the part has %s bytes; expected 1 to %s".formatted(bytes.length, Limits.MAX_PART_BYTES));
+    }
+    try {
+      ResolvedPart part = resolveTrustedPart(bytes);
+      authorizer.checkPartGrants(coordinator, part);
+      return part;
+    } catch (IllegalArgumentException exception) {
+      throw new RefusalException(exception);
+    }
+  }
+
+  /** Binds the effects of a part that {@link #resolvePart} has accepted before. */
+  ResolvedPart resolveTrustedPart(byte[] bytes) {
+    partNumber++;
+    List<ResolvedEffect> effects = new ArrayList<>(20);
+    for (EffectCursor cursor = new EffectCursor(bytes); cursor.advance(); ) {
+      Resource resource = findResource(cursor);
+      ResolvedEffect previous =
+          resource.lastPartNumber == partNumber ? effects.get(resource.lastEffectIndex) : null;
+      resource.lastPartNumber = partNumber;
+      resource.lastEffectIndex = cursor.getIndex();
+      effects.add(new ResolvedEffect(cursor, resource, previous));
+    }
+    return new ResolvedPart(bytes, effects);
+  }
+
+  /** Throws {@link IllegalArgumentException} if {@code name} is not a resource of this group. */
+  Resource getResource(String name) {
+    Resource resource = resources.get(name);
+    if (resource == null) {
+      resource = loadResource(name);
+      resources.put(name, resource);
+      if (resources.size() * SLOTS_PER_RESOURCE > slots.length) {
+        slots = new Resource[slots.length * 2];
+      }
+    } else {
+      resource.markReferenced();
+    }
+    return resource;
+  }
+
+  /** Runs an admitted effect on the resource's committed state. */
+  void commitEffect(ResolvedEffect effect) {
+    Resource resource = effect.resource;
+    switch (effect.operation) {
+      case EffectCursor.ACQUIRE_LEASE -> {
+        if (resource.calendar == null) {
+          resource.calendar = Calendar.createEmpty(resource.name, reader, cache);
+        }
+        resource.calendar.insertLease(
+            effect.first, effect.second, effect.part, effect.textOffset, effect.textLength);
+      }
+      case EffectCursor.RELEASE_LEASE -> {
+        Calendar calendar = resource.calendar;
+        if (calendar == null || !effect.seekReleasedLease(calendar)) {
+          throw new IllegalStateException(
+              "resource %s lacks the admitted lease with start=%s"
+                  .formatted(Names.quote(resource.getName()), effect.first));
+        }
+        effect.releasedLeaseEnd = calendar.getEnd();
+        calendar.removeLease();
+      }
+      case EffectCursor.POST_LEDGER_LINE -> resource.balance += effect.first;
+      default -> {
+        return;
+      }
+    }
+    cache.markDirty(resource);
+  }
+
+  /** Gives the resource its next version, and returns it. */
+  long incrementVersion(Resource resource) {
+    cache.markDirty(resource);
+    return ++resource.version;
+  }
+
+  void forgetResource(Resource resource) {
+    resources.remove(resource.getName());
+    for (int probe = 0; probe < PROBE_LENGTH; probe++) {
+      int slot = getSlot(resource.nameHash, probe);
+      if (resource.equals(slots[slot])) {
+        slots[slot] = null;
+      }
+    }
+  }
+
+  private Resource findResource(EffectCursor cursor) {
+    long hash = cursor.getResourceHash();
+    for (int probe = 0; probe < PROBE_LENGTH; probe++) {
+      Resource resource = slots[getSlot(hash, probe)];
+      if (resource != null && resource.nameHash == hash && resource.isNamedBy(cursor)) {
+        resource.markReferenced();
+        return resource;
+      }
+    }
+    return indexResource(cursor, hash);
+  }
+
+  private Resource indexResource(EffectCursor cursor, long hash) {
+    Resource resource = getResource(cursor.getResource());
+    // Decoding replaces malformed bytes, which would give one resource several encodings.
+    if (!resource.isNamedBy(cursor)) {
+      throw new IllegalArgumentException(
+          "effect at index " + cursor.getIndex() + " has a resource name that is not UTF-8");
+    }
+    resource.nameHash = hash;
+    int probe = 0;
+    while (probe < PROBE_LENGTH - 1 && slots[getSlot(hash, probe)] != null) {
+      probe++;
+    }
+    slots[getSlot(hash, probe)] = resource;
+    return resource;
+  }
+
+  private int getSlot(long hash, int probe) {
+    return ((int) hash + probe) & (slots.length - 1);
+  }
+
+  private Resource loadResource(String name) {
+    int terminalIndex = authorizer.checkResource(name);
+    byte[] nameBytes = name.getBytes(StandardCharsets.UTF_8);
+    byte[] value = reader.get(Resource.createRowKey(nameBytes));
+    ResourceRow row =
+        value == null
+            ? ResourceRow.getDefaultInstance()
+            : KeySpace.parseRow(ResourceRow.parser(), value);
+    Resource resource =
+        new Resource(this, nameBytes, terminalIndex, new ResourceHistory(nameBytes, rows, row));
+    resource.version = row.getVersion();
+    resource.balance = row.getBalance();
+    resource.calendar = row.getHasCalendar() ? new Calendar(nameBytes, reader, cache) : null;
+    cache.addEntry(resource, RESOURCE_BYTES);
+    return resource;
+  }
+}

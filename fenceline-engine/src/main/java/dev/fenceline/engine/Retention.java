@@ -1,0 +1,259 @@
+package dev.fenceline.engine;
+
+import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.wire.ConsumerPosition;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.RetentionMark;
+import dev.fenceline.protocol.wire.RetentionState;
+import dev.fenceline.protocol.wire.UnsettledDates;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * Decides which dates the group accepts, and which blocks and decisions it prunes. A block is
+ * pruned once it is past retention and every consumer has acknowledged it. A decision is pruned
+ * once every block that could have recorded it is acknowledged, and every participant has finalized
+ * it.
+ */
+final class Retention {
+  private static final int MARKS_PER_RETENTION = 64;
+  private static final int MAX_MARK_COUNT = 1024;
+  private static final long MIN_FUTURE_SECONDS = 86_400;
+
+  private final long retentionSeconds;
+  private final long granularitySeconds;
+  private final long forwardJumpMs;
+  private final TreeMap<Integer, Long> acknowledgedSequences = new TreeMap<>();
+  private final TreeMap<Integer, UnsettledDates> unsettledDates = new TreeMap<>();
+
+  /** Samples of the retention time at blocks that are not pruned, in ascending order. */
+  private final ArrayDeque<RetentionMark> marks;
+
+  private long timeMs;
+  private long blockTimeMs;
+  private long pausedAtSequence;
+  private long prunedSequence;
+  private long prunedBeforeDate;
+
+  Retention(ClusterConfig config, Authorizer authorizer, RetentionState state) {
+    retentionSeconds = config.getSetting(Setting.RETENTION_SECONDS);
+    granularitySeconds = config.getSetting(Setting.DATE_GRANULARITY_SECONDS);
+    forwardJumpMs = config.getSetting(Setting.CLOCK_JUMP_THRESHOLD_SECONDS) * 1000;
+    timeMs = state.getTimeMs();
+    pausedAtSequence = state.getPausedAtSequence();
+    prunedSequence = state.getPrunedSequence();
+    prunedBeforeDate = state.getPrunedBeforeDate();
+    marks = new ArrayDeque<>(state.getMarksList());
+    state.getParticipantsList().forEach(dates -> unsettledDates.put(dates.getGroup(), dates));
+    for (Principal consumer : config.getPrincipals(Principal.Role.CONSUMER)) {
+      if (authorizer.isConsumer(consumer)) {
+        acknowledgedSequences.put(consumer.index(), 0L);
+      }
+    }
+    for (ConsumerPosition position : state.getConsumersList()) {
+      acknowledgedSequences.replace(position.getConsumer(), position.getAcknowledgedSequence());
+    }
+  }
+
+  /** A large step forward stops the retention time until the clock returns or an operator acts. */
+  void advanceTime(long sequence, long newBlockTimeMs) {
+    blockTimeMs = newBlockTimeMs;
+    if (sequence == 1 || blockTimeMs - timeMs <= forwardJumpMs) {
+      timeMs = Math.max(timeMs, blockTimeMs);
+      pausedAtSequence = 0;
+    } else if (pausedAtSequence == 0) {
+      pausedAtSequence = sequence;
+    }
+  }
+
+  void resumePruning(long expectedPausedAtSequence) {
+    if (pausedAtSequence != 0 && pausedAtSequence == expectedPausedAtSequence) {
+      timeMs = blockTimeMs;
+      pausedAtSequence = 0;
+    }
+  }
+
+  /** Returns the lowest date that the group accepts. It never decreases. */
+  long getDateFloor() {
+    return computeDateFloor(timeMs);
+  }
+
+  boolean acceptsDate(long date) {
+    return date >= getDateFloor() && date <= getDateCeiling();
+  }
+
+  void checkDate(long date) throws RefusalException {
+    if (!acceptsDate(date)) {
+      throw new RefusalException(
+          ErrorCode.DATE_OUT_OF_RETENTION,
+          "date="
+              + date
+              + " is outside the accepted range "
+              + getDateFloor()
+              + " to "
+              + getDateCeiling());
+    }
+  }
+
+  boolean isPruned(long date) {
+    return date < prunedBeforeDate;
+  }
+
+  long getPrunedSequence() {
+    return prunedSequence;
+  }
+
+  long getPausedAtSequence() {
+    return pausedAtSequence;
+  }
+
+  void recordAcknowledgement(int consumer, long sequence) {
+    acknowledgedSequences.merge(consumer, sequence, Math::max);
+  }
+
+  /** Keeps decisions with {@code date} until {@code participant} reports a higher watermark. */
+  void recordCommit(int participant, long date) {
+    UnsettledDates dates = unsettledDates.get(participant);
+    if (dates == null) {
+      putUnsettledDates(participant, date, date);
+    } else if (date < dates.getFirstDate() || date > dates.getLastDate()) {
+      putUnsettledDates(
+          participant, Math.min(date, dates.getFirstDate()), Math.max(date, dates.getLastDate()));
+    }
+  }
+
+  void recordWatermark(int participant, long settledBeforeDate) {
+    UnsettledDates dates = unsettledDates.get(participant);
+    if (dates != null && settledBeforeDate > dates.getLastDate()) {
+      unsettledDates.remove(participant);
+    } else if (dates != null && settledBeforeDate > dates.getFirstDate()) {
+      putUnsettledDates(participant, settledBeforeDate, dates.getLastDate());
+    }
+  }
+
+  List<Integer> listAwaitedWatermarks() {
+    long acknowledgedDateFloor = findAcknowledgedDateFloor();
+    return unsettledDates.values().stream()
+        .filter(dates -> dates.getFirstDate() < acknowledgedDateFloor)
+        .map(UnsettledDates::getGroup)
+        .toList();
+  }
+
+  List<ConsumerPosition> listConsumerPositions() {
+    return acknowledgedSequences.entrySet().stream()
+        .map(
+            entry ->
+                ConsumerPosition.newBuilder()
+                    .setConsumer(entry.getKey())
+                    .setAcknowledgedSequence(entry.getValue())
+                    .build())
+        .toList();
+  }
+
+  /** Adds the deletions that are due. They must follow the checkpoint's other changes. */
+  void pruneRows(Checkpoint checkpoint) {
+    if (pausedAtSequence == 0 && !acknowledgedSequences.isEmpty()) {
+      pruneDecisions(checkpoint);
+      pruneBlocks(checkpoint);
+      addMark(checkpoint.getSequence());
+    }
+  }
+
+  RetentionState captureState() {
+    return RetentionState.newBuilder()
+        .setTimeMs(timeMs)
+        .setPausedAtSequence(pausedAtSequence)
+        .setPrunedSequence(prunedSequence)
+        .setPrunedBeforeDate(prunedBeforeDate)
+        .addAllMarks(marks)
+        .addAllConsumers(listConsumerPositions())
+        .addAllParticipants(unsettledDates.values())
+        .build();
+  }
+
+  private void pruneDecisions(Checkpoint checkpoint) {
+    long toDate = findAcknowledgedDateFloor();
+    for (UnsettledDates dates : unsettledDates.values()) {
+      toDate = Math.min(toDate, dates.getFirstDate());
+    }
+    if (toDate > prunedBeforeDate) {
+      for (KeySpace space : List.of(KeySpace.DECISION, KeySpace.RELEASE)) {
+        deleteRange(checkpoint, space.createKey(prunedBeforeDate), space.createKey(toDate));
+      }
+      prunedBeforeDate = toDate;
+    }
+  }
+
+  private void pruneBlocks(Checkpoint checkpoint) {
+    long acknowledgedSequence = Collections.min(acknowledgedSequences.values());
+    long fromSequence = prunedSequence + 1;
+    while (!marks.isEmpty()
+        && marks.getFirst().getSequence() <= acknowledgedSequence
+        && marks.getFirst().getTimeMs() <= timeMs - retentionSeconds * 1000) {
+      prunedSequence = marks.removeFirst().getSequence();
+    }
+    if (prunedSequence >= fromSequence) {
+      for (byte space : new byte[] {StateReader.OUTBOX_SPACE, StateReader.PROOF_SPACE}) {
+        deleteRange(
+            checkpoint,
+            StateReader.createSequenceKey(space, fromSequence),
+            StateReader.createSequenceKey(space, prunedSequence + 1));
+      }
+    }
+  }
+
+  private void addMark(long sequence) {
+    long intervalMs = retentionSeconds * 1000 / MARKS_PER_RETENTION;
+    if (marks.isEmpty() || timeMs - marks.getLast().getTimeMs() >= intervalMs) {
+      if (marks.size() == MAX_MARK_COUNT) {
+        marks.removeLast();
+      }
+      marks.add(RetentionMark.newBuilder().setSequence(sequence).setTimeMs(timeMs).build());
+    }
+  }
+
+  /** Returns a date below which only acknowledged blocks have recorded outcomes. */
+  private long findAcknowledgedDateFloor() {
+    long dateFloor = 0;
+    for (RetentionMark mark : marks) {
+      if (acknowledgedSequences.isEmpty()
+          || mark.getSequence() > Collections.min(acknowledgedSequences.values())) {
+        break;
+      }
+      dateFloor = computeDateFloor(mark.getTimeMs());
+    }
+    return dateFloor;
+  }
+
+  private long computeDateFloor(long atTimeMs) {
+    return Math.max(0, atTimeMs / 1000 - retentionSeconds)
+        / granularitySeconds
+        * granularitySeconds;
+  }
+
+  private long getDateCeiling() {
+    return Math.max(timeMs, blockTimeMs) / 1000 + Math.max(retentionSeconds, MIN_FUTURE_SECONDS);
+  }
+
+  private void putUnsettledDates(int participant, long firstDate, long lastDate) {
+    unsettledDates.put(
+        participant,
+        UnsettledDates.newBuilder()
+            .setGroup(participant)
+            .setFirstDate(firstDate)
+            .setLastDate(lastDate)
+            .build());
+  }
+
+  private static void deleteRange(Checkpoint checkpoint, byte[] fromKey, byte[] toKey) {
+    checkpoint.addChange(writer -> writer.deleteRange(fromKey, toKey));
+  }
+}

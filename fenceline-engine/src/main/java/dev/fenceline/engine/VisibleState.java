@@ -1,0 +1,75 @@
+package dev.fenceline.engine;
+
+import dev.fenceline.engine.calendar.Calendar;
+import dev.fenceline.protocol.effect.EffectCursor;
+import dev.fenceline.protocol.wire.LeaseRecord;
+import dev.fenceline.protocol.wire.ResourceAnswer;
+import dev.fenceline.protocol.wire.ResourceQuery;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a resource at its visible version: the committed state, with queued commits undone. */
+final class VisibleState {
+  private VisibleState() {}
+
+  static ResourceAnswer readResource(Resource resource, ResourceQuery query) {
+    List<ResolvedEffect> queued = listQueuedEffects(resource);
+    // Each queued effect hides at most one lease, and one more shows whether the page is the last.
+    TreeMap<Long, LeaseRecord> leases =
+        readLeases(resource.calendar, query, query.getLeaseLimit() + queued.size() + 1);
+    long balance = resource.balance;
+    for (ResolvedEffect effect : queued.reversed()) {
+      if (effect.isAcquire()) {
+        leases.remove(effect.first);
+      } else if (effect.isRelease() && isSelected(query, effect.first, effect.releasedLeaseEnd)) {
+        leases.put(
+            effect.first, createLease(effect.first, effect.releasedLeaseEnd, effect.getText()));
+      } else if (effect.operation == EffectCursor.POST_LEDGER_LINE) {
+        balance -= effect.first;
+      }
+    }
+    return ResourceAnswer.newBuilder()
+        .setVersion(resource.version)
+        .setBalance(balance)
+        .addAllLeases(leases.values().stream().limit(query.getLeaseLimit()).toList())
+        .setHasMoreLeases(leases.size() > query.getLeaseLimit())
+        .build();
+  }
+
+  /** Lists the effects of the queued commits in the order in which they will be applied. */
+  private static List<ResolvedEffect> listQueuedEffects(Resource resource) {
+    List<ResolvedEffect> effects = new ArrayList<>();
+    if (resource.contention != null) {
+      for (Contention.QueuedChain queued : resource.contention.queue.stream().sorted().toList()) {
+        for (ResolvedEffect effect = queued.chain(); effect != null; effect = effect.next) {
+          effects.add(effect);
+        }
+      }
+    }
+    return effects;
+  }
+
+  private static TreeMap<Long, LeaseRecord> readLeases(
+      @Nullable Calendar calendar, ResourceQuery query, int limit) {
+    TreeMap<Long, LeaseRecord> leases = new TreeMap<>();
+    long time = query.getFrom();
+    while (calendar != null
+        && leases.size() < limit
+        && calendar.seekLease(time)
+        && isSelected(query, calendar.getStart(), calendar.getEnd())) {
+      time = calendar.getEnd();
+      leases.put(calendar.getStart(), createLease(calendar.getStart(), time, calendar.getHolder()));
+    }
+    return leases;
+  }
+
+  private static boolean isSelected(ResourceQuery query, long start, long end) {
+    return Math.max(start, query.getFrom()) < Math.min(end, query.getTo());
+  }
+
+  private static LeaseRecord createLease(long start, long end, String holder) {
+    return LeaseRecord.newBuilder().setStart(start).setEnd(end).setHolder(holder).build();
+  }
+}

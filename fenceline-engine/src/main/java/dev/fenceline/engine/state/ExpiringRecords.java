@@ -1,0 +1,116 @@
+package dev.fenceline.engine.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.fenceline.protocol.wire.ExpiringRecord;
+import dev.fenceline.protocol.wire.ExpiringRecordsRow;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An in-memory map whose records expire on the group clock. All records added between two
+ * checkpoints share one row, which is deleted once the last of them has expired.
+ */
+public final class ExpiringRecords {
+  public static final int NO_OWNER = -1;
+
+  private record Entry(RowKey key, ByteString value, long expiryMs, int owner) {}
+
+  private final Map<RowKey, Entry> entries = new HashMap<>();
+  private final PriorityQueue<Entry> expiryQueue =
+      new PriorityQueue<>(Comparator.comparingLong(Entry::expiryMs));
+  private final Int2IntOpenHashMap countsByOwner = new Int2IntOpenHashMap();
+  private final Map<Long, Long> rowExpiriesBySequence = new LinkedHashMap<>();
+  private List<Entry> addedEntries = new ArrayList<>();
+  private long addedExpiryMs;
+
+  public ExpiringRecords(StateReader reader, long nowMs) {
+    KeySpace.EXPIRING_RECORDS
+        .loadRows(reader, ExpiringRecordsRow.parser())
+        .forEach((sequence, row) -> restoreRow(sequence, row, nowMs));
+  }
+
+  public @Nullable ByteString getValue(RowKey key) {
+    Entry entry = entries.get(key);
+    return entry == null ? null : entry.value();
+  }
+
+  public int getRecordCount(int owner) {
+    return countsByOwner.get(owner);
+  }
+
+  /** Adds a record unless {@code key} has one. */
+  public void addRecord(RowKey key, ByteString value, long expiryMs, int owner) {
+    Entry entry = new Entry(key, value, expiryMs, owner);
+    if (insertEntry(entry)) {
+      addedEntries.add(entry);
+      addedExpiryMs = Math.max(addedExpiryMs, expiryMs);
+    }
+  }
+
+  public void removeExpired(long nowMs) {
+    while (!expiryQueue.isEmpty() && expiryQueue.element().expiryMs() <= nowMs) {
+      Entry entry = expiryQueue.remove();
+      entries.remove(entry.key());
+      countsByOwner.addTo(entry.owner(), -1);
+    }
+  }
+
+  public void captureChanges(Checkpoint checkpoint, long nowMs) {
+    for (var rows = rowExpiriesBySequence.entrySet().iterator(); rows.hasNext(); ) {
+      Map.Entry<Long, Long> row = rows.next();
+      if (row.getValue() <= nowMs) {
+        byte[] key = KeySpace.EXPIRING_RECORDS.createKey(row.getKey());
+        checkpoint.addChange(writer -> writer.delete(key));
+        rows.remove();
+      }
+    }
+    List<Entry> added = addedEntries;
+    if (addedExpiryMs > nowMs) {
+      byte[] key = KeySpace.EXPIRING_RECORDS.createKey(checkpoint.getSequence());
+      rowExpiriesBySequence.put(checkpoint.getSequence(), addedExpiryMs);
+      checkpoint.addChange(writer -> writer.put(key, encodeRow(added)));
+    }
+    addedEntries = new ArrayList<>();
+    addedExpiryMs = 0;
+  }
+
+  private void restoreRow(long sequence, ExpiringRecordsRow row, long nowMs) {
+    for (ExpiringRecord stored : row.getRecordsList()) {
+      rowExpiriesBySequence.merge(sequence, stored.getExpiryMs(), Math::max);
+      if (stored.getExpiryMs() > nowMs) {
+        RowKey key = new RowKey(stored.getKey().toByteArray());
+        insertEntry(new Entry(key, stored.getValue(), stored.getExpiryMs(), stored.getOwner()));
+      }
+    }
+  }
+
+  private boolean insertEntry(Entry entry) {
+    if (entries.putIfAbsent(entry.key(), entry) != null) {
+      return false;
+    }
+    expiryQueue.add(entry);
+    countsByOwner.addTo(entry.owner(), 1);
+    return true;
+  }
+
+  private static byte[] encodeRow(List<Entry> entries) {
+    ExpiringRecordsRow.Builder row = ExpiringRecordsRow.newBuilder();
+    for (Entry entry : entries) {
+      row.addRecords(
+          ExpiringRecord.newBuilder()
+              .setKey(UnsafeByteOperations.unsafeWrap(entry.key().getBytes()))
+              .setValue(entry.value())
+              .setExpiryMs(entry.expiryMs())
+              .setOwner(entry.owner()));
+    }
+    return row.build().toByteArray();
+  }
+}

@@ -1,0 +1,83 @@
+package dev.fenceline.engine.state;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** The engine's key spaces. Numbers in keys are big-endian; state.proto defines the values. */
+public enum KeySpace {
+  /** One row, with number 0. */
+  ENGINE(1),
+  /** By resource name. */
+  RESOURCE(2),
+  /** By resource name and the highest lease end that the page covers. */
+  LEASE_PAGE(3),
+  /** By resource name and chunk index. */
+  HISTORY(4),
+  /** By date and the rest of the decision key. */
+  DECISION(5),
+  /** By date and attempt id. */
+  RELEASE(6),
+  /** By proposed timestamp. */
+  RESERVATION(7),
+  /** By commit timestamp. */
+  QUEUED_COMMIT(8),
+  /** By creation timestamp. */
+  CLAIM(9),
+  /** By checkpoint sequence. */
+  EXPIRING_RECORDS(10);
+
+  private final byte prefix;
+
+  KeySpace(int prefix) {
+    this.prefix = (byte) prefix;
+  }
+
+  /** Returns the key for a non-negative number. */
+  public byte[] createKey(long number) {
+    return startKey(number, 0).array();
+  }
+
+  /** Returns the key for a resource name and a signed number. */
+  public byte[] createKey(byte[] name, long number) {
+    return ByteBuffer.allocate(10 + name.length)
+        .put(prefix)
+        .put((byte) name.length)
+        .put(name)
+        .putLong(number ^ Long.MIN_VALUE)
+        .array();
+  }
+
+  /** Returns a buffer that holds the key for {@code number}, with room for a suffix. */
+  public ByteBuffer startKey(long number, int suffixLength) {
+    return ByteBuffer.allocate(9 + suffixLength).put(prefix).putLong(number);
+  }
+
+  /** Returns the rows of a space that is keyed by a number alone, in ascending order. */
+  public <T> Map<Long, T> loadRows(StateReader reader, Parser<T> parser) {
+    Map<Long, T> rows = new LinkedHashMap<>();
+    reader.scan(
+        createKey(0),
+        createKey(Long.MAX_VALUE),
+        (key, value) -> {
+          rows.put(ByteBuffer.wrap(key).getLong(1), parseRow(parser, value));
+          return true;
+        });
+    return rows;
+  }
+
+  /** Parses a value that the engine wrote. Byte fields of the result share {@code value}. */
+  public static <T> T parseRow(Parser<T> parser, byte[] value) {
+    CodedInputStream input = UnsafeByteOperations.unsafeWrap(value).newCodedInput();
+    input.enableAliasing(true);
+    try {
+      return parser.parseFrom(input);
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IllegalStateException("a row of the replicated state is corrupt", exception);
+    }
+  }
+}
