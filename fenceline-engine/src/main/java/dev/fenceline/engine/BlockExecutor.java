@@ -51,7 +51,7 @@ final class BlockExecutor {
           reads.add(new DeferredRead(batch, index, results.size()));
         }
         try {
-          results.add(executeRequest(batch.sender(), request, takeParts(request, parts)));
+          results.add(executeRequest(batch, index, takeParts(request, parts)));
         } catch (RefusalException exception) {
           results.add(Results.encodeRefusal(batch.digest(), index, exception.getRefusal()));
         }
@@ -79,8 +79,10 @@ final class BlockExecutor {
     return parts;
   }
 
-  private ByteString executeRequest(
-      Principal sender, ParsedBatch.ParsedRequest parsed, byte[][] parts) throws RefusalException {
+  private ByteString executeRequest(ParsedBatch batch, int index, byte[][] parts)
+      throws RefusalException {
+    Principal sender = batch.sender();
+    ParsedBatch.ParsedRequest parsed = batch.requests().get(index);
     Request request = parsed.request();
     ParsedAttempt attempt = parsed.attempt();
     return switch (request.getKindCase()) {
@@ -89,18 +91,30 @@ final class BlockExecutor {
       case RESERVE ->
           participant.reserveAttempt(
               sender, request.getReserve(), Objects.requireNonNull(attempt), parts);
-      case FINALIZE -> participant.finalizeVerdict(request.getFinalize().getVerdict());
+
       case RESOLVE -> home.resolveAttempt(sender, Objects.requireNonNull(attempt));
       case ABORT -> home.abortDecision(sender, request.getAbort().getDecision());
       case READ -> ByteString.EMPTY;
-      case ACKNOWLEDGE -> recordAcknowledgement(sender, request.getAcknowledge().getSequence());
+
       case GET_WATERMARK ->
           participant.issueWatermark(sender, request.getGetWatermark().getHomeGroup());
+      default -> {
+        executeAcknowledgedRequest(sender, request);
+        yield Results.encodeAcknowledgement(batch.digest(), index);
+      }
+    };
+  }
+
+  private void executeAcknowledgedRequest(Principal sender, Request request)
+      throws RefusalException {
+    switch (request.getKindCase()) {
+      case FINALIZE -> participant.finalizeVerdict(request.getFinalize().getVerdict());
+      case ACKNOWLEDGE -> recordAcknowledgement(sender, request.getAcknowledge().getSequence());
       case REPORT_WATERMARK -> recordWatermark(request.getReportWatermark().getWatermark());
       case RESUME_PRUNING -> resumePruning(sender, request.getResumePruning());
-      case KIND_NOT_SET ->
+      default ->
           throw new RefusalException(ErrorCode.INVALID_ARGUMENT, "the request has no known kind");
-    };
+    }
   }
 
   /** Ordered reads see the state at the end of their block, when its history is indexed. */
@@ -139,8 +153,7 @@ final class BlockExecutor {
         .toByteString();
   }
 
-  private ByteString recordAcknowledgement(Principal sender, long sequence)
-      throws RefusalException {
+  private void recordAcknowledgement(Principal sender, long sequence) throws RefusalException {
     Authorizer.checkRole(state.authorizer.isConsumer(sender), sender, "acknowledge blocks");
     if (Long.compareUnsigned(sequence, state.sequence) >= 0) {
       throw new RefusalException(
@@ -148,10 +161,9 @@ final class BlockExecutor {
           "sequence=" + Long.toUnsignedString(sequence) + " is not below " + state.sequence);
     }
     state.retention.recordAcknowledgement(sender.index(), sequence);
-    return Results.ACKNOWLEDGED;
   }
 
-  private ByteString recordWatermark(Certificate certificate) throws RefusalException {
+  private void recordWatermark(Certificate certificate) throws RefusalException {
     CertificateVerifier.CertifiedResult certified =
         Results.verifyCertificate(state.verifier, "watermark", certificate);
     Watermark watermark = certified.result().getWatermark();
@@ -161,13 +173,11 @@ final class BlockExecutor {
     }
     state.retention.recordWatermark(
         certified.receipt().getGroup(), watermark.getSettledBeforeDate());
-    return Results.ACKNOWLEDGED;
   }
 
-  private ByteString resumePruning(Principal sender, ResumePruningRequest request)
+  private void resumePruning(Principal sender, ResumePruningRequest request)
       throws RefusalException {
     Authorizer.checkRole(sender.equals(Principal.OPERATOR), sender, "resume pruning");
     state.retention.resumePruning(request.getPausedAtSequence());
-    return Results.ACKNOWLEDGED;
   }
 }

@@ -63,7 +63,7 @@ final class GroupState {
     clock = new GroupClock(config, group, row.getClock());
     retention = new Retention(config, authorizer, row.getRetention());
     rows = new WriteBuffer(reader);
-    cache = new RowCache(config.getSetting(Setting.STATE_CACHE_BYTES));
+    cache = new RowCache(config.getSetting(Setting.ENGINE_CACHE_BYTES));
     resources = new ResourceTable(authorizer, reader, rows, cache);
     decisions = new DecisionIndex(rows, retention);
     quotas = new Quotas(config);

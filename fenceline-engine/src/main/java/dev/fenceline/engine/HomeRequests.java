@@ -18,9 +18,7 @@ import dev.fenceline.protocol.wire.Verdict;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Executes the requests for decisions whose home is this group. Each returns a serialized result.
- */
+/** Executes the requests for decisions whose home is this group. */
 final class HomeRequests {
   private static final Release OUT_OF_RETENTION =
       Results.createRelease(ReleaseReason.OUT_OF_RETENTION, "");

@@ -27,7 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Executes the requests for decisions with another home. Each returns a serialized result. */
+/** Executes the requests for decisions with another home. */
 final class ParticipantRequests {
   private static final int MAX_REMEMBERED_VOTES_PER_COORDINATOR = 1 << 17;
   private static final Release CANCELLED =
@@ -74,7 +74,7 @@ final class ParticipantRequests {
     return vote;
   }
 
-  ByteString finalizeVerdict(Certificate certificate) throws RefusalException {
+  void finalizeVerdict(Certificate certificate) throws RefusalException {
     CertificateVerifier.CertifiedResult certified =
         Results.verifyCertificate(state.verifier, "verdict", certificate);
     Verdict verdict = certified.result().getVerdict();
@@ -90,7 +90,6 @@ final class ParticipantRequests {
         releaseAttempt(decisionId, verdict);
       }
     }
-    return Results.ACKNOWLEDGED;
   }
 
   ByteString issueWatermark(Principal sender, int homeGroup) throws RefusalException {

@@ -18,8 +18,6 @@ import dev.fenceline.protocol.wire.Vote;
 
 /** Builds serialized results and their common fields. */
 final class Results {
-  static final ByteString ACKNOWLEDGED =
-      Result.newBuilder().setAcknowledged(Acknowledged.getDefaultInstance()).build().toByteString();
 
   static final Release EXPIRED = createRelease(ReleaseReason.EXPIRED, "");
 
@@ -50,6 +48,14 @@ final class Results {
 
   static ByteString encodeVote(Vote.Builder vote) {
     return Result.newBuilder().setVote(vote).build().toByteString();
+  }
+
+  static ByteString encodeAcknowledgement(ByteString batchDigest, int requestIndex) {
+    return Result.newBuilder()
+        .setAcknowledged(
+            Acknowledged.newBuilder().setBatchDigest(batchDigest).setRequestIndex(requestIndex))
+        .build()
+        .toByteString();
   }
 
   static ByteString encodeRefusal(ByteString batchDigest, int requestIndex, Refusal refusal) {

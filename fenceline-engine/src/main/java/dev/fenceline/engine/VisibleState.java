@@ -7,6 +7,7 @@ import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,7 @@ final class VisibleState {
   static ResourceAnswer readResource(Resource resource, ResourceQuery query) {
     List<ResolvedEffect> queued = listQueuedEffects(resource);
     // Each queued effect hides at most one lease, and one more shows whether the page is the last.
-    TreeMap<Long, LeaseRecord> leases =
+    Map<Long, LeaseRecord> leases =
         readLeases(resource.calendar, query, query.getLeaseLimit() + queued.size() + 1);
     long balance = resource.balance;
     for (ResolvedEffect effect : queued.reversed()) {
@@ -51,9 +52,9 @@ final class VisibleState {
     return effects;
   }
 
-  private static TreeMap<Long, LeaseRecord> readLeases(
+  private static Map<Long, LeaseRecord> readLeases(
       @Nullable Calendar calendar, ResourceQuery query, int limit) {
-    TreeMap<Long, LeaseRecord> leases = new TreeMap<>();
+    Map<Long, LeaseRecord> leases = new TreeMap<>();
     long time = query.getFrom();
     while (calendar != null
         && leases.size() < limit

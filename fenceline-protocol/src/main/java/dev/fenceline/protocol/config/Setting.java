@@ -19,7 +19,7 @@ public enum Setting {
   EXCLUSIVE_RESERVATIONS(0, 0, 1),
 
   // Speculation and admission.
-  STATE_CACHE_BYTES(192 << 20, 0, 1L << 40),
+  ENGINE_CACHE_BYTES(192 << 20, 0, 1L << 40),
   PROVISIONAL_TTL_MS(15_000, 100, 3_600_000),
   PROVISIONAL_QUOTA_BYTES(64 << 20, 64 << 10, 1L << 40),
   PROVISIONAL_TOTAL_BYTES(384 << 20, 64 << 10, 1L << 40),
