@@ -48,7 +48,7 @@ public enum Setting {
   ALL_TO_ALL_VOTES(0, 0, 1),
 
   // Storage.
-  STATE_CACHE_BYTES(128 << 20, 1 << 20, 1L << 40),
+  ROCKSDB_CACHE_BYTES(128 << 20, 1 << 20, 1L << 40),
   STATE_FLUSH_INTERVAL_MS(30_000, 0, 3_600_000),
   MIN_FREE_DISK_BYTES(1 << 30, 0, 1L << 50),
   // Log writes up to this size are synced on the event loop, which saves two thread wake-ups.
@@ -56,6 +56,8 @@ public enum Setting {
   // Checkpoints that stay available to a lagging peer, along with the blocks after them.
   SNAPSHOT_RETAINED_CHECKPOINTS(8, 2, 1024),
   SNAPSHOT_CHUNK_BYTES(256 << 10, 256, 1 << 20),
+  // The rate at which a replica reads its state for all snapshot recipients together.
+  SNAPSHOT_BYTES_PER_SECOND(32 << 20, 8 << 20, 1L << 34),
 
   // Clients.
   ATTEMPT_LIFETIME_MS(2_000, 50, 600_000);

@@ -1,0 +1,156 @@
+package dev.fenceline.server.snapshot;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.wire.BlockResults;
+import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.ReplicaSignature;
+import dev.fenceline.protocol.wire.SnapshotChunk;
+import dev.fenceline.protocol.wire.SnapshotRows;
+import dev.fenceline.server.storage.StorageException;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Divides a state into canonical chunks, and verifies a chunk before it is written. */
+final class ChunkCodec {
+  static final ByteString FIRST_KEY = ByteString.copyFrom(new byte[] {0});
+
+  private static final int END_SPACE = Byte.toUnsignedInt(StateReader.PROOF_SPACE);
+
+  /** A chunk, and the key at which the next one starts, which is empty after the last. */
+  record EncodedChunk(SnapshotChunk chunk, ByteString nextKey) {}
+
+  private final SnapshotRows.Builder rows = SnapshotRows.newBuilder();
+  private final int chunkBytes;
+  private int byteCount;
+
+  private ChunkCodec(int chunkBytes) {
+    this.chunkBytes = chunkBytes;
+  }
+
+  /** Reads the chunk that starts at {@code fromKey}, which must not be empty. */
+  static EncodedChunk readChunk(StateReader view, ByteString fromKey, int chunkBytes) {
+    ChunkCodec codec = new ChunkCodec(chunkBytes);
+    byte[] lowerBound = fromKey.toByteArray();
+    while (Byte.toUnsignedInt(lowerBound[0]) < END_SPACE && !codec.isFull()) {
+      byte[] nextSpace = {(byte) (lowerBound[0] + 1)};
+      view.scan(lowerBound, nextSpace, codec::addRow);
+      lowerBound = nextSpace;
+    }
+    SnapshotRows rows = codec.rows.build();
+    SnapshotChunk.Builder chunk =
+        SnapshotChunk.newBuilder().setFromKey(fromKey).setRows(rows.toByteString());
+    attachProofs(view, rows, chunk);
+    ByteString nextKey =
+        codec.isFull() ? rows.getKeysList().getLast().concat(FIRST_KEY) : ByteString.EMPTY;
+    return new EncodedChunk(chunk.build(), nextKey);
+  }
+
+  static ByteString computeDigest(SnapshotChunk chunk) {
+    return Digests.computeDigest(Digests.Domain.SNAPSHOT, chunk.getRows());
+  }
+
+  /** Writes the chunk's rows and proofs. If any is invalid, writes nothing and returns false. */
+  static boolean writeChunk(
+      SnapshotChunk chunk,
+      ByteString expectedDigest,
+      CertificateVerifier verifier,
+      Checkpoint.Writer writer) {
+    if (!computeDigest(chunk).equals(expectedDigest)) {
+      return false;
+    }
+    try {
+      SnapshotRows rows = SnapshotRows.parseFrom(chunk.getRows());
+      verifyProofs(chunk.getProofsList(), rows, verifier)
+          .forEach(
+              (sequence, proof) ->
+                  writer.put(
+                      StateReader.createSequenceKey(StateReader.PROOF_SPACE, sequence),
+                      proof.toByteArray()));
+      for (int index = 0; index < rows.getKeysCount(); index++) {
+        writer.put(rows.getKeys(index).toByteArray(), rows.getValues(index).toByteArray());
+      }
+      return true;
+    } catch (InvalidProtocolBufferException | InvalidCertificateException exception) {
+      return false;
+    }
+  }
+
+  private boolean addRow(byte[] key, byte[] value) {
+    rows.addKeys(UnsafeByteOperations.unsafeWrap(key));
+    rows.addValues(UnsafeByteOperations.unsafeWrap(value));
+    byteCount += key.length + value.length;
+    return !isFull();
+  }
+
+  private boolean isFull() {
+    return byteCount >= chunkBytes;
+  }
+
+  private static void attachProofs(
+      StateReader view, SnapshotRows rows, SnapshotChunk.Builder chunk) {
+    NavigableMap<Long, ByteString> blocks = collectBlocks(rows);
+    if (blocks.isEmpty()) {
+      return;
+    }
+    view.scan(
+        StateReader.createSequenceKey(StateReader.PROOF_SPACE, blocks.firstKey()),
+        StateReader.createSequenceKey(StateReader.PROOF_SPACE, blocks.lastKey() + 1),
+        (_, value) -> {
+          try {
+            chunk.addProofs(CommitProof.parseFrom(value));
+            return true;
+          } catch (InvalidProtocolBufferException exception) {
+            throw new StorageException("parse a stored commit proof", exception);
+          }
+        });
+  }
+
+  /** Returns the proofs by sequence, if each one's first receipt is that of a distinct row. */
+  private static Map<Long, CommitProof> verifyProofs(
+      List<CommitProof> proofs, SnapshotRows rows, CertificateVerifier verifier)
+      throws InvalidCertificateException, InvalidProtocolBufferException {
+    Map<Long, ByteString> blocks = collectBlocks(rows);
+    Map<Long, CommitProof> verified = new TreeMap<>();
+    for (CommitProof proof : proofs) {
+      long sequence = verifier.verifyProof(proof).getSequence();
+      ByteString block = blocks.remove(sequence);
+      if (block == null
+          || !BlockResults.parseFrom(block).getReceipt().equals(proof.getReceipts(0))) {
+        throw new InvalidCertificateException("no row matches the proof of sequence=" + sequence);
+      }
+      verified.put(sequence, removeUnknownFields(proof));
+    }
+    return verified;
+  }
+
+  private static CommitProof removeUnknownFields(CommitProof proof) {
+    CommitProof.Builder copy = CommitProof.newBuilder().addAllReceipts(proof.getReceiptsList());
+    for (ReplicaSignature signature : proof.getSignaturesList()) {
+      copy.addSignaturesBuilder()
+          .setReplicaIndex(signature.getReplicaIndex())
+          .setSignature(signature.getSignature());
+    }
+    return copy.build();
+  }
+
+  /** Returns the values of the outbox rows by sequence. */
+  private static NavigableMap<Long, ByteString> collectBlocks(SnapshotRows rows) {
+    NavigableMap<Long, ByteString> blocks = new TreeMap<>();
+    for (int index = 0; index < rows.getKeysCount(); index++) {
+      ByteString key = rows.getKeys(index);
+      if (key.size() == 1 + Long.BYTES && key.byteAt(0) == StateReader.OUTBOX_SPACE) {
+        blocks.put(key.substring(1).asReadOnlyByteBuffer().getLong(), rows.getValues(index));
+      }
+    }
+    return blocks;
+  }
+}

@@ -1,0 +1,131 @@
+package dev.fenceline.server.snapshot;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.wire.SnapshotChunk;
+import dev.fenceline.protocol.wire.SnapshotManifest;
+import java.util.LinkedHashSet;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One requester's hold on a checkpoint and the blocks after it, with its queued requests. The hold
+ * expires unless the requester advances through the state, so a liar cannot keep it forever.
+ */
+final class Pin {
+  static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  static final int CHUNKS_PER_PAGE = 64;
+  static final int MAX_PAGE_BYTES = 1 << 20;
+
+  private static final int MAX_QUEUED_CHUNKS = 8;
+
+  /** Each byte of the manifest extends the deadline by this much: a minimum rate of 1 MB/s. */
+  private static final long NANOS_PER_BYTE = 1000;
+
+  private final long sequence;
+  private final long startNanos;
+  private final LinkedHashSet<ByteString> queuedChunkKeys = new LinkedHashSet<>();
+  private long deadlineNanos;
+  private long lastRequestNanos;
+  private long executedSequence;
+  private ByteString creditedKey = ByteString.EMPTY;
+  private ByteString pageKey = ByteString.EMPTY;
+  private SnapshotManifest.Builder manifest = SnapshotManifest.newBuilder();
+
+  /** The next chunk of the page under construction; empty if there is none. */
+  private ByteString manifestCursor = ByteString.EMPTY;
+
+  Pin(long sequence, long nowNanos) {
+    this.sequence = sequence;
+    startNanos = nowNanos;
+    lastRequestNanos = nowNanos;
+    deadlineNanos = nowNanos + IDLE_TIMEOUT_NANOS;
+  }
+
+  /** Returns how long a recipient may take to execute the blocks that it missed meanwhile. */
+  static long getCatchUpTimeoutNanos(long transferNanos) {
+    return IDLE_TIMEOUT_NANOS + 2 * transferNanos;
+  }
+
+  long getSequence() {
+    return sequence;
+  }
+
+  /** Returns the sequence after which the requester needs blocks. */
+  long getRetainedSequence() {
+    return Math.max(sequence, executedSequence);
+  }
+
+  boolean needsView() {
+    return executedSequence == 0;
+  }
+
+  boolean isExpired(long nowNanos) {
+    return nowNanos - deadlineNanos > 0 || isIdle(nowNanos);
+  }
+
+  boolean isIdle(long nowNanos) {
+    return nowNanos - lastRequestNanos > IDLE_TIMEOUT_NANOS;
+  }
+
+  void recordRequest(long nowNanos) {
+    lastRequestNanos = nowNanos;
+  }
+
+  void recordExecuted(long newExecutedSequence, long nowNanos) {
+    if (needsView()) {
+      deadlineNanos = nowNanos + getCatchUpTimeoutNanos(nowNanos - startNanos);
+    }
+    executedSequence = Math.max(getRetainedSequence(), newExecutedSequence);
+    queuedChunkKeys.clear();
+    manifestCursor = ByteString.EMPTY;
+  }
+
+  /** Starts the page at {@code fromKey}, unless it is the current one. */
+  void requestPage(ByteString fromKey) {
+    if (!fromKey.equals(pageKey)) {
+      pageKey = fromKey;
+      manifestCursor = fromKey;
+      manifest = SnapshotManifest.newBuilder();
+    }
+  }
+
+  ByteString getManifestCursor() {
+    return manifestCursor;
+  }
+
+  /** Returns the current page, or null while it is under construction. */
+  @Nullable SnapshotManifest getManifest() {
+    return manifestCursor.isEmpty() ? manifest.build() : null;
+  }
+
+  /** Adds the chunk at the manifest cursor to the current page. */
+  void addToManifest(ChunkCodec.EncodedChunk encoded, ByteString digest) {
+    SnapshotChunk chunk = encoded.chunk();
+    manifest.addProofCounts(chunk.getProofsCount());
+    manifest.getPageBuilder().addFromKeys(chunk.getFromKey()).addDigests(digest);
+    manifest.getPageBuilder().setNextKey(encoded.nextKey());
+    boolean isPageFull = manifest.getProofCountsCount() == CHUNKS_PER_PAGE;
+    manifestCursor = isPageFull ? ByteString.EMPTY : encoded.nextKey();
+    if (!encoded.nextKey().isEmpty()
+        && ByteString.unsignedLexicographicalComparator().compare(chunk.getFromKey(), creditedKey)
+            >= 0) {
+      creditedKey = encoded.nextKey();
+      deadlineNanos += chunk.getRows().size() * NANOS_PER_BYTE;
+    }
+  }
+
+  void requestChunk(ByteString fromKey) {
+    if (queuedChunkKeys.size() < MAX_QUEUED_CHUNKS) {
+      queuedChunkKeys.add(fromKey);
+    }
+  }
+
+  boolean hasQueuedChunks() {
+    return !queuedChunkKeys.isEmpty();
+  }
+
+  ByteString takeChunkKey() {
+    return queuedChunkKeys.removeFirst();
+  }
+}

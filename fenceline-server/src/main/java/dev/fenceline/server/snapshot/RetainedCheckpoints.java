@@ -1,0 +1,96 @@
+package dev.fenceline.server.snapshot;
+
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.server.storage.StateStore;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The views of the last few checkpoints, and of older ones that peers have pinned. */
+final class RetainedCheckpoints {
+  private final Scheduler scheduler;
+  private final StateStore store;
+  private final long recentLimit;
+  private final Deque<Long> recentSequences = new ArrayDeque<>();
+  private final Map<Long, StateStore.View> views = new TreeMap<>();
+  private final Map<Integer, Pin> pins = new TreeMap<>();
+
+  RetainedCheckpoints(Environment environment, StateStore store) {
+    scheduler = environment.scheduler();
+    this.store = store;
+    recentLimit = environment.config().getSetting(Setting.SNAPSHOT_RETAINED_CHECKPOINTS);
+  }
+
+  void addCheckpoint(long sequence, StateStore.View view) {
+    if (!recentSequences.isEmpty() && sequence <= recentSequences.getLast()) {
+      view.close();
+      return;
+    }
+    recentSequences.add(sequence);
+    views.put(sequence, view);
+    if (recentSequences.size() > recentLimit) {
+      recentSequences.remove();
+    }
+    releaseUnused();
+  }
+
+  List<Long> listRecentSequences() {
+    return List.copyOf(recentSequences);
+  }
+
+  long getOldestSequence() {
+    long oldest = recentSequences.isEmpty() ? Long.MAX_VALUE : recentSequences.getFirst();
+    for (Pin pin : pins.values()) {
+      oldest = Math.min(oldest, pin.getRetainedSequence());
+    }
+    return oldest;
+  }
+
+  @Nullable Pin getPin(int requesterIndex) {
+    return pins.get(requesterIndex);
+  }
+
+  /**
+   * Returns the requester's pin of {@code sequence}. Only a recent checkpoint gets a new pin, so
+   * two requesters cannot keep an old one by taking turns.
+   */
+  @Nullable Pin acquirePin(int requesterIndex, long sequence) {
+    Pin pin = pins.get(requesterIndex);
+    if (pin == null || pin.getSequence() != sequence || !pin.needsView()) {
+      if (!recentSequences.contains(sequence)) {
+        return null;
+      }
+      pin = new Pin(sequence, scheduler.getMonotonicNanos());
+      pins.put(requesterIndex, pin);
+    }
+    pin.recordRequest(scheduler.getMonotonicNanos());
+    return pin;
+  }
+
+  StateStore.View getView(Pin pin) {
+    return Objects.requireNonNull(views.get(pin.getSequence()));
+  }
+
+  /** A pin costs disk space only as checkpoints accumulate, so it needs no timer. */
+  private void releaseUnused() {
+    long nowNanos = scheduler.getMonotonicNanos();
+    pins.values()
+        .removeIf(
+            pin ->
+                pin.getRetainedSequence() < recentSequences.getFirst()
+                    && (pin.isExpired(nowNanos) || store.isNearlyFull()));
+    for (long sequence : List.copyOf(views.keySet())) {
+      if (!recentSequences.contains(sequence)
+          && pins.values().stream()
+              .noneMatch(pin -> pin.needsView() && pin.getSequence() == sequence)) {
+        Objects.requireNonNull(views.remove(sequence)).close();
+      }
+    }
+  }
+}

@@ -1,0 +1,231 @@
+package dev.fenceline.server.snapshot;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.SnapshotChunk;
+import dev.fenceline.protocol.wire.SnapshotManifest;
+import dev.fenceline.protocol.wire.SnapshotManifestPage;
+import dev.fenceline.protocol.wire.SnapshotMessage;
+import dev.fenceline.server.storage.StateStore;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One attempt to download one checkpoint. It collects the manifest page by page, ahead of the
+ * chunks, so its memory does not depend on the size of the state.
+ */
+final class SnapshotDownload {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotDownload.class);
+  private static final long CHUNK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final int MAX_WRITING_CHUNKS = 8;
+
+  private static final class PendingChunk {
+    final ManifestPage page;
+    final int index;
+    final ByteString digest;
+    final BitSet requestedSources = new BitSet();
+    int source = ChunkSources.NONE;
+    long requestNanos;
+    boolean isWriting;
+
+    PendingChunk(ManifestPage page, int index, ByteString digest) {
+      this.page = page;
+      this.index = index;
+      this.digest = digest;
+    }
+  }
+
+  private final long sequence;
+  private final Scheduler scheduler;
+  private final StateStore store;
+  private final SnapshotPeers peers;
+  private final Consumer<StateStore.Replacement> onComplete;
+  private final ChunkSources sources;
+  private final long startNanos;
+  private final Map<ByteString, PendingChunk> pendingChunks = new LinkedHashMap<>();
+
+  /** Used only by background work. */
+  private final CertificateVerifier verifier;
+
+  private ManifestPage page = new ManifestPage(ChunkCodec.FIRST_KEY);
+  private @Nullable ManifestPage previousPage;
+  private StateStore.@Nullable Replacement replacement;
+  private long lastProgressNanos;
+  private int writingCount;
+  private boolean isEnded;
+
+  SnapshotDownload(
+      long sequence,
+      Environment environment,
+      StateStore store,
+      SnapshotPeers peers,
+      Consumer<StateStore.Replacement> onComplete) {
+    this.sequence = sequence;
+    scheduler = environment.scheduler();
+    this.store = store;
+    this.peers = peers;
+    this.onComplete = onComplete;
+    sources = new ChunkSources(scheduler);
+    verifier = new CertificateVerifier(environment.config(), environment.keyring());
+    startNanos = scheduler.getMonotonicNanos();
+    lastProgressNanos = startNanos;
+  }
+
+  long getSequence() {
+    return sequence;
+  }
+
+  /** Returns the time from the start to the last progress. */
+  long getProgressNanos() {
+    return lastProgressNanos - startNanos;
+  }
+
+  /** The more work a restart would lose, the longer it waits, up to the peers' idle timeout. */
+  boolean isStalled(long minimumTimeoutNanos) {
+    long timeoutNanos =
+        Math.min(Math.max(minimumTimeoutNanos, getProgressNanos()), Pin.IDLE_TIMEOUT_NANOS);
+    return writingCount == 0 && scheduler.getMonotonicNanos() - lastProgressNanos > timeoutNanos;
+  }
+
+  /** Sends the requests that are due, including those that have timed out. */
+  void resendRequests() {
+    requestPage();
+    for (PendingChunk chunk : pendingChunks.values()) {
+      if (chunk.source != ChunkSources.NONE
+          && scheduler.getMonotonicNanos() - chunk.requestNanos > CHUNK_TIMEOUT_NANOS) {
+        sources.suspendSource(chunk.source);
+        releaseSource(chunk);
+      }
+    }
+    requestChunks();
+  }
+
+  void abortDownload() {
+    isEnded = true;
+    if (replacement != null) {
+      store.runInBackground(replacement::close, () -> {});
+    }
+  }
+
+  void onManifest(int senderIndex, SnapshotManifest manifest) {
+    if (previousPage != null) {
+      previousPage.addManifest(senderIndex, manifest);
+    }
+    if (page.addManifest(senderIndex, manifest)) {
+      lastProgressNanos = scheduler.getMonotonicNanos();
+      SnapshotManifestPage accepted = manifest.getPage();
+      for (int index = 0; index < accepted.getFromKeysCount(); index++) {
+        pendingChunks.put(
+            accepted.getFromKeys(index), new PendingChunk(page, index, accepted.getDigests(index)));
+      }
+    }
+    advanceDownload();
+  }
+
+  /** Also accepts a reply that arrives after its timeout, so that a slow link makes progress. */
+  void onChunk(int senderIndex, SnapshotChunk reply) {
+    PendingChunk chunk = pendingChunks.get(reply.getFromKey());
+    if (chunk == null
+        || chunk.isWriting
+        || !chunk.requestedSources.get(senderIndex)
+        || sources.isExcluded(senderIndex)) {
+      return;
+    }
+    releaseSource(chunk);
+    chunk.isWriting = true;
+    writingCount++;
+    if (replacement == null) {
+      replacement = store.createReplacement();
+    }
+    StateStore.Replacement target = replacement;
+    boolean hasAllProofs =
+        reply.getProofsCount() == chunk.page.getProofCount(senderIndex, chunk.index);
+    AtomicBoolean isValid = new AtomicBoolean();
+    store.runInBackground(
+        () ->
+            isValid.set(
+                hasAllProofs && ChunkCodec.writeChunk(reply, chunk.digest, verifier, target)),
+        () -> onChunkChecked(senderIndex, reply.getFromKey(), chunk, isValid.get()));
+  }
+
+  private void onChunkChecked(int source, ByteString fromKey, PendingChunk chunk, boolean isValid) {
+    writingCount--;
+    chunk.isWriting = false;
+    if (isEnded) {
+      return;
+    }
+    if (isValid) {
+      pendingChunks.remove(fromKey);
+      lastProgressNanos = scheduler.getMonotonicNanos();
+    } else {
+      LOGGER.warn("replica index={} sent an invalid chunk of snapshot {}", source, sequence);
+      sources.excludeSource(source);
+    }
+    advanceDownload();
+  }
+
+  private void advanceDownload() {
+    SnapshotManifestPage accepted = page.getAccepted();
+    if (accepted != null && accepted.getNextKey().isEmpty() && pendingChunks.isEmpty()) {
+      isEnded = true;
+      onComplete.accept(Objects.requireNonNull(replacement));
+      return;
+    }
+    // Waiting for the page's first chunks gives slower peers the time to vouch for it too.
+    if (accepted != null
+        && !accepted.getNextKey().isEmpty()
+        && pendingChunks.size() < Pin.CHUNKS_PER_PAGE * 3 / 4) {
+      previousPage = page;
+      page = new ManifestPage(accepted.getNextKey());
+      requestPage();
+    }
+    requestChunks();
+  }
+
+  private void requestPage() {
+    for (int index : peers.listIndexes()) {
+      if (!page.hasManifest(index)) {
+        peers.sendMessage(index, createMessage().setManifestRequest(page.getFromKey()));
+      }
+    }
+  }
+
+  private void requestChunks() {
+    if (writingCount >= MAX_WRITING_CHUNKS) {
+      return;
+    }
+    for (Map.Entry<ByteString, PendingChunk> entry : pendingChunks.entrySet()) {
+      PendingChunk chunk = entry.getValue();
+
+      if (chunk.source == ChunkSources.NONE && !chunk.isWriting) {
+        chunk.source = sources.acquireSource(chunk.page, chunk.index);
+        if (chunk.source != ChunkSources.NONE) {
+          chunk.requestNanos = scheduler.getMonotonicNanos();
+          chunk.requestedSources.set(chunk.source);
+          peers.sendMessage(chunk.source, createMessage().setChunkRequest(entry.getKey()));
+        }
+      }
+    }
+  }
+
+  private void releaseSource(PendingChunk chunk) {
+    if (chunk.source != ChunkSources.NONE) {
+      sources.releaseSource(chunk.source);
+      chunk.source = ChunkSources.NONE;
+    }
+  }
+
+  private SnapshotMessage.Builder createMessage() {
+    return SnapshotMessage.newBuilder().setSequence(sequence);
+  }
+}

@@ -1,0 +1,185 @@
+package dev.fenceline.server.snapshot;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.SnapshotManifest;
+import dev.fenceline.protocol.wire.SnapshotMessage;
+import dev.fenceline.protocol.wire.SnapshotOffer;
+import dev.fenceline.server.storage.StateStore;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+
+/**
+ * Answers snapshot requests. It reads one chunk at a time in the background, takes requesters in
+ * turn and limits its total read rate, so no requester can overload it or starve another.
+ */
+final class SnapshotServer {
+  private static final int MAX_KEY_BYTES = 64 << 10;
+  private static final long MIN_READ_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long WRITABILITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** Each requester has one queue for its manifest and one for its chunks. */
+  private static final int QUEUE_COUNT = 2 * Quorums.GROUP_SIZE;
+
+  private record ChunkRead(ChunkCodec.EncodedChunk encoded, ByteString digest) {}
+
+  private final Scheduler scheduler;
+  private final StateStore store;
+  private final SnapshotPeers peers;
+  private final RetainedCheckpoints checkpoints;
+  private final int chunkBytes;
+  private final long bytesPerSecond;
+  private int lastQueueIndex;
+  private boolean isBusy;
+
+  SnapshotServer(
+      Environment environment,
+      StateStore store,
+      SnapshotPeers peers,
+      RetainedCheckpoints checkpoints) {
+    scheduler = environment.scheduler();
+    this.store = store;
+    this.peers = peers;
+    this.checkpoints = checkpoints;
+    chunkBytes = (int) environment.config().getSetting(Setting.SNAPSHOT_CHUNK_BYTES);
+    bytesPerSecond = environment.config().getSetting(Setting.SNAPSHOT_BYTES_PER_SECOND);
+  }
+
+  void onOfferRequest(int requesterIndex) {
+    sendIfWritable(
+        requesterIndex,
+        SnapshotMessage.newBuilder()
+            .setOffer(
+                SnapshotOffer.newBuilder().addAllSequences(checkpoints.listRecentSequences())));
+  }
+
+  void onManifestRequest(int requesterIndex, long sequence, ByteString fromKey) {
+    Pin pin = isValidKey(fromKey) ? checkpoints.acquirePin(requesterIndex, sequence) : null;
+    if (pin != null) {
+      pin.requestPage(fromKey);
+      sendManifestIfComplete(requesterIndex, pin);
+      startIfIdle();
+    }
+  }
+
+  void onChunkRequest(int requesterIndex, long sequence, ByteString fromKey) {
+    Pin pin = isValidKey(fromKey) ? checkpoints.acquirePin(requesterIndex, sequence) : null;
+    if (pin != null) {
+      pin.requestChunk(fromKey);
+      startIfIdle();
+    }
+  }
+
+  void onExecuted(int requesterIndex, long sequence, long executedSequence) {
+    Pin pin = checkpoints.getPin(requesterIndex);
+    if (pin != null && pin.getSequence() == sequence) {
+      pin.recordRequest(scheduler.getMonotonicNanos());
+      pin.recordExecuted(executedSequence, scheduler.getMonotonicNanos());
+    }
+  }
+
+  private static boolean isValidKey(ByteString key) {
+    return !key.isEmpty() && key.size() <= MAX_KEY_BYTES;
+  }
+
+  private void startIfIdle() {
+    if (!isBusy) {
+      serveNextQueue();
+    }
+  }
+
+  private void serveNextQueue() {
+    isBusy = true;
+    boolean isAwaitingWritability = false;
+    for (int step = 0; step < QUEUE_COUNT; step++) {
+      lastQueueIndex = (lastQueueIndex + 1) % QUEUE_COUNT;
+      int requesterIndex = lastQueueIndex / 2;
+      boolean isManifestQueue = lastQueueIndex % 2 == 0;
+      Pin pin = checkpoints.getPin(requesterIndex);
+      if (pin == null || pin.isIdle(scheduler.getMonotonicNanos())) {
+        continue;
+      }
+      if (isManifestQueue && !pin.getManifestCursor().isEmpty()) {
+        extendManifest(requesterIndex, pin);
+        return;
+      }
+      if (!isManifestQueue && pin.hasQueuedChunks()) {
+        if (peers.isWritable(requesterIndex)) {
+          sendChunk(requesterIndex, pin);
+          return;
+        }
+        isAwaitingWritability = true;
+      }
+    }
+    isBusy = isAwaitingWritability;
+    if (isAwaitingWritability) {
+      scheduler.schedule(WRITABILITY_POLL_NANOS, this::serveNextQueue);
+    }
+  }
+
+  private void extendManifest(int requesterIndex, Pin pin) {
+    ByteString cursor = pin.getManifestCursor();
+    readChunk(
+        pin,
+        cursor,
+        read -> {
+          if (cursor.equals(pin.getManifestCursor())) {
+            pin.addToManifest(read.encoded, read.digest);
+            sendManifestIfComplete(requesterIndex, pin);
+          }
+        });
+  }
+
+  private void sendChunk(int requesterIndex, Pin pin) {
+    readChunk(
+        pin,
+        pin.takeChunkKey(),
+        read ->
+            peers.sendMessage(
+                requesterIndex,
+                SnapshotMessage.newBuilder()
+                    .setSequence(pin.getSequence())
+                    .setChunk(read.encoded.chunk())));
+  }
+
+  private void readChunk(Pin pin, ByteString fromKey, Consumer<ChunkRead> onRead) {
+    StateStore.View view = checkpoints.getView(pin);
+    long startNanos = scheduler.getMonotonicNanos();
+    AtomicReference<ChunkRead> result = new AtomicReference<>();
+    store.runInBackground(
+        () -> {
+          ChunkCodec.EncodedChunk encoded = ChunkCodec.readChunk(view, fromKey, chunkBytes);
+          result.set(new ChunkRead(encoded, ChunkCodec.computeDigest(encoded.chunk())));
+        },
+        () -> {
+          ChunkRead read = Objects.requireNonNull(result.get());
+          onRead.accept(read);
+          long intervalNanos =
+              TimeUnit.SECONDS.toNanos(read.encoded.chunk().getRows().size()) / bytesPerSecond;
+          long elapsedNanos = scheduler.getMonotonicNanos() - startNanos;
+          scheduler.schedule(
+              Math.max(0, Math.max(intervalNanos, MIN_READ_INTERVAL_NANOS) - elapsedNanos),
+              this::serveNextQueue);
+        });
+  }
+
+  private void sendManifestIfComplete(int requesterIndex, Pin pin) {
+    SnapshotManifest manifest = pin.getManifest();
+    if (manifest != null) {
+      sendIfWritable(
+          requesterIndex,
+          SnapshotMessage.newBuilder().setSequence(pin.getSequence()).setManifest(manifest));
+    }
+  }
+
+  private void sendIfWritable(int requesterIndex, SnapshotMessage.Builder message) {
+    if (peers.isWritable(requesterIndex)) {
+      peers.sendMessage(requesterIndex, message);
+    }
+  }
+}
