@@ -1,5 +1,6 @@
 package dev.fenceline.client;
 
+import dev.fenceline.client.core.NettyClients;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -18,7 +19,6 @@ import java.util.concurrent.CompletableFuture;
  * limit or a closed client throws {@link FencelineException}. Futures complete on the client's
  * thread, so a dependent action that blocks needs its own executor.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public interface FencelineClient extends AutoCloseable {
   /** Opens a client with the cluster file and this coordinator's keys in {@code directory}. */
   static FencelineClient open(Path directory, int coordinatorIndex) {
@@ -27,7 +27,7 @@ public interface FencelineClient extends AutoCloseable {
 
   /** Opens a client. Only a coordinator can launch, commit and abort. */
   static FencelineClient open(Path directory, Principal principal, ClientOptions options) {
-    throw new UnsupportedOperationException();
+    return NettyClients.openClient(directory, principal, options);
   }
 
   ClusterConfig getConfig();

@@ -16,11 +16,16 @@ public final class Batches {
   private Batches() {}
 
   public static Signed signBatch(Keyring keyring, int group, List<Request> requests) {
+    return signBatch(keyring, group, requests, 0);
+  }
+
+  public static Signed signBatch(Keyring keyring, int group, List<Request> requests, long nonce) {
     ByteString body =
         RequestBatch.newBuilder()
             .setSender(keyring.getPrincipal().encode())
             .setGroup(group)
             .addAllRequests(requests)
+            .setNonce(nonce)
             .build()
             .toByteString();
     ByteString digest = Digests.computeDigest(Digests.Domain.BATCH, body);

@@ -1,0 +1,265 @@
+package dev.fenceline.client.core;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.wire.Attempt;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.CommitRequest;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.GroupFence;
+import dev.fenceline.protocol.wire.Release;
+import dev.fenceline.protocol.wire.ReleaseReason;
+import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.ReserveRequest;
+import dev.fenceline.protocol.wire.ResolveRequest;
+import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.Verdict;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt: Reserve in the participants, Commit in the home group, then Finalize. Once its owner
+ * detaches, it goes on only to end its reservations.
+ */
+final class AttemptRun {
+  /** After this time the client leaves the reservations to the participants, which resolve them. */
+  private static final long CLEANUP_NANOS = ClientContext.toNanos(5000);
+
+  /** The receiver of an attempt's end. */
+  interface Owner {
+    void onOutcome(Verdict verdict, Certificate certificate);
+
+    /** The attempt can never commit. */
+    void onReleased(Release release, Certificate certificate);
+
+    /** The attempt has no verdict. If {@code isInDoubt}, it may still commit. */
+    void onFailed(FencelineException failure, boolean isInDoubt);
+  }
+
+  final List<EncodedBranch> candidates;
+
+  private final ClientContext context;
+  private final DecisionKey decision;
+  private final GroupLink home;
+  private final List<GroupLink> participants = new ArrayList<>(2);
+  private final List<Submission> reserves = new ArrayList<>(2);
+  private final List<Certificate> votes = new ArrayList<>(2);
+  private final ByteString bytes;
+  private final ByteString id;
+  private final @Nullable Certificate ageProof;
+  private final long expiryNanos;
+  private @Nullable Owner owner;
+  private @Nullable Submission homeRequest;
+
+  /** Why the client asked for the release, if it did. The home group's verdict would not say. */
+  private @Nullable Release cancellation;
+
+  private @Nullable FencelineException refusal;
+
+  AttemptRun(
+      ClientContext context,
+      LiveDecision liveDecision,
+      CandidateSelector selection,
+      boolean isLast,
+      @Nullable Certificate ageProof) {
+    this.context = context;
+    this.decision = liveDecision.key;
+    this.home = context.getLink(liveDecision.homeGroup);
+    this.candidates = selection.getCandidates();
+    this.ageProof = ageProof;
+    long lifetimeMs =
+        Math.min(
+            context.config.getSetting(Setting.ATTEMPT_LIFETIME_MS),
+            context.config.getSetting(Setting.MAX_ATTEMPT_LIFETIME_MS) * 3 / 4);
+    this.expiryNanos = context.getNowNanos() + ClientContext.toNanos(lifetimeMs);
+    Attempt.Builder attempt =
+        Attempt.newBuilder()
+            .setDecision(decision)
+            .setCoordinator(context.principal.index())
+            .setNonce(context.createMessageId())
+            .setIsLast(isLast);
+    candidates.forEach(candidate -> attempt.addCandidates(candidate.candidate));
+    BitSet groups = selection.getGroups();
+    for (int group = groups.nextSetBit(0); group >= 0; group = groups.nextSetBit(group + 1)) {
+      GroupLink link = context.getLink(group);
+      attempt.addFences(
+          GroupFence.newBuilder()
+              .setGroup(group)
+              .setEpoch(link.getEpoch())
+              .setExpiryMs(link.getGroupClockMs() + lifetimeMs));
+      if (group != home.group) {
+        participants.add(link);
+      }
+    }
+    this.bytes = attempt.build().toByteString();
+    this.id = Digests.computeDigest(Digests.Domain.ATTEMPT, bytes);
+  }
+
+  void start(Owner newOwner) {
+    owner = newOwner;
+    if (participants.isEmpty()) {
+      sendCommit();
+    }
+    participants.forEach(this::sendReserve);
+  }
+
+  /** Releases the attempt if a participant has not voted by the expiry. */
+  void checkExpiry(long nowNanos) {
+    if (homeRequest == null && nowNanos - expiryNanos >= 0) {
+      cancel(
+          Release.newBuilder()
+              .setReason(ReleaseReason.EXPIRED)
+              .setMessage("no " + describeWait())
+              .build());
+    }
+  }
+
+  /** Detaches the owner, and ends the reservations in the background. */
+  void detach() {
+    owner = null;
+    if (homeRequest == null) {
+      cancel(Release.newBuilder().setReason(ReleaseReason.CANCELLED).build());
+    }
+    Submission request = Objects.requireNonNull(homeRequest);
+    if (participants.isEmpty()) {
+      request.cancel();
+    } else {
+      context.scheduler.schedule(CLEANUP_NANOS, request::cancel);
+    }
+  }
+
+  String describeWait() {
+    for (int index = 0; index < reserves.size(); index++) {
+      if (reserves.get(index).isPending()) {
+        return "vote from group=" + participants.get(index).group;
+      }
+    }
+    return "verdict from home group=" + home.group;
+  }
+
+  boolean isNamedBy(DecisionOutcome outcome) {
+    return outcome.getAttemptId().equals(id);
+  }
+
+  private void sendReserve(GroupLink participant) {
+    ReserveRequest.Builder request = ReserveRequest.newBuilder().setAttempt(bytes);
+    if (ageProof != null) {
+      request.setAgeProof(ageProof);
+    }
+    Submission reserve =
+        new Submission(
+            Request.newBuilder().setReserve(request),
+            listParts(participant.group),
+            result -> result.hasVote() && result.getVote().getAttemptId().equals(id),
+            this::onVote,
+            (failure, isCertified) -> onReserveRefused(failure));
+    reserves.add(reserve);
+    participant.submitter.submit(reserve);
+  }
+
+  private void onVote(Result result, Certificate certificate) {
+    if (result.getVote().hasDeclined()) {
+      cancel(result.getVote().getDeclined());
+      return;
+    }
+    votes.add(certificate);
+    if (votes.size() == participants.size()) {
+      sendCommit();
+    }
+  }
+
+  private void onReserveRefused(FencelineException failure) {
+    if (failure.getCode() == FencelineException.Code.INVALID_ARGUMENT) {
+      cancel(
+          Release.newBuilder()
+              .setReason(ReleaseReason.INVALID_ATTEMPT)
+              .setMessage(String.valueOf(failure.getMessage()))
+              .build());
+    } else {
+      cancel(failure);
+    }
+  }
+
+  private void sendCommit() {
+    CommitRequest.Builder request = CommitRequest.newBuilder().setAttempt(bytes).addAllVotes(votes);
+    if (ageProof != null) {
+      request.setAgeProof(ageProof);
+    }
+    sendToHome(
+        Request.newBuilder().setCommit(request),
+        listParts(home.group),
+        (failure, isCertified) -> cancel(failure));
+  }
+
+  /** A refused request is still signed and could be replayed, so only a release ends the doubt. */
+  private void cancel(FencelineException cause) {
+    refusal = cause;
+    cancel(Release.newBuilder().setReason(ReleaseReason.CANCELLED).build());
+  }
+
+  private void cancel(Release cause) {
+    cancellation = cause;
+    reserves.forEach(Submission::cancel);
+    boolean isCommitSent = homeRequest != null;
+    sendToHome(
+        Request.newBuilder().setResolve(ResolveRequest.newBuilder().setAttempt(bytes)),
+        List.of(),
+        (failure, isCertified) -> {
+          if (owner != null) {
+            // A certified refusal of Resolve is about the decision itself, so it covers a replay.
+            owner.onFailed(refusal == null ? failure : refusal, isCommitSent && !isCertified);
+          }
+        });
+  }
+
+  private void sendToHome(
+      Request.Builder request,
+      List<EncodedBranch.Part> parts,
+      Submission.FailureHandler onFailure) {
+    homeRequest = new Submission(request, parts, this::isVerdict, this::onVerdict, onFailure);
+    home.submitter.submit(homeRequest);
+  }
+
+  private boolean isVerdict(Result result) {
+    Verdict verdict = result.getVerdict();
+    return verdict.getDecision().equals(decision)
+        && (verdict.hasOutcome() || (verdict.hasRelease() && verdict.getAttemptId().equals(id)));
+  }
+
+  private void onVerdict(Result result, Certificate certificate) {
+    Verdict verdict = result.getVerdict();
+    for (GroupLink participant : participants) {
+      participant.submitter.submitFinalize(certificate, /* isUrgent= */ ageProof != null);
+    }
+    if (verdict.hasOutcome() && !isNamedBy(verdict.getOutcome())) {
+      Outcomes.finalizeWinner(context, verdict, certificate);
+    }
+    if (owner == null) {
+      return;
+    }
+    if (verdict.hasOutcome()) {
+      owner.onOutcome(verdict, certificate);
+    } else if (refusal != null) {
+      owner.onFailed(refusal, false);
+    } else {
+      owner.onReleased(cancellation == null ? verdict.getRelease() : cancellation, certificate);
+    }
+  }
+
+  private List<EncodedBranch.Part> listParts(int group) {
+    List<EncodedBranch.Part> parts = new ArrayList<>(candidates.size());
+    for (EncodedBranch candidate : candidates) {
+      EncodedBranch.Part part = candidate.findPart(group);
+      if (part != null) {
+        parts.add(part);
+      }
+    }
+    return parts;
+  }
+}

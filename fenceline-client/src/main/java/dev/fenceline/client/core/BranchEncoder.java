@@ -1,0 +1,138 @@
+package dev.fenceline.client.core;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.BranchId;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.batch.ParsedAttempt;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.wire.Candidate;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.PartReference;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Routes names to groups, checks grants and encodes branches, on the caller's thread. */
+final class BranchEncoder {
+  private static final int MAX_CACHED_ZONES = 1 << 16;
+
+  private final ClusterConfig config;
+  private final Principal principal;
+
+  /** Holds only zones for which the principal has a grant. */
+  private final Map<String, Integer> groupsByZone = new ConcurrentHashMap<>();
+
+  BranchEncoder(ClusterConfig config, Principal principal) {
+    this.config = config;
+    this.principal = principal;
+  }
+
+  /** Validates the key of a decision that the principal acts on, and returns its home group. */
+  int routeDecision(DecisionKey decision) {
+    ParsedAttempt.checkDecision(config, decision);
+    return routeZone(decision.getHome());
+  }
+
+  /** Returns the group of a zone or resource that the principal reads. */
+  int routeRead(String zoneOrResource) {
+    int group = config.getGroup(zoneOrResource);
+    if (principal.role() == Principal.Role.COORDINATOR) {
+      checkGrant(zoneOrResource);
+    }
+    return group;
+  }
+
+  EncodedBranch encodeBranch(DecisionKey decision, int homeGroup, Branch branch) {
+    List<Effect> effects = branch.effects();
+    int[] groups = routeEffects(effects);
+    List<EncodedBranch.Part> parts = new ArrayList<>(3);
+    Candidate.Builder candidate = Candidate.newBuilder();
+    int groupCount = 1;
+    for (int group = findNextGroup(groups, -1); group >= 0; group = findNextGroup(groups, group)) {
+      List<Effect> partEffects = new ArrayList<>(effects.size());
+      int[] effectIndexes = new int[effects.size()];
+      for (int index = 0; index < groups.length; index++) {
+        if (groups[index] == group) {
+          effectIndexes[partEffects.size()] = index;
+          partEffects.add(effects.get(index));
+        }
+      }
+      byte[] bytes = PartCodec.encodePart(partEffects);
+      parts.add(
+          new EncodedBranch.Part(
+              group,
+              UnsafeByteOperations.unsafeWrap(bytes),
+              Arrays.copyOf(effectIndexes, partEffects.size())));
+      candidate.addParts(
+          PartReference.newBuilder()
+              .setGroup(group)
+              .setDigest(Digests.computeDigest(Digests.Domain.PART, bytes)));
+      groupCount += group == homeGroup ? 0 : 1;
+    }
+    if (groupCount > Limits.MAX_GROUPS_PER_ATTEMPT) {
+      throw new IllegalArgumentException(
+          "the branch and its home span %d groups; the limit is %d"
+              .formatted(groupCount, Limits.MAX_GROUPS_PER_ATTEMPT));
+    }
+    Candidate built = candidate.build();
+    return new EncodedBranch(new BranchId(Digests.computeBranchId(decision, built)), built, parts);
+  }
+
+  private int[] routeEffects(List<Effect> effects) {
+    int[] groups = new int[effects.size()];
+    String zone = "";
+    int group = -1;
+    for (int index = 0; index < groups.length; index++) {
+      String resource = effects.get(index).resource();
+      int zoneLength = resource.lastIndexOf('/');
+      if (zoneLength != zone.length() || !resource.startsWith(zone)) {
+        zone = resource.substring(0, zoneLength);
+        group = routeZone(zone);
+      }
+      groups[index] = group;
+    }
+    return groups;
+  }
+
+  /** Returns the lowest element of {@code groups} above {@code previous}, or -1. */
+  private static int findNextGroup(int[] groups, int previous) {
+    int next = -1;
+    for (int group : groups) {
+      if (group > previous && (next < 0 || group < next)) {
+        next = group;
+      }
+    }
+    return next;
+  }
+
+  private int routeZone(String zone) {
+    Integer group = groupsByZone.get(zone);
+    if (group == null) {
+      group = config.getGroup(zone);
+      checkGrant(zone);
+      if (groupsByZone.size() >= MAX_CACHED_ZONES) {
+        groupsByZone.clear();
+      }
+      groupsByZone.put(zone, group);
+    }
+    return group;
+  }
+
+  private void checkGrant(String zoneOrResource) {
+    String terminal = Names.getTerminal(zoneOrResource);
+    if (!config.isGranted(principal, terminal)) {
+      throw new FencelineException(
+          FencelineException.Code.PERMISSION_DENIED,
+          "the cluster file does not grant terminal " + Names.quote(terminal) + " to " + principal);
+    }
+  }
+}

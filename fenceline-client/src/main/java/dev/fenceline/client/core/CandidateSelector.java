@@ -1,0 +1,77 @@
+package dev.fenceline.client.core;
+
+import dev.fenceline.client.ClientOptions;
+import dev.fenceline.protocol.Limits;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the candidates of one attempt. See journal/fallback-candidates.md. */
+final class CandidateSelector {
+  /** Each candidate's part is written to the log, so even a fallback in the same group costs. */
+  private static final int MAX_UNCONTENDED_FALLBACKS = 1;
+
+  private final ClientOptions.FallbackPolicy policy;
+  private final boolean isContended;
+  private final List<EncodedBranch> candidates = new ArrayList<>(4);
+  private final BitSet groups = new BitSet();
+  private @Nullable PartLaunch missingLaunch;
+
+  /** {@code isContended} says that an earlier attempt found a hint to be stale. */
+  CandidateSelector(ClientOptions.FallbackPolicy policy, int homeGroup, boolean isContended) {
+    this.policy = policy;
+    this.isContended = isContended;
+    groups.set(homeGroup);
+  }
+
+  /**
+   * Takes the branches down to the first that speculation found feasible, and then fallbacks.
+   * Returns false if it must wait for {@link #getMissingLaunch}; it never waits for a fallback.
+   */
+  boolean selectCandidates(List<EncodedBranch> ranking) {
+    int feasibleCount = 0;
+    for (EncodedBranch branch : ranking) {
+      BitSet union = (BitSet) groups.clone();
+      branch.parts.forEach(part -> union.set(part.group));
+      if (union.cardinality() > Limits.MAX_GROUPS_PER_ATTEMPT
+          || (feasibleCount > 0 && !isFallbackAllowed(union, feasibleCount))) {
+        break;
+      }
+      missingLaunch = branch.findUnacknowledgedLaunch();
+      if (missingLaunch != null) {
+        // If a lower rank's group is down, the branches above it can still be judged.
+        return feasibleCount > 0 || (!candidates.isEmpty() && missingLaunch.isStalled());
+      }
+      candidates.add(branch);
+      groups.or(union);
+      feasibleCount += branch.isHintedInfeasible() ? 0 : 1;
+    }
+    return true;
+  }
+
+  List<EncodedBranch> getCandidates() {
+    return candidates;
+  }
+
+  /** Returns the home group and every group of a candidate. */
+  BitSet getGroups() {
+    return groups;
+  }
+
+  PartLaunch getMissingLaunch() {
+    return Objects.requireNonNull(missingLaunch);
+  }
+
+  private boolean isFallbackAllowed(BitSet union, int feasibleCount) {
+    return switch (policy) {
+      case BEST_ONLY -> false;
+      case ALL -> true;
+      case ADAPTIVE ->
+          (isContended && groups.cardinality() > 1)
+              || (union.equals(groups)
+                  && (isContended || feasibleCount <= MAX_UNCONTENDED_FALLBACKS));
+    };
+  }
+}

@@ -1,0 +1,162 @@
+package dev.fenceline.client.core;
+
+import dev.fenceline.client.ClientOptions;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.evidence.Fork;
+import dev.fenceline.protocol.evidence.ForkDetector;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The state that a client's components share. Only the client's thread uses it. */
+final class ClientContext {
+  /** The resolution of every timeout. One timer serves them all, and stops while there is none. */
+  static final long TICK_NANOS = toNanos(20);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClientContext.class);
+
+  final Environment environment;
+  final ClusterConfig config;
+  final Scheduler scheduler;
+  final Principal principal;
+  final ClientOptions options;
+  final CertificateVerifier verifier;
+  final ForkDetector forkDetector;
+
+  /** Decisions that hold launches, in launch order. */
+  final Set<LiveDecision> decisions = new LinkedHashSet<>();
+
+  private final Consumer<Fork> forkListener;
+  private final @Nullable GroupLink[] linksByGroup;
+  private final List<GroupLink> links = new ArrayList<>();
+  private final Set<PendingCall<?>> calls = new LinkedHashSet<>();
+  private long lastMessageId;
+  private boolean isTickScheduled;
+  private boolean isClosed;
+
+  ClientContext(Environment environment, ClientOptions options, Consumer<Fork> forkListener) {
+    this.environment = environment;
+    this.config = environment.config();
+    this.scheduler = environment.scheduler();
+    this.principal = environment.keyring().getPrincipal();
+    this.options = options;
+    this.forkListener = forkListener;
+    this.verifier = new CertificateVerifier(config, environment.keyring());
+    this.linksByGroup = new GroupLink[config.groupCount()];
+    this.lastMessageId = environment.random().nextLong() >>> 2;
+    this.forkDetector = new ForkDetector(verifier, this::onFork);
+  }
+
+  static long toNanos(long millis) {
+    return TimeUnit.MILLISECONDS.toNanos(millis);
+  }
+
+  long getNowNanos() {
+    return scheduler.getMonotonicNanos();
+  }
+
+  long getSettingNanos(Setting setting) {
+    return toNanos(config.getSetting(setting));
+  }
+
+  /** Returns an id for a launch, a batch, a read or a status request. */
+  long createMessageId() {
+    return ++lastMessageId;
+  }
+
+  /** Returns the link to {@code group}, and connects to it on first use. */
+  GroupLink getLink(int group) {
+    GroupLink link = linksByGroup[group];
+    if (link == null) {
+      link = new GroupLink(this, group);
+      linksByGroup[group] = link;
+      links.add(link);
+    }
+    return link;
+  }
+
+  /** Returns the link that {@code peer} belongs to, or null if the client does not use it. */
+  @Nullable GroupLink findLink(Principal peer) {
+    return isClosed || peer.role() != Principal.Role.REPLICA ? null : linksByGroup[peer.group()];
+  }
+
+  void addCall(PendingCall<?> call) {
+    calls.add(call);
+    requestTick();
+  }
+
+  void removeCall(PendingCall<?> call) {
+    calls.remove(call);
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  void requestTick() {
+    if (!isTickScheduled && !isClosed) {
+      isTickScheduled = true;
+      scheduler.schedule(TICK_NANOS, this::onTick);
+    }
+  }
+
+  /** Ends every call, then sends the withdrawals and the certificates that are still queued. */
+  void close() {
+    isClosed = true;
+    var failure = new FencelineException(FencelineException.Code.CLOSED, "the client is closed");
+    List.copyOf(calls).forEach(call -> call.interrupt(failure));
+    List.copyOf(decisions).forEach(decision -> decision.close(true));
+    List.copyOf(links).forEach(GroupLink::close);
+  }
+
+  private void onTick() {
+    isTickScheduled = false;
+    if (isClosed) {
+      return;
+    }
+    long nowNanos = getNowNanos();
+    if (!calls.isEmpty()) {
+      requestTick();
+      for (PendingCall<?> call : new ArrayList<>(calls)) {
+        call.checkDeadline(nowNanos);
+      }
+    }
+    // A callback may add a link, so this loop cannot use an iterator.
+    for (int index = 0; index < links.size(); index++) {
+      if (links.get(index).onTick(nowNanos)) {
+        requestTick();
+      }
+    }
+  }
+
+  private void onFork(Fork fork) {
+    LOGGER.error("ALARM: {}. This client no longer trusts the group.", fork.formatAlarm());
+    GroupLink link = getLink(fork.group());
+    link.distrust(fork);
+    // The fork is found in the middle of a reply, so the calls end in a task of their own.
+    scheduler.execute(link::failPendingWork);
+    forkListener.accept(fork);
+    notifyListener(() -> options.evidenceListener().accept(fork.evidence()));
+  }
+
+  /** Runs a caller's listener, whose failure must not disturb the protocol. */
+  static void notifyListener(Runnable notification) {
+    try {
+      notification.run();
+    } catch (RuntimeException exception) {
+      LOGGER.error("A listener failed", exception);
+    }
+  }
+}

@@ -1,0 +1,237 @@
+package dev.fenceline.client.core;
+
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.Infeasibility;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.EffectFailure;
+import dev.fenceline.protocol.wire.Release;
+import dev.fenceline.protocol.wire.Verdict;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Makes attempts, one at a time, until the decision has an outcome or the call times out. */
+final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner {
+  private static final long MIN_BACKOFF_NANOS = ClientContext.toNanos(2);
+
+  /** Well below {@code claim_lifetime_ms}, so that a blocked decision keeps its claims. */
+  private static final long MAX_BACKOFF_NANOS = ClientContext.toNanos(50);
+
+  private static final int MAX_INVALID_ATTEMPTS = 3;
+
+  /** Ends a call for a compensation whose branch is infeasible, with the decision undecided. */
+  static final class InfeasibleException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final transient Optional<Infeasibility> failure;
+
+    InfeasibleException(Optional<Infeasibility> failure) {
+      super("the branch is infeasible", null, false, false);
+      this.failure = failure;
+    }
+  }
+
+  private final LiveDecision decision;
+  private final List<EncodedBranch> ranking;
+  private final boolean isRejectionAllowed;
+  private final List<Infeasibility> failures = new ArrayList<>(0);
+
+  /** The branches ranked above this index are certified as infeasible. */
+  private int firstOpenIndex;
+
+  private @Nullable AttemptRun attempt;
+  private @Nullable PartLaunch missingLaunch;
+  private @Nullable Certificate ageProof;
+  private @Nullable Release lastRelease;
+  private Scheduler.@Nullable Timer backoffTimer;
+  private long backoffNanos;
+  private int attemptCount;
+  private int invalidAttemptCount;
+
+  CommitCall(
+      ClientContext context, LiveDecision decision, List<EncodedBranch> ranking, Duration timeout) {
+    super(context, timeout);
+    this.decision = decision;
+    this.ranking = ranking;
+    // A rejection is final, and would make the original decision irreversible.
+    this.isRejectionAllowed = !decision.id.isCompensation();
+  }
+
+  @Override
+  void onStart() {
+    decision.addCommit(this, ranking);
+    startAttemptIfReady();
+  }
+
+  @Override
+  void onTick(long nowNanos) {
+    if (attempt == null) {
+      startAttemptIfReady();
+    } else {
+      attempt.checkExpiry(nowNanos);
+    }
+  }
+
+  @Override
+  void interrupt(FencelineException cause) {
+    complete(new Outcome.Unknown(decision.id, String.valueOf(cause.getMessage()), attemptCount));
+  }
+
+  @Override
+  void onFinish() {
+    if (backoffTimer != null) {
+      backoffTimer.cancel();
+    }
+    if (attempt != null) {
+      attempt.detach();
+    }
+    decision.removeCommit(this);
+  }
+
+  @Override
+  String describeWait() {
+    String wait =
+        attempt != null
+            ? "the " + attempt.describeWait()
+            : missingLaunch != null ? missingLaunch.describeWait() : "the next attempt";
+    if (lastRelease == null) {
+      return wait;
+    }
+    return "%s; an earlier attempt ended as %s %s"
+        .formatted(wait, lastRelease.getReason(), Names.quote(lastRelease.getMessage()));
+  }
+
+  void startAttemptIfReady() {
+    if (isFinished() || attempt != null || backoffTimer != null) {
+      return;
+    }
+    var selection =
+        new CandidateSelector(
+            context.options.fallbackPolicy(), decision.homeGroup, firstOpenIndex > 0);
+    if (!decision.getHomeLaunch().isAcknowledged()) {
+      awaitLaunch(decision.getHomeLaunch());
+    } else if (!selection.selectCandidates(ranking.subList(firstOpenIndex, ranking.size()))) {
+      awaitLaunch(selection.getMissingLaunch());
+    } else {
+      boolean isLast = firstOpenIndex + selection.getCandidates().size() == ranking.size();
+      missingLaunch = null;
+      attemptCount++;
+      attempt =
+          new AttemptRun(context, decision, selection, isLast && isRejectionAllowed, ageProof);
+      attempt.start(this);
+    }
+  }
+
+  @Override
+  public void onOutcome(Verdict verdict, Certificate certificate) {
+    AttemptRun ended = takeAttempt();
+    DecisionOutcome outcome = verdict.getOutcome();
+    if (ended.isNamedBy(outcome)) {
+      addFailures(outcome.getFailuresList());
+    } else {
+      failures.clear();
+    }
+    complete(
+        Outcomes.createOutcome(decision.id, outcome, certificate, ranking, failures, attemptCount));
+  }
+
+  @Override
+  public void onReleased(Release release, Certificate certificate) {
+    AttemptRun ended = takeAttempt();
+    lastRelease = release;
+    addFailures(release.getFailuresList());
+    if (firstOpenIndex == ranking.size()) {
+      fail(new InfeasibleException(failures.stream().findFirst()));
+      return;
+    }
+    switch (release.getReason()) {
+      case CANDIDATES_EXHAUSTED -> backoffNanos = 0;
+      case CONTENDED -> ageProof = ageProof == null ? certificate : ageProof;
+      case EXPIRED -> renewLaunches(ended);
+      case INVALID_ATTEMPT -> {
+        // An expiry beyond the cap is invalid too, and a new reading of the group's clock cures it.
+        if (++invalidAttemptCount == MAX_INVALID_ATTEMPTS) {
+          fail(
+              new FencelineException(
+                  FencelineException.Code.INVALID_ARGUMENT,
+                  "the attempt is invalid: " + Names.quote(release.getMessage())));
+          return;
+        }
+        renewLaunches(ended);
+      }
+      default -> {}
+    }
+    retryAfterBackoff();
+  }
+
+  @Override
+  public void onFailed(FencelineException failure, boolean isInDoubt) {
+    attempt = null;
+    if (isInDoubt) {
+      interrupt(failure);
+    } else {
+      fail(failure);
+    }
+  }
+
+  private AttemptRun takeAttempt() {
+    AttemptRun ended = Objects.requireNonNull(attempt);
+    attempt = null;
+    return ended;
+  }
+
+  private void awaitLaunch(PartLaunch launch) {
+    missingLaunch = launch;
+    if (launch.failure == null) {
+      launch.link.launcher.run(launch, true);
+    } else {
+      fail(launch.failure);
+    }
+  }
+
+  private void addFailures(List<EffectFailure> certified) {
+    for (int index = 0; index < certified.size() && firstOpenIndex < ranking.size(); index++) {
+      EffectFailure failure = certified.get(index);
+      ranking
+          .get(firstOpenIndex++)
+          .locateFailure(failure.getGroup(), failure)
+          .ifPresent(failures::add);
+    }
+  }
+
+  /**
+   * Makes the next attempt wait for new acknowledgements. They carry each group's clock, and keep
+   * the call from reserving resources again while one of its groups has no quorum.
+   */
+  private void renewLaunches(AttemptRun ended) {
+    decision.getHomeLaunch().renew();
+    for (EncodedBranch candidate : ended.candidates) {
+      candidate.parts.forEach(part -> part.getLaunch().renew());
+    }
+  }
+
+  /** The first retry is immediate. Later ones wait for a random, growing delay. */
+  private void retryAfterBackoff() {
+    if (backoffNanos == 0) {
+      backoffNanos = MIN_BACKOFF_NANOS;
+      startAttemptIfReady();
+      return;
+    }
+    long delayNanos = backoffNanos / 2 + context.environment.random().nextLong(backoffNanos / 2);
+    backoffNanos = Math.min(backoffNanos * 3 / 2, MAX_BACKOFF_NANOS);
+    backoffTimer =
+        context.scheduler.schedule(
+            delayNanos,
+            () -> {
+              backoffTimer = null;
+              startAttemptIfReady();
+            });
+  }
+}

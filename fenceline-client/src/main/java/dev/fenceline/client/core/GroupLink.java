@@ -1,0 +1,216 @@
+package dev.fenceline.client.core;
+
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.evidence.Fork;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Network;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.LaunchReply;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The connections to one group, and what the client knows of its epoch and clock. */
+final class GroupLink {
+  static final long UNKNOWN_EPOCH = -1;
+
+  final int group;
+  final Launcher launcher;
+  final Submitter submitter;
+  final Map<Long, QuorumRead> reads = new LinkedHashMap<>();
+  final Map<Long, StatusCall> statusCalls = new LinkedHashMap<>();
+
+  private final ClientContext context;
+  private final Connection[] connections = new Connection[Quorums.GROUP_SIZE];
+  private final long[] reportedEpochs = new long[Quorums.GROUP_SIZE];
+  private final long[] reportedClockOffsetsMs = new long[Quorums.GROUP_SIZE];
+  private long epoch = UNKNOWN_EPOCH;
+  private long clockOffsetMs;
+  private int activeMask;
+  private int resendMask;
+  private @Nullable Fork fork;
+
+  @SuppressWarnings("NullAway.Init") // Neither component uses the link in its constructor.
+  GroupLink(ClientContext context, int group) {
+    this.context = context;
+    this.group = group;
+    Arrays.fill(reportedEpochs, UNKNOWN_EPOCH);
+    Network network = context.environment.network();
+    Arrays.setAll(connections, index -> network.getConnection(Principal.ofReplica(group, index)));
+    this.launcher = new Launcher(context, this);
+    this.submitter = new Submitter(context, this);
+  }
+
+  /** Returns the highest epoch that an honest replica is known to have entered. */
+  long getEpoch() {
+    return epoch;
+  }
+
+  long getGroupClockMs() {
+    return getLocalClockMs() + clockOffsetMs;
+  }
+
+  /** Returns how many replicas have announced themselves on their current connection. */
+  int getActiveCount() {
+    return Integer.bitCount(activeMask);
+  }
+
+  boolean isConnected(int replicaIndex) {
+    return connections[replicaIndex].isConnected();
+  }
+
+  boolean send(int replicaIndex, Frame frame) {
+    return connections[replicaIndex].send(frame);
+  }
+
+  void broadcast(Frame frame) {
+    for (Connection connection : connections) {
+      connection.send(frame);
+    }
+  }
+
+  /** Returns why the group must not be used, or null if it is trusted. */
+  @Nullable FencelineException findDistrust() {
+    return fork == null
+        ? null
+        : new FencelineException(FencelineException.Code.GROUP_DISTRUSTED, fork.formatAlarm());
+  }
+
+  void distrust(Fork newFork) {
+    fork = newFork;
+    broadcast(Frame.newBuilder().setEvidence(newFork.evidence()).build());
+  }
+
+  void failPendingWork() {
+    FencelineException failure = Objects.requireNonNull(findDistrust());
+    launcher.failLaunches(failure);
+    submitter.failSubmissions(failure);
+    List.copyOf(reads.values()).forEach(read -> read.fail(failure));
+  }
+
+  void onFrame(int replicaIndex, Frame frame) {
+    if (fork != null && !frame.hasStatusReply() && !frame.hasEpochNotice()) {
+      return;
+    }
+    switch (frame.getKindCase()) {
+      case LAUNCH_REPLY -> {
+        LaunchReply reply = frame.getLaunchReply();
+        reportedClockOffsetsMs[replicaIndex] = reply.getGroupClockMs() - getLocalClockMs();
+        onEpochReported(replicaIndex, reply.getEpoch());
+        launcher.onReply(replicaIndex, reply);
+      }
+      case SUBMIT_REPLY -> submitter.onReply(replicaIndex, frame.getSubmitReply());
+      case EPOCH_NOTICE -> onNotice(replicaIndex, frame.getEpochNotice().getEpoch());
+      case READ_REPLY -> {
+        QuorumRead read = reads.get(frame.getReadReply().getRequestId());
+        if (read != null) {
+          read.onReply(replicaIndex, frame.getReadReply());
+        }
+      }
+      case STATUS_REPLY -> {
+        StatusCall call = statusCalls.get(frame.getStatusReply().getRequestId());
+        if (call != null) {
+          call.onReply(replicaIndex, frame.getStatusReply());
+        }
+      }
+      case EVIDENCE -> context.forkDetector.observeEvidence(frame.getEvidence());
+      default -> {}
+    }
+  }
+
+  void onConnected(int replicaIndex) {
+    if (fork != null) {
+      send(replicaIndex, Frame.newBuilder().setEvidence(fork.evidence()).build());
+    }
+    List.copyOf(statusCalls.values()).forEach(call -> call.onConnected(replicaIndex));
+  }
+
+  void onDisconnected(int replicaIndex) {
+    activeMask &= ~(1 << replicaIndex);
+    submitter.onDisconnected(replicaIndex);
+    List.copyOf(statusCalls.values()).forEach(call -> call.onDisconnected(replicaIndex));
+  }
+
+  /** Returns whether the link still has a timeout to watch. */
+  boolean onTick(long nowNanos) {
+    boolean hasLaunches = launcher.onTick(nowNanos);
+    return submitter.onTick(nowNanos) || hasLaunches;
+  }
+
+  void close() {
+    launcher.close();
+    submitter.flushQueue();
+  }
+
+  /** Adopts an epoch that a certificate or 3 replicas have shown. */
+  void advanceEpoch(long newEpoch) {
+    if (newEpoch > epoch) {
+      epoch = newEpoch;
+      launcher.onEpochChanged();
+      submitter.onEpochChanged();
+    }
+  }
+
+  /**
+   * Sets the group clock to the median of the 5 replicas in {@code replicaMask}, which have just
+   * replied. Two liars cannot move it outside the honest replicas' range.
+   */
+  void updateClock(int replicaMask) {
+    long[] offsets = new long[Integer.bitCount(replicaMask)];
+    int count = 0;
+    for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
+      if ((replicaMask & 1 << index) != 0) {
+        offsets[count++] = reportedClockOffsetsMs[index];
+      }
+    }
+    Arrays.sort(offsets);
+    clockOffsetMs = offsets[count / 2];
+  }
+
+  private long getLocalClockMs() {
+    return Math.floorDiv(context.getNowNanos(), 1_000_000);
+  }
+
+  private void onEpochReported(int replicaIndex, long reportedEpoch) {
+    if (reportedEpoch > reportedEpochs[replicaIndex]) {
+      reportedEpochs[replicaIndex] = reportedEpoch;
+      long[] sorted = reportedEpochs.clone();
+      Arrays.sort(sorted);
+      advanceEpoch(sorted[Quorums.GROUP_SIZE - Quorums.WEAK_QUORUM]);
+    }
+  }
+
+  /** A notice means that the replica may have dropped every request that it has not answered. */
+  private void onNotice(int replicaIndex, long reportedEpoch) {
+    int bit = 1 << replicaIndex;
+    boolean isNews = (activeMask & bit) == 0 || reportedEpoch > reportedEpochs[replicaIndex];
+    activeMask |= bit;
+    onEpochReported(replicaIndex, reportedEpoch);
+    if (isNews && reportedEpoch <= epoch + 1) {
+      resendRequests(replicaIndex);
+      return;
+    }
+    // A liar can send any number of other notices, so they cost one resend for each tick at most.
+    if (resendMask == 0) {
+      context.scheduler.schedule(ClientContext.TICK_NANOS, this::resendDeferredRequests);
+    }
+    resendMask |= bit;
+  }
+
+  private void resendDeferredRequests() {
+    for (; resendMask != 0; resendMask &= resendMask - 1) {
+      resendRequests(Integer.numberOfTrailingZeros(resendMask));
+    }
+  }
+
+  private void resendRequests(int replicaIndex) {
+    launcher.resendLaunches(replicaIndex, reportedEpochs[replicaIndex]);
+    submitter.resendBatches(replicaIndex);
+    reads.values().forEach(read -> read.sendRequest(replicaIndex));
+  }
+}

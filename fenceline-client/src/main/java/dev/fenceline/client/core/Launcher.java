@@ -1,0 +1,286 @@
+package dev.fenceline.client.core;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.client.DecisionListener;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.Launch;
+import dev.fenceline.protocol.wire.LaunchAnswer;
+import dev.fenceline.protocol.wire.LaunchBatch;
+import dev.fenceline.protocol.wire.LaunchReply;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Batches one group's launches and withdrawals, retransmits launches and reruns them. */
+final class Launcher {
+  /** With the largest launch added, a frame stays below a listener's limit of 4 MiB. */
+  private static final int FRAME_TARGET_BYTES = 256 << 10;
+
+  /** A withdrawal waits this long, so that a slow follower still holds the winner's part. */
+  private static final long WITHDRAWAL_DELAY_NANOS = ClientContext.toNanos(100);
+
+  /** Reruns that no choice is waiting for are spread over this many ticks. */
+  private static final int RERUN_TICK_COUNT = 50;
+
+  private static final int MIN_RERUNS_PER_TICK = 16;
+
+  private record Withdrawal(ByteString branchId, long dueNanos) {}
+
+  private final ClientContext context;
+  private final GroupLink link;
+  private final long lingerNanos;
+  private final long renewalAgeNanos;
+
+  /** The launches that were sent and have not ended, by the id and in the order of their runs. */
+  private final Map<Long, PartLaunch> launchesById = new LinkedHashMap<>();
+
+  private final Set<PartLaunch> unanswered = new LinkedHashSet<>();
+  private final ArrayDeque<PartLaunch> queued = new ArrayDeque<>();
+  private final ArrayDeque<PartLaunch> deferred = new ArrayDeque<>();
+  private final ArrayDeque<Withdrawal> withdrawals = new ArrayDeque<>();
+  private int rerunsPerTick = MIN_RERUNS_PER_TICK;
+  private long lastFlushNanos;
+  private boolean isFlushPending;
+  private Scheduler.@Nullable Timer lingerTimer;
+
+  Launcher(ClientContext context, GroupLink link) {
+    this.context = context;
+    this.link = link;
+    this.lingerNanos = context.getSettingNanos(Setting.LAUNCH_LINGER_MS);
+    this.renewalAgeNanos = context.getSettingNanos(Setting.PROVISIONAL_TTL_MS) / 10 * 9;
+    this.lastFlushNanos = context.getNowNanos() - lingerNanos;
+  }
+
+  /** Runs a launch, unless it is running. An urgent one does not wait for the linger. */
+  void run(PartLaunch launch, boolean isUrgent) {
+    if (launch.state == PartLaunch.State.SENT || launch.state == PartLaunch.State.ENDED) {
+      return;
+    }
+    if (launch.state != PartLaunch.State.QUEUED) {
+      launch.state = PartLaunch.State.QUEUED;
+      launch.failure = null;
+      queued.add(launch);
+    }
+    if (isFlushPending) {
+      return;
+    }
+    long delayNanos = lastFlushNanos + lingerNanos - context.getNowNanos();
+    if (isUrgent || (delayNanos <= 0 && lingerTimer == null)) {
+      isFlushPending = true;
+      context.scheduler.execute(this::flushQueue);
+    } else if (lingerTimer == null) {
+      lingerTimer = context.scheduler.schedule(delayNanos, this::flushQueue);
+    }
+  }
+
+  /** Forgets a launch, and withdraws its parts if {@code isWithdrawn}. */
+  void end(PartLaunch launch, boolean isWithdrawn) {
+    if (isWithdrawn) {
+      launch.branches.forEach(branch -> withdraw(launch, branch));
+    }
+    if (launch.state == PartLaunch.State.SENT) {
+      unanswered.remove(launch);
+    }
+    launchesById.remove(launch.id);
+    launch.state = PartLaunch.State.ENDED;
+  }
+
+  void withdraw(PartLaunch launch, EncodedBranch branch) {
+    if (launch.id != 0) {
+      withdrawals.add(
+          new Withdrawal(branch.id.bytes(), context.getNowNanos() + WITHDRAWAL_DELAY_NANOS));
+      context.requestTick();
+    }
+  }
+
+  void onReply(int replicaIndex, LaunchReply reply) {
+    for (int index = 0; index < reply.getAnswersCount(); index++) {
+      LaunchAnswer answer = reply.getAnswers(index);
+      PartLaunch launch = launchesById.get(answer.getLaunchId());
+      if (launch != null) {
+        long previousEpoch = launch.getEpoch();
+        if (launch.addAnswer(replicaIndex, reply.getEpoch(), answer)) {
+          finishRun(launch, previousEpoch);
+        }
+      }
+    }
+  }
+
+  /** Reruns the fenced launches: at once those of a running commit, and the others gradually. */
+  void onEpochChanged() {
+    for (PartLaunch launch : launchesById.values()) {
+      if (launch.getEpoch() != GroupLink.UNKNOWN_EPOCH) {
+        requestRerun(launch, DecisionListener.RerunCause.EPOCH_CHANGED);
+      }
+    }
+  }
+
+  /** Resends the launches that a replica has not acknowledged in {@code minimumEpoch} or later. */
+  void resendLaunches(int replicaIndex, long minimumEpoch) {
+    resendLaunches(replicaIndex, minimumEpoch, unanswered);
+  }
+
+  /** Returns whether a launch or a withdrawal remains. */
+  boolean onTick(long nowNanos) {
+    retransmitLaunches(nowNanos);
+    renewLaunches(nowNanos);
+    for (int count = 0; count < rerunsPerTick && !deferred.isEmpty(); ) {
+      PartLaunch launch = deferred.remove();
+      if (launch.state == PartLaunch.State.DEFERRED) {
+        run(launch, false);
+        count++;
+      }
+    }
+    if (deferred.isEmpty()) {
+      rerunsPerTick = MIN_RERUNS_PER_TICK;
+    }
+    // Withdrawals normally ride on launches. They get a frame of their own after a second delay.
+    if (!withdrawals.isEmpty()
+        && nowNanos - withdrawals.element().dueNanos() > WITHDRAWAL_DELAY_NANOS) {
+      sendFrames(List.of(), nowNanos);
+    }
+    return !launchesById.isEmpty() || !withdrawals.isEmpty();
+  }
+
+  void failLaunches(FencelineException failure) {
+    for (PartLaunch launch : List.copyOf(launchesById.values())) {
+      launch.invalidate();
+      if (launch.state == PartLaunch.State.SENT) {
+        launch.failRun(failure);
+        finishRun(launch, launch.getEpoch());
+      }
+    }
+  }
+
+  void close() {
+    sendFrames(List.of(), context.getNowNanos() + WITHDRAWAL_DELAY_NANOS);
+  }
+
+  private void finishRun(PartLaunch launch, long previousEpoch) {
+    launch.state = PartLaunch.State.IDLE;
+    unanswered.remove(launch);
+    launch.decision.onRunFinished(launch, previousEpoch);
+  }
+
+  private void requestRerun(PartLaunch launch, DecisionListener.RerunCause cause) {
+    launch.rerunCause = cause;
+    if (launch.decision.isAwaited()) {
+      run(launch, true);
+    } else if (launch.state == PartLaunch.State.IDLE) {
+      launch.state = PartLaunch.State.DEFERRED;
+      deferred.add(launch);
+      rerunsPerTick = Math.max(rerunsPerTick, deferred.size() / RERUN_TICK_COUNT);
+    }
+  }
+
+  private void renewLaunches(long nowNanos) {
+    for (PartLaunch launch : launchesById.values()) {
+      if (nowNanos - launch.sentAtNanos < renewalAgeNanos) {
+        return;
+      }
+      if (launch.state == PartLaunch.State.IDLE) {
+        requestRerun(launch, DecisionListener.RerunCause.EXPIRED);
+      }
+    }
+  }
+
+  private void retransmitLaunches(long nowNanos) {
+    List<PartLaunch> overdue = new ArrayList<>();
+    for (PartLaunch launch : unanswered) {
+      if (launch.pollRetry(nowNanos)) {
+        overdue.add(launch);
+      }
+    }
+    for (int index = 0; index < Quorums.GROUP_SIZE && !overdue.isEmpty(); index++) {
+      resendLaunches(index, link.getEpoch(), overdue);
+    }
+  }
+
+  private void resendLaunches(
+      int replicaIndex, long minimumEpoch, Collection<PartLaunch> launches) {
+    if (!link.isConnected(replicaIndex)) {
+      return;
+    }
+    List<Launch> messages = new ArrayList<>();
+    for (PartLaunch launch : launches) {
+      if (!launch.isAcknowledgedBy(replicaIndex, minimumEpoch)) {
+        messages.add(launch.createMessage());
+      }
+    }
+    packFrames(messages, List.of(), frame -> link.send(replicaIndex, frame));
+  }
+
+  private void flushQueue() {
+    isFlushPending = false;
+    if (lingerTimer != null) {
+      lingerTimer.cancel();
+      lingerTimer = null;
+    }
+    long nowNanos = context.getNowNanos();
+    FencelineException distrust = link.findDistrust();
+    List<Launch> messages = new ArrayList<>(queued.size());
+    for (int count = queued.size(); count > 0; count--) {
+      PartLaunch launch = queued.remove();
+      if (launch.state != PartLaunch.State.QUEUED) {
+        continue;
+      }
+      if (distrust != null) {
+        launch.failRun(distrust);
+        finishRun(launch, launch.getEpoch());
+        continue;
+      }
+      launchesById.remove(launch.id);
+      launch.startRun(context.createMessageId(), nowNanos);
+      launchesById.put(launch.id, launch);
+      unanswered.add(launch);
+      messages.add(launch.createMessage());
+    }
+    if (!messages.isEmpty()) {
+      lastFlushNanos = nowNanos;
+      sendFrames(messages, nowNanos);
+      context.requestTick();
+    }
+  }
+
+  /** Sends launches to all 7 replicas, with the withdrawals that are due at {@code nowNanos}. */
+  private void sendFrames(List<Launch> messages, long nowNanos) {
+    List<ByteString> withdrawnIds = new ArrayList<>();
+    while (!withdrawals.isEmpty() && nowNanos - withdrawals.element().dueNanos() >= 0) {
+      withdrawnIds.add(withdrawals.remove().branchId());
+    }
+    packFrames(messages, withdrawnIds, link::broadcast);
+  }
+
+  private static void packFrames(
+      List<Launch> messages, List<ByteString> withdrawnIds, Consumer<Frame> sender) {
+    int withdrawnIndex = 0;
+    int messageIndex = 0;
+    while (withdrawnIndex < withdrawnIds.size() || messageIndex < messages.size()) {
+      LaunchBatch.Builder batch = LaunchBatch.newBuilder();
+      int byteCount = 0;
+      for (;
+          byteCount < FRAME_TARGET_BYTES && withdrawnIndex < withdrawnIds.size();
+          withdrawnIndex++) {
+        batch.addWithdrawnBranchIds(withdrawnIds.get(withdrawnIndex));
+        byteCount += Digests.SIZE;
+      }
+      for (; byteCount < FRAME_TARGET_BYTES && messageIndex < messages.size(); messageIndex++) {
+        batch.addLaunches(messages.get(messageIndex));
+        byteCount += messages.get(messageIndex).getSerializedSize();
+      }
+      sender.accept(Frame.newBuilder().setLaunch(batch).build());
+    }
+  }
+}

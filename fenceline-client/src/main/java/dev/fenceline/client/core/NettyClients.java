@@ -1,0 +1,74 @@
+package dev.fenceline.client.core;
+
+import dev.fenceline.client.ClientOptions;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.evidence.EvidenceFiles;
+import dev.fenceline.protocol.evidence.EvidenceVerifier;
+import dev.fenceline.protocol.evidence.Fork;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.transport.NettyNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a client on its own {@link NettyNode}, and keeps fork evidence in the cluster directory. */
+public final class NettyClients {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NettyClients.class);
+
+  private NettyClients() {}
+
+  public static FencelineClient openClient(Path root, Principal principal, ClientOptions options) {
+    Path evidenceDirectory = root.resolve(EvidenceFiles.DIRECTORY_NAME);
+    NettyNode node = new NettyNode(ClusterDirectory.open(root), principal);
+    try {
+      List<Fork> forks = loadForks(evidenceDirectory, node.getEnvironment());
+      ClientNode client =
+          node.start(
+              environment ->
+                  new ClientNode(
+                      environment,
+                      options,
+                      fork -> saveFork(evidenceDirectory, fork),
+                      node::close));
+      forks.forEach(fork -> client.getOperations().reportEvidence(fork.evidence()));
+      return client;
+    } catch (RuntimeException exception) {
+      node.close();
+      throw exception;
+    }
+  }
+
+  private static List<Fork> loadForks(Path directory, Environment environment) {
+    var verifier =
+        new EvidenceVerifier(new CertificateVerifier(environment.config(), environment.keyring()));
+    List<Fork> forks = new ArrayList<>();
+    try {
+      for (Path file : EvidenceFiles.listFiles(directory)) {
+        try {
+          forks.add(EvidenceFiles.loadFork(file, verifier));
+        } catch (InvalidCertificateException exception) {
+          LOGGER.warn("Ignored {}: {}", file, exception.getMessage());
+        }
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot read the evidence in " + directory, exception);
+    }
+    return forks;
+  }
+
+  private static void saveFork(Path directory, Fork fork) {
+    try {
+      LOGGER.error("Saved the evidence as {}", EvidenceFiles.saveFork(directory, fork));
+    } catch (IOException exception) {
+      LOGGER.error("Cannot save the evidence in {}", directory, exception);
+    }
+  }
+}

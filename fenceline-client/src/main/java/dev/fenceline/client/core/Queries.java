@@ -1,0 +1,186 @@
+package dev.fenceline.client.core;
+
+import dev.fenceline.client.BranchId;
+import dev.fenceline.client.ClusterOperations;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.HistoryPage;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.client.ResourceState;
+import dev.fenceline.client.TimeWindow;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.batch.ParsedAttempt;
+import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.HistoryAnswer;
+import dev.fenceline.protocol.wire.HistoryQuery;
+import dev.fenceline.protocol.wire.HistoryRecord;
+import dev.fenceline.protocol.wire.OutcomeAnswer;
+import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.ResourceAnswer;
+import dev.fenceline.protocol.wire.ResourceQuery;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Builds queries, and converts their answers to the public types. */
+final class Queries {
+  private final Dispatcher dispatcher;
+  private final BranchEncoder encoder;
+  private final Operations operations;
+
+  Queries(Dispatcher dispatcher, BranchEncoder encoder, Operations operations) {
+    this.dispatcher = dispatcher;
+    this.encoder = encoder;
+    this.operations = operations;
+  }
+
+  CompletableFuture<ResourceState> readResource(
+      String resource, TimeWindow window, int leaseLimit) {
+    checkRange("leaseLimit", leaseLimit, 0, Limits.MAX_PAGE_SIZE);
+    ResourceQuery.Builder query =
+        ResourceQuery.newBuilder()
+            .setResource(resource)
+            .setFrom(window.start())
+            .setTo(window.end())
+            .setLeaseLimit(leaseLimit);
+    return runResourceQuery(resource, Query.newBuilder().setResource(query))
+        .thenApply(
+            result -> {
+              ResourceAnswer answer = result.answer().getResource();
+              return new ResourceState(
+                  resource,
+                  answer.getVersion(),
+                  answer.getBalance(),
+                  answer.getLeasesList().stream()
+                      .map(
+                          lease ->
+                              new ResourceState.Lease(
+                                  lease.getStart(), lease.getEnd(), lease.getHolder()))
+                      .toList(),
+                  answer.getHasMoreLeases(),
+                  result.certificate());
+            });
+  }
+
+  CompletableFuture<List<TimeWindow>> findFreeWindows(
+      String resource, TimeWindow window, Duration minimumLength) {
+    if (minimumLength.isNegative()) {
+      throw new IllegalArgumentException("minimumLength=" + minimumLength + " is negative");
+    }
+    return collectFreeWindows(resource, window, new ArrayList<>())
+        .thenApply(
+            gaps ->
+                gaps.stream()
+                    .filter(
+                        gap ->
+                            Long.compareUnsigned(gap.end() - gap.start(), minimumLength.toSeconds())
+                                >= 0)
+                    .toList());
+  }
+
+  CompletableFuture<HistoryPage> readHistory(String resource, long fromVersion, int limit) {
+    checkRange("fromVersion", fromVersion, 0, Long.MAX_VALUE);
+    checkRange("limit", limit, 1, Limits.MAX_PAGE_SIZE);
+    HistoryQuery.Builder query =
+        HistoryQuery.newBuilder()
+            .setResource(resource)
+            .setFromVersion(Math.max(1, fromVersion))
+            .setLimit(limit);
+    return runResourceQuery(resource, Query.newBuilder().setHistory(query))
+        .thenApply(
+            result -> {
+              HistoryAnswer answer = result.answer().getHistory();
+              return new HistoryPage(
+                  resource,
+                  answer.getRecordsList().stream().map(Queries::createEntry).toList(),
+                  answer.getHasMore(),
+                  result.certificate());
+            });
+  }
+
+  /** Reads an outcome without its certificate, which saves a round through the log. */
+  CompletableFuture<OutcomeAnswer> readOutcomeAnswer(DecisionId id) {
+    DecisionKey key = id.toKey();
+    ParsedAttempt.checkDecision(dispatcher.context.config, key);
+    return operations
+        .runQuery(encoder.routeRead(id.home()), Query.newBuilder().setOutcome(key).build())
+        .thenApply(result -> result.answer().getOutcome());
+  }
+
+  CompletableFuture<Optional<Outcome.Certified>> readOutcome(DecisionId id) {
+    return readOutcomeAnswer(id)
+        .thenCompose(
+            answer ->
+                answer.hasOutcome()
+                    ? dispatcher
+                        .startCall(VerdictCall.createLookup(dispatcher.context, id.toKey()))
+                        .thenApply(outcome -> Optional.of(requireCertified(outcome)))
+                    : CompletableFuture.completedFuture(Optional.empty()));
+  }
+
+  /** Completes once {@code group} has applied its part of a committed decision. */
+  CompletableFuture<List<Applied>> readAppliedEffects(DecisionId id, int group) {
+    return operations
+        .runQuery(group, Query.newBuilder().setAppliedEffects(id.toKey()).build())
+        .thenApply(result -> result.answer().getAppliedEffects().getAppliedList());
+  }
+
+  private CompletableFuture<List<TimeWindow>> collectFreeWindows(
+      String resource, TimeWindow window, List<TimeWindow> gaps) {
+    return readResource(resource, window, Limits.MAX_PAGE_SIZE)
+        .thenCompose(
+            state -> {
+              long start = window.start();
+              for (ResourceState.Lease lease : state.leases()) {
+                if (lease.start() > start) {
+                  gaps.add(new TimeWindow(start, lease.start()));
+                }
+                start = lease.end();
+              }
+              if (start < window.end()) {
+                TimeWindow rest = new TimeWindow(start, window.end());
+                if (state.hasMoreLeases()) {
+                  return collectFreeWindows(resource, rest, gaps);
+                }
+                gaps.add(rest);
+              }
+              return CompletableFuture.completedFuture(gaps);
+            });
+  }
+
+  private CompletableFuture<ClusterOperations.QueryResult> runResourceQuery(
+      String resource, Query.Builder query) {
+    Names.checkResource(resource);
+    return operations.runQuery(encoder.routeRead(resource), query.build());
+  }
+
+  private static Outcome.Certified requireCertified(Outcome outcome) {
+    if (outcome instanceof Outcome.Unknown unknown) {
+      throw new FencelineException(
+          FencelineException.Code.UNAVAILABLE,
+          "the outcome has no certificate: " + unknown.reason());
+    }
+    return (Outcome.Certified) outcome;
+  }
+
+  private static HistoryPage.Entry createEntry(HistoryRecord record) {
+    return new HistoryPage.Entry(
+        record.getVersion(),
+        DecisionId.fromKey(record.getDecision()),
+        new BranchId(record.getBranchId()),
+        record.getCommitTimestamp(),
+        List.copyOf(PartCodec.decodePart(record.getEffects().toByteArray())));
+  }
+
+  private static void checkRange(String name, long value, long minimum, long maximum) {
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          "%s=%d; expected %d to %d".formatted(name, value, minimum, maximum));
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package dev.fenceline.client.core;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.client.ClusterOperations;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.OrderedRead;
+import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.ReadReply;
+import dev.fenceline.protocol.wire.ReadRequest;
+import dev.fenceline.protocol.wire.Request;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A query that needs 5 matching answers, and goes through the log if 5 answers differ. */
+final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
+  /** These replicas send the answer, and the others its digest. */
+  private static final int FULL_ANSWER_COUNT = 2;
+
+  /** How long the sixth and the seventh answer may take, if they could complete a match. */
+  private static final long GRACE_NANOS = ClientContext.toNanos(10);
+
+  private static final long MIN_RETRY_NANOS = ClientContext.toNanos(400);
+  private static final long MAX_RETRY_NANOS = ClientContext.toNanos(3200);
+
+  private final int group;
+  private final Query query;
+  private final @Nullable ByteString[] digests = new ByteString[Quorums.GROUP_SIZE];
+  private final Map<ByteString, ByteString> answersByDigest = new HashMap<>();
+  private final RefusalTally refusals = new RefusalTally();
+  private long id;
+  private int fullAnswerMask;
+  private int answerCount;
+  private long retryAtNanos;
+  private long retryDelayNanos = MIN_RETRY_NANOS;
+  private long orderAtNanos;
+  private @Nullable Submission orderedRead;
+
+  QuorumRead(ClientContext context, int group, Query query) {
+    super(context, context.options.timeout());
+    this.group = group;
+    this.query = query;
+  }
+
+  @Override
+  void onStart() {
+    GroupLink link = context.getLink(group);
+    FencelineException distrust = link.findDistrust();
+    if (distrust != null) {
+      fail(distrust);
+      return;
+    }
+    id = context.createMessageId();
+    link.reads.put(id, this);
+    for (int offset = 0; offset < Quorums.GROUP_SIZE; offset++) {
+      int index = Math.floorMod(id + offset, Quorums.GROUP_SIZE);
+      if (link.isConnected(index) && Integer.bitCount(fullAnswerMask) < FULL_ANSWER_COUNT) {
+        fullAnswerMask |= 1 << index;
+      }
+    }
+    if (Integer.bitCount(fullAnswerMask) < FULL_ANSWER_COUNT) {
+      fullAnswerMask = -1;
+    }
+    sendRequests(context.getNowNanos());
+  }
+
+  @Override
+  void onTick(long nowNanos) {
+    if (answerCount >= Quorums.QUORUM) {
+      if (nowNanos - orderAtNanos >= 0) {
+        orderRead();
+      }
+    } else if (nowNanos - retryAtNanos >= 0) {
+      retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_NANOS);
+      sendRequests(nowNanos);
+    }
+  }
+
+  @Override
+  void onFinish() {
+    context.getLink(group).reads.remove(id);
+    if (orderedRead != null) {
+      orderedRead.cancel();
+    }
+  }
+
+  @Override
+  String describeWait() {
+    return orderedRead != null
+        ? "an ordered read in group=" + group
+        : "5 answers from group=%d (%d arrived)".formatted(group, answerCount);
+  }
+
+  void sendRequest(int replicaIndex) {
+    if (digests[replicaIndex] == null && orderedRead == null) {
+      ReadRequest.Builder request =
+          ReadRequest.newBuilder()
+              .setRequestId(id)
+              .setQuery(query)
+              .setDigestOnly((fullAnswerMask & 1 << replicaIndex) == 0);
+      context.getLink(group).send(replicaIndex, Frame.newBuilder().setRead(request).build());
+    }
+  }
+
+  void onReply(int replicaIndex, ReadReply reply) {
+    if (digests[replicaIndex] != null) {
+      return;
+    }
+    if (reply.hasRefusal()) {
+      if (refusals.addRefusal(replicaIndex, reply.getRefusal())
+          && reply.getRefusal().getCode() != ErrorCode.UNAVAILABLE) {
+        fail(RefusalTally.createFailure(group, reply.getRefusal()));
+      }
+      return;
+    }
+    ByteString digest = reply.getAnswerDigest();
+    if (!reply.getAnswer().isEmpty()) {
+      digest = Digests.computeDigest(Digests.Domain.ANSWER, reply.getAnswer());
+      answersByDigest.put(digest, reply.getAnswer());
+    }
+    digests[replicaIndex] = digest;
+    if (++answerCount == Quorums.QUORUM) {
+      orderAtNanos = context.getNowNanos() + GRACE_NANOS;
+    }
+    ByteString answer = answersByDigest.get(digest);
+    if (answer != null && countMatches(digest) >= Quorums.QUORUM) {
+      completeMatched(answer);
+    } else if (answerCount >= Quorums.QUORUM && !isMatchPossible()) {
+      orderRead();
+    }
+  }
+
+  private void sendRequests(long nowNanos) {
+    retryAtNanos = nowNanos + retryDelayNanos;
+    for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
+      sendRequest(index);
+    }
+  }
+
+  private int countMatches(ByteString digest) {
+    return Collections.frequency(Arrays.asList(digests), digest);
+  }
+
+  private boolean isMatchPossible() {
+    int outstandingCount = 0;
+    int bestMatchCount = 0;
+    for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
+      ByteString digest = digests[index];
+      if (digest != null) {
+        bestMatchCount = Math.max(bestMatchCount, countMatches(digest));
+      } else if (context.getLink(group).isConnected(index)) {
+        outstandingCount++;
+      }
+    }
+    return outstandingCount > 0 && bestMatchCount + outstandingCount >= Quorums.QUORUM;
+  }
+
+  private void completeMatched(ByteString answer) {
+    try {
+      completeAnswer(Answer.parseFrom(answer), Optional.empty());
+    } catch (InvalidProtocolBufferException exception) {
+      orderRead();
+    }
+  }
+
+  /** Five replicas have passed the read barrier, so any later point of the log is fresh enough. */
+  private void orderRead() {
+    if (orderedRead != null) {
+      return;
+    }
+    byte[] nonce = new byte[16];
+    context.environment.random().nextBytes(nonce);
+    OrderedRead read =
+        OrderedRead.newBuilder().setQuery(query).setNonce(ByteString.copyFrom(nonce)).build();
+    ByteString digest = Digests.computeDigest(Digests.Domain.ORDERED_READ, read.toByteString());
+    orderedRead =
+        new Submission(
+            Request.newBuilder().setRead(read),
+            List.of(),
+            result -> result.getRead().getRequestDigest().equals(digest),
+            (result, certificate) ->
+                completeAnswer(result.getRead().getAnswer(), Optional.of(certificate)),
+            (failure, isCertified) -> fail(failure));
+    context.getLink(group).submitter.submit(orderedRead);
+  }
+
+  private void completeAnswer(Answer answer, Optional<Certificate> certificate) {
+    if (answer.hasRefusal()) {
+      fail(RefusalTally.createFailure(group, answer.getRefusal()));
+    } else {
+      complete(new ClusterOperations.QueryResult(answer, certificate));
+    }
+  }
+}
