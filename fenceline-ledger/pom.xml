@@ -13,10 +13,5 @@
       <artifactId>fenceline-client</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
-      <classifier>linux64</classifier>
-    </dependency>
   </dependencies>
 </project>

@@ -1,6 +1,9 @@
 package dev.fenceline.cli;
 
 import dev.fenceline.cli.cluster.ClusterCommand;
+import dev.fenceline.cli.ledger.ExternalServiceCommand;
+import dev.fenceline.cli.ledger.LedgerCommand;
+import dev.fenceline.cli.verify.CertificateCommand;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,6 +25,9 @@ final class Subcommands {
     // Decisions and resources.
 
     // The external service and verification.
+    classes.add(LedgerCommand.class);
+    classes.add(ExternalServiceCommand.class);
+    classes.add(CertificateCommand.class);
 
     // Simulation.
 

@@ -1,9 +1,11 @@
 package dev.fenceline.client.stream;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.evidence.EvidenceVerifier;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -241,10 +243,11 @@ public final class GroupStream {
     if (previous != null
         && !Digests.computeDigest(Digests.Domain.RECEIPT, previous.getReceipts(0))
             .equals(first.getParentReceiptHash())) {
-      // Reached only if the conflict is too far behind the proof to fit in evidence.
-      onFork(
-          "fork in group=%d: the certified block at sequence=%d does not extend the delivered one"
-              .formatted(group, first.getSequence()));
+      List<ByteString> ancestors =
+          blocks.stream().limit(blocks.size() - 1L).map(StreamBlock::receiptBytes).toList();
+      context
+          .forkDetector()
+          .observeEvidence(EvidenceVerifier.createEvidence(previous, ancestors, proof));
     }
     if (isClosed) {
       return;

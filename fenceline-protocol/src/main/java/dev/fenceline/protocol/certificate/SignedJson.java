@@ -1,13 +1,10 @@
 package dev.fenceline.protocol.certificate;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.json.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,13 +16,6 @@ import java.util.Set;
 public final class SignedJson {
   public static final String BYTES_FIELD = "bytes";
 
-  // With a duplicate key, a reader and the verifier could take different values.
-  private static final ObjectMapper MAPPER =
-      JsonMapper.builder()
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .build();
-
   private SignedJson() {}
 
   public static JsonNode readFile(Path file) throws IOException, InvalidCertificateException {
@@ -35,7 +25,7 @@ public final class SignedJson {
               .formatted(Files.size(file), 2L * Limits.MAX_FRAME_BYTES));
     }
     try {
-      return MAPPER.readTree(Files.readAllBytes(file));
+      return Json.MAPPER.readTree(Files.readAllBytes(file));
     } catch (JsonProcessingException exception) {
       throw new InvalidCertificateException("malformed JSON: " + exception.getOriginalMessage());
     }

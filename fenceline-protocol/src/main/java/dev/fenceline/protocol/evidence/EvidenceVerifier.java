@@ -6,8 +6,10 @@ import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.CertificateVerifier.CertifiedResult;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.ConflictingOutcomes;
+import dev.fenceline.protocol.wire.ConflictingReceipts;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.Receipt;
@@ -26,6 +28,18 @@ public final class EvidenceVerifier {
 
   public EvidenceVerifier(CertificateVerifier verifier) {
     this.verifier = verifier;
+  }
+
+  /** Pairs {@code first} with {@code second} and the receipts that directly precede it. */
+  public static Evidence createEvidence(
+      CommitProof first, List<ByteString> secondAncestors, CommitProof second) {
+    return Evidence.newBuilder()
+        .setReceipts(
+            ConflictingReceipts.newBuilder()
+                .setFirst(first)
+                .setSecond(second)
+                .addAllSecondAncestors(secondAncestors))
+        .build();
   }
 
   /** Throws if a side does not verify, or if the two sides do not conflict. */
@@ -50,7 +64,9 @@ public final class EvidenceVerifier {
     Map<Long, ByteString> hashes = new HashMap<>();
     ReceiptLink.listLinks(first, firstReceipt)
         .forEach(link -> hashes.put(link.sequence(), link.hash()));
-    for (ReceiptLink link : ReceiptLink.listLinks(second, secondReceipt)) {
+    List<ReceiptLink> links = ReceiptLink.listLinks(second, secondReceipt);
+    addAncestorLinks(links, evidence.getReceipts().getSecondAncestorsList());
+    for (ReceiptLink link : links) {
       ByteString hash = hashes.get(link.sequence());
       if (hash != null && !hash.equals(link.hash())) {
         return new Fork(
@@ -61,6 +77,23 @@ public final class EvidenceVerifier {
       }
     }
     throw new InvalidCertificateException("the two proofs do not conflict");
+  }
+
+  /** Follows parent hashes backward from the first of {@code links}. */
+  private static void addAncestorLinks(List<ReceiptLink> links, List<ByteString> ancestors)
+      throws InvalidCertificateException {
+    ReceiptLink link = links.get(0);
+    for (int index = ancestors.size() - 1; index >= 0; index--) {
+      ByteString ancestor = ancestors.get(index);
+      if (!Digests.computeDigest(Digests.Domain.RECEIPT, ancestor).equals(link.hash())) {
+        throw new InvalidCertificateException(
+            "the ancestor at index " + index + " is not the parent of its successor");
+      }
+      link =
+          new ReceiptLink(
+              link.sequence() - 1, parseReceipt(ancestor).getParentReceiptHash(), link.proof());
+      links.add(link);
+    }
   }
 
   private Fork verifyOutcomes(Evidence evidence) throws InvalidCertificateException {
@@ -95,8 +128,8 @@ public final class EvidenceVerifier {
    */
   private static List<Integer> findDoubleSigners(CommitProof first, CommitProof second)
       throws InvalidCertificateException {
-    Receipt firstSigned = parseSignedReceipt(first);
-    Receipt secondSigned = parseSignedReceipt(second);
+    Receipt firstSigned = parseReceipt(first.getReceipts(first.getReceiptsCount() - 1));
+    Receipt secondSigned = parseReceipt(second.getReceipts(second.getReceiptsCount() - 1));
     if (firstSigned.getSequence() != secondSigned.getSequence()
         || firstSigned.getEpoch() != secondSigned.getEpoch()
         || firstSigned.equals(secondSigned)) {
@@ -109,9 +142,9 @@ public final class EvidenceVerifier {
     return proof.getSignaturesList().stream().map(ReplicaSignature::getReplicaIndex).toList();
   }
 
-  private static Receipt parseSignedReceipt(CommitProof proof) throws InvalidCertificateException {
+  private static Receipt parseReceipt(ByteString bytes) throws InvalidCertificateException {
     try {
-      return Receipt.parseFrom(proof.getReceipts(proof.getReceiptsCount() - 1));
+      return Receipt.parseFrom(bytes);
     } catch (InvalidProtocolBufferException exception) {
       throw new InvalidCertificateException("malformed receipt: " + exception.getMessage());
     }

@@ -5,7 +5,6 @@ import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.ConflictingOutcomes;
-import dev.fenceline.protocol.wire.ConflictingReceipts;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.Evidence;
@@ -68,11 +67,7 @@ public final class ForkDetector {
       if (known == null || known.sequence() != link.sequence()) {
         links[slot] = link;
       } else if (!known.hash().equals(link.hash())) {
-        observeEvidence(
-            Evidence.newBuilder()
-                .setReceipts(
-                    ConflictingReceipts.newBuilder().setFirst(known.proof()).setSecond(proof))
-                .build());
+        observeEvidence(EvidenceVerifier.createEvidence(known.proof(), List.of(), proof));
         return;
       } else if (index == observed.size() - 1) {
         links[slot] = link;

@@ -1,0 +1,108 @@
+package dev.fenceline.client.ledger;
+
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Endpoint;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.LedgerReply;
+import dev.fenceline.protocol.wire.LedgerRequest;
+import dev.fenceline.protocol.wire.Refusal;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Matches the external service's replies to requests, and resends until a deadline. */
+final class LedgerChannel implements Endpoint {
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private record PendingRequest(
+      Connection connection, Frame frame, CompletableFuture<LedgerReply> reply) {}
+
+  private final Environment environment;
+  private final Map<Long, PendingRequest> requests = new LinkedHashMap<>();
+  private long lastRequestId;
+
+  LedgerChannel(Environment environment) {
+    this.environment = environment;
+  }
+
+  void sendRequest(
+      Principal shard,
+      LedgerRequest.Builder request,
+      Duration timeout,
+      CompletableFuture<LedgerReply> reply) {
+    long requestId = ++lastRequestId;
+    Frame frame = Frame.newBuilder().setLedger(request.setRequestId(requestId)).build();
+    Connection connection = environment.network().getConnection(shard);
+    requests.put(requestId, new PendingRequest(connection, frame, reply));
+    connection.send(frame);
+    Scheduler.Timer timer =
+        environment
+            .scheduler()
+            .schedule(
+                timeout.toNanos(),
+                () ->
+                    reply.completeExceptionally(
+                        new IOException(
+                            "the external service %s did not answer within timeout_ms=%d"
+                                .formatted(shard, timeout.toMillis()))));
+    var unused =
+        reply.whenComplete(
+            (result, failure) -> {
+              timer.cancel();
+              requests.remove(requestId);
+            });
+  }
+
+  void failRequests() {
+    for (PendingRequest request : List.copyOf(requests.values())) {
+      request.reply().completeExceptionally(new IOException("the ledger client is closed"));
+    }
+  }
+
+  @Override
+  public void onConnected(Connection connection) {
+    for (PendingRequest request : requests.values()) {
+      if (request.connection().equals(connection)) {
+        connection.send(request.frame());
+      }
+    }
+  }
+
+  @Override
+  public void onFrame(Connection connection, Frame frame) {
+    LedgerReply reply = frame.getLedgerReply();
+    PendingRequest request = requests.get(reply.getRequestId());
+    if (request == null || !request.connection().equals(connection)) {
+      return;
+    }
+    Refusal refusal = reply.getRefusal();
+    if (!reply.hasRefusal()) {
+      request.reply().complete(reply);
+    } else if (refusal.getCode() == ErrorCode.UNAVAILABLE
+        || refusal.getCode() == ErrorCode.RESOURCE_EXHAUSTED) {
+      environment.scheduler().schedule(RETRY_NANOS, () -> resendRequest(request));
+    } else {
+      request
+          .reply()
+          .completeExceptionally(new RefusalException(refusal.getCode(), refusal.getMessage()));
+    }
+  }
+
+  @Override
+  public void onDisconnected(Connection connection) {}
+
+  private static void resendRequest(PendingRequest request) {
+    if (!request.reply().isDone()) {
+      request.connection().send(request.frame());
+    }
+  }
+}

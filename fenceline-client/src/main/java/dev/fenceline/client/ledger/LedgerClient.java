@@ -1,0 +1,212 @@
+package dev.fenceline.client.ledger;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.evidence.Fork;
+import dev.fenceline.protocol.wire.CommandAnswer;
+import dev.fenceline.protocol.wire.CommandQuery;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.LedgerClockQuery;
+import dev.fenceline.protocol.wire.LedgerEntry;
+import dev.fenceline.protocol.wire.LedgerRecordPage;
+import dev.fenceline.protocol.wire.LedgerRecordQuery;
+import dev.fenceline.protocol.wire.LedgerReply;
+import dev.fenceline.protocol.wire.LedgerRequest;
+import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.LedgerStatusQuery;
+import dev.fenceline.protocol.wire.Outage;
+import dev.fenceline.protocol.wire.ResourceAnswer;
+import dev.fenceline.protocol.wire.ResourceQuery;
+import dev.fenceline.transport.NettyNode;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Access to the lease-and-ledger service. It is thread-safe. Futures complete on its network
+ * thread, and fail with {@link RefusalException}, or with {@link IOException} after the timeout.
+ */
+public final class LedgerClient implements AutoCloseable {
+  /** Receives one branch's delivery in one group. A branch can have several in one group. */
+  public interface DeliveryVisitor {
+    void visitDelivery(long branchIdPrefix, long deliveredAtMicros);
+  }
+
+  private record ClockSample(long roundTripMicros, long offsetMicros) {}
+
+  private static final int CLOCK_SAMPLE_COUNT = 8;
+
+  private final NettyNode node;
+  private final LedgerChannel channel;
+  private final ClusterConfig config;
+  private final Duration timeout;
+  private final Map<Integer, Principal> shards = new HashMap<>();
+  private final Map<Principal, CompletableFuture<ClockSample>> clockSamples =
+      new ConcurrentHashMap<>();
+
+  /** {@code timeout} applies to each request. */
+  public LedgerClient(ClusterDirectory directory, Principal principal, Duration timeout) {
+    this.config = directory.getConfig();
+    this.timeout = timeout;
+    for (Principal consumer : config.getPrincipals(Principal.Role.CONSUMER)) {
+      config
+          .getMember(consumer)
+          .consumedGroups()
+          .forEach(group -> shards.putIfAbsent(group, consumer));
+    }
+    node = new NettyNode(directory, principal);
+    channel = node.start(LedgerChannel::new);
+  }
+
+  /** Returns the first 8 bytes of a branch id, big-endian, by which the record names the branch. */
+  public static long getPrefix(ByteString branchId) {
+    long prefix = 0;
+    for (int index = 0; index < Math.min(Long.BYTES, branchId.size()); index++) {
+      prefix = prefix << 8 | (branchId.byteAt(index) & 0xff);
+    }
+    return prefix;
+  }
+
+  /** Returns whether the cluster file assigns {@code group} to a shard of the service. */
+  public boolean isConsumed(int group) {
+    return shards.containsKey(group);
+  }
+
+  public CompletableFuture<LedgerStatus> readStatus(int group) {
+    return sendRequest(
+            group, LedgerRequest.newBuilder().setStatus(LedgerStatusQuery.getDefaultInstance()))
+        .thenApply(LedgerReply::getStatus);
+  }
+
+  /** Reads the service's own leases and balance of a resource. */
+  public CompletableFuture<ResourceAnswer> readResource(ResourceQuery query) {
+    return sendRequest(
+            config.getGroup(query.getResource()), LedgerRequest.newBuilder().setResource(query))
+        .thenApply(LedgerReply::getResource);
+  }
+
+  /** Tells whether a committed decision's commands on {@code resource} ran or were refused. */
+  public CompletableFuture<CommandAnswer> readCommandState(
+      String resource, DecisionKey decision, long commitTimestamp) {
+    CommandQuery.Builder query =
+        CommandQuery.newBuilder()
+            .setResource(resource)
+            .setDecision(decision)
+            .setCommitTimestamp(commitTimestamp);
+    return sendRequest(config.getGroup(resource), LedgerRequest.newBuilder().setCommand(query))
+        .thenApply(LedgerReply::getCommand);
+  }
+
+  /** As the operator, makes the service refuse a resource's commands, or accept them again. */
+  public CompletableFuture<LedgerStatus> setOutage(String resource, boolean isDown, String reason) {
+    Outage.Builder outage =
+        Outage.newBuilder().setResource(resource).setIsDown(isDown).setReason(reason);
+    return sendRequest(config.getGroup(resource), LedgerRequest.newBuilder().setSetOutage(outage))
+        .thenApply(LedgerReply::getStatus);
+  }
+
+  public CompletableFuture<LedgerRecordPage> readRecordPage(int group, LedgerRecordQuery query) {
+    return sendRequest(group, LedgerRequest.newBuilder().setRecord(query))
+        .thenApply(LedgerReply::getRecord);
+  }
+
+  /**
+   * Visits a group's deliveries since a time, on the network thread. Both times are on this
+   * machine's wall clock, within half of the shortest round trip to the shard.
+   */
+  public CompletableFuture<Void> readDeliveries(
+      int group, long sinceMicros, DeliveryVisitor visitor) {
+    return clockSamples
+        .compute(
+            getShard(group),
+            (shard, known) ->
+                known == null || known.isCompletedExceptionally()
+                    ? sampleClock(group, CLOCK_SAMPLE_COUNT)
+                    : known)
+        .thenCompose(
+            clock -> {
+              LedgerRecordQuery.Builder query =
+                  LedgerRecordQuery.newBuilder()
+                      .setOmitResults(true)
+                      .setFromTimeUs(sinceMicros + clock.offsetMicros() - clock.roundTripMicros());
+              return visitDeliveries(group, query, clock.offsetMicros(), visitor);
+            });
+  }
+
+  /** As the operator, makes the shard of the forked group stop its delivery. Best effort. */
+  public CompletableFuture<LedgerStatus> reportFork(Fork fork) {
+    Frame frame = Frame.newBuilder().setEvidence(fork.evidence()).build();
+    return readStatus(fork.group())
+        .thenCompose(
+            status -> {
+              node.execute(() -> node.getConnection(getShard(fork.group())).send(frame));
+              return readStatus(fork.group());
+            });
+  }
+
+  @Override
+  public void close() {
+    node.execute(channel::failRequests);
+    node.close();
+  }
+
+  private CompletableFuture<Void> visitDeliveries(
+      int group, LedgerRecordQuery.Builder query, long offsetMicros, DeliveryVisitor visitor) {
+    return readRecordPage(group, query.build())
+        .thenCompose(
+            page -> {
+              for (LedgerEntry entry : page.getEntriesList()) {
+                for (long prefix : entry.getBranchIdPrefixesList()) {
+                  visitor.visitDelivery(prefix, entry.getDeliveredAtUs() - offsetMicros);
+                }
+              }
+              return page.getHasMore()
+                  ? visitDeliveries(
+                      group, query.setFromSequence(page.getNextSequence()), offsetMicros, visitor)
+                  : CompletableFuture.completedFuture(null);
+            });
+  }
+
+  /** Returns the sample with the shortest round trip among {@code sampleCount} consecutive ones. */
+  private CompletableFuture<ClockSample> sampleClock(int group, int sampleCount) {
+    long startMicros = getTimeMicros();
+    return sendRequest(
+            group, LedgerRequest.newBuilder().setClock(LedgerClockQuery.getDefaultInstance()))
+        .thenCompose(
+            reply -> {
+              long roundTrip = getTimeMicros() - startMicros;
+              var sample =
+                  new ClockSample(roundTrip, reply.getTimeUs() - startMicros - roundTrip / 2);
+              return sampleCount == 1
+                  ? CompletableFuture.completedFuture(sample)
+                  : sampleClock(group, sampleCount - 1)
+                      .thenApply(other -> other.roundTripMicros() < roundTrip ? other : sample);
+            });
+  }
+
+  private CompletableFuture<LedgerReply> sendRequest(int group, LedgerRequest.Builder request) {
+    Principal shard = getShard(group);
+    CompletableFuture<LedgerReply> reply = new CompletableFuture<>();
+    node.execute(() -> channel.sendRequest(shard, request.setGroup(group), timeout, reply));
+    return reply.copy();
+  }
+
+  private Principal getShard(int group) {
+    Principal shard = shards.get(group);
+    if (shard == null) {
+      throw new IllegalArgumentException("no consumer in the cluster file consumes group=" + group);
+    }
+    return shard;
+  }
+
+  private static long getTimeMicros() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  }
+}

@@ -1,0 +1,116 @@
+package dev.fenceline.ledger;
+
+import dev.fenceline.client.stream.StreamConsumer;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.evidence.EvidenceFiles;
+import dev.fenceline.protocol.evidence.EvidenceVerifier;
+import dev.fenceline.protocol.evidence.Fork;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Endpoint;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.Frame;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The network side of a shard: the groups' streams, the requests and the fork alarm. */
+final class LedgerEndpoint implements Endpoint {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LedgerEndpoint.class);
+  private static final long MAINTENANCE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final Environment environment;
+  private final Map<Integer, GroupWorker> workers;
+  private final Path evidenceDirectory;
+  private final StreamConsumer consumer;
+  private final RequestHandler requests;
+
+  LedgerEndpoint(
+      Environment environment,
+      Map<Integer, GroupWorker> workers,
+      Path evidenceDirectory,
+      Executor recordReader) {
+    this.environment = environment;
+    this.workers = workers;
+    this.evidenceDirectory = evidenceDirectory;
+    this.consumer = new StreamConsumer(environment, this::handleFork);
+    this.requests = new RequestHandler(environment, workers, recordReader);
+    for (GroupWorker worker : workers.values()) {
+      worker.startStream(consumer);
+      // Random phases keep the groups' syncs from delaying one page together.
+      scheduleMaintenance(worker, environment.random().nextLong(MAINTENANCE_INTERVAL_NANOS));
+    }
+    loadEvidence();
+  }
+
+  @Override
+  public void onConnected(Connection connection) {
+    consumer.onConnected(connection);
+  }
+
+  @Override
+  public void onFrame(Connection connection, Frame frame) {
+    if (frame.hasLedger()) {
+      requests.handleRequest(connection, frame.getLedger());
+    } else if (frame.hasEvidence() && connection.getPeer().equals(Principal.OPERATOR)) {
+      consumer.observeEvidence(frame.getEvidence());
+    } else {
+      consumer.onFrame(connection, frame);
+    }
+  }
+
+  @Override
+  public void onDisconnected(Connection connection) {
+    consumer.onDisconnected(connection);
+  }
+
+  private void scheduleMaintenance(GroupWorker worker, long delayNanos) {
+    environment
+        .scheduler()
+        .schedule(
+            delayNanos,
+            () -> {
+              worker.runMaintenance();
+              scheduleMaintenance(worker, MAINTENANCE_INTERVAL_NANOS);
+            });
+  }
+
+  private void loadEvidence() {
+    var verifier =
+        new EvidenceVerifier(new CertificateVerifier(environment.config(), environment.keyring()));
+    try {
+      for (Path file : EvidenceFiles.listFiles(evidenceDirectory)) {
+        try {
+          consumer.observeEvidence(EvidenceFiles.loadFork(file, verifier).evidence());
+        } catch (InvalidCertificateException exception) {
+          LOGGER.warn("Ignoring {}: {}", file, exception.getMessage());
+        }
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private void handleFork(Fork fork) {
+    GroupWorker worker = workers.get(fork.group());
+    if (worker == null) {
+      return;
+    }
+    worker.setEvidence(fork.evidence());
+    worker.submitTask(
+        ledger ->
+            LOGGER.error(
+                "ALARM: evidence is in {}", EvidenceFiles.saveFork(evidenceDirectory, fork)));
+    Frame frame = Frame.newBuilder().setEvidence(fork.evidence()).build();
+    for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
+      environment.network().getConnection(Principal.ofReplica(fork.group(), index)).send(frame);
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package dev.fenceline.ledger;
+
+import dev.fenceline.ledger.storage.Journal;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.evidence.EvidenceFiles;
+import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.transport.NettyNode;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** One running shard of the simulated lease-and-ledger service. */
+public final class LedgerService implements Closeable {
+  private final NettyNode node;
+  private final List<ExecutorService> workerExecutors = new ArrayList<>();
+  private final ExecutorService recordReader = createExecutor("ledger-record");
+  private final ExecutorService snapshotWriter = createExecutor("ledger-snapshot");
+  private final Map<Integer, GroupWorker> workers = new TreeMap<>();
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+
+  private LedgerService(ClusterDirectory directory, Principal principal) {
+    node = new NettyNode(directory, principal);
+    node.setFailureHandler(termination::completeExceptionally);
+  }
+
+  /** Recovers every group of shard {@code index}, then streams and listens. */
+  public static LedgerService start(
+      ClusterDirectory directory, int index, GroupLedger.Options options) throws IOException {
+    Principal principal = Principal.ofConsumer(index);
+    List<Integer> groups = directory.getConfig().getMember(principal).consumedGroups();
+    Path dataDirectory = directory.getDataDirectory(principal);
+    checkOwner(dataDirectory, directory.getConfig(), principal);
+    LedgerService service = new LedgerService(directory, principal);
+    try {
+      service.openGroups(dataDirectory, groups, options);
+      Path evidenceDirectory = dataDirectory.resolve(EvidenceFiles.DIRECTORY_NAME);
+      service.node.start(
+          environment ->
+              new LedgerEndpoint(
+                  environment, service.workers, evidenceDirectory, service.recordReader));
+      service.node.listen();
+      return service;
+    } catch (IOException | RuntimeException exception) {
+      service.close();
+      throw exception;
+    }
+  }
+
+  /** Completes when the service is closed, and fails when a disk error stops it. */
+  public CompletableFuture<Void> getTermination() {
+    return termination;
+  }
+
+  /** Returns each group's status. */
+  public CompletableFuture<Map<Integer, LedgerStatus>> readStatuses() {
+    Map<Integer, LedgerStatus> statuses = Collections.synchronizedMap(new TreeMap<>());
+    CompletableFuture<Map<Integer, LedgerStatus>> result = new CompletableFuture<>();
+    workers.forEach(
+        (group, worker) ->
+            worker.submitTask(
+                ledger -> {
+                  statuses.put(group, worker.readStatus());
+                  if (statuses.size() == workers.size()) {
+                    result.complete(statuses);
+                  }
+                }));
+    return workers.isEmpty() ? CompletableFuture.completedFuture(statuses) : result;
+  }
+
+  @Override
+  public synchronized void close() {
+    if (recordReader.isShutdown()) {
+      return;
+    }
+    node.close();
+    workers.values().forEach(worker -> worker.submitTask(GroupLedger::close));
+    workerExecutors.forEach(ExecutorService::close);
+    recordReader.close();
+    snapshotWriter.close();
+    termination.complete(null);
+  }
+
+  private void openGroups(Path dataDirectory, List<Integer> groups, GroupLedger.Options options)
+      throws IOException {
+    int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() - 1);
+    for (int group : groups) {
+      if (workerExecutors.size() < threadCount) {
+        workerExecutors.add(createExecutor("ledger-worker-" + workerExecutors.size()));
+      }
+      var ledger =
+          new GroupLedger(dataDirectory.resolve("group-" + group), options, snapshotWriter);
+      ExecutorService executor = workerExecutors.get(workers.size() % threadCount);
+      workers.put(group, new GroupWorker(group, ledger, executor, node, termination));
+    }
+  }
+
+  /** Refuses a data directory that another cluster or another shard has used. */
+  private static void checkOwner(Path dataDirectory, ClusterConfig config, Principal principal)
+      throws IOException {
+    String owner = "owner-" + Digests.formatHex(config.clusterId()) + "-" + principal;
+    Files.createDirectories(dataDirectory);
+    try (var markers = Files.newDirectoryStream(dataDirectory, "owner-*")) {
+      for (Path marker : markers) {
+        if (!marker.endsWith(owner)) {
+          throw new IOException(
+              "%s belongs to another cluster or shard: it has %s; expected %s"
+                  .formatted(dataDirectory, marker.getFileName(), owner));
+        }
+      }
+    }
+    Files.writeString(dataDirectory.resolve(owner), "");
+    Journal.syncDirectory(dataDirectory);
+    Journal.syncDirectory(Objects.requireNonNull(dataDirectory.getParent()));
+  }
+
+  private static ExecutorService createExecutor(String name) {
+    return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).daemon().factory());
+  }
+}

@@ -1,0 +1,111 @@
+package dev.fenceline.ledger;
+
+import dev.fenceline.ledger.storage.JournalView;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.LedgerRecordQuery;
+import dev.fenceline.protocol.wire.LedgerReply;
+import dev.fenceline.protocol.wire.LedgerRequest;
+import dev.fenceline.protocol.wire.Refusal;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** Serves {@link LedgerRequest}s. Its methods run on the network thread. */
+final class RequestHandler {
+  private static final int MAX_REQUESTS_PER_PRINCIPAL = 256;
+
+  private final Environment environment;
+  private final Map<Integer, GroupWorker> workers;
+  private final Executor recordReader;
+  private final Map<Principal, Integer> pendingRequestCounts = new HashMap<>();
+
+  RequestHandler(
+      Environment environment, Map<Integer, GroupWorker> workers, Executor recordReader) {
+    this.environment = environment;
+    this.workers = workers;
+    this.recordReader = recordReader;
+  }
+
+  void handleRequest(Connection connection, LedgerRequest request) {
+    Consumer<LedgerReply.Builder> sendReply =
+        reply -> {
+          pendingRequestCounts.merge(connection.getPeer(), -1, Integer::sum);
+          reply.setRequestId(request.getRequestId()).setTimeUs(GroupLedger.getTimeMicros());
+          connection.send(Frame.newBuilder().setLedgerReply(reply).build());
+        };
+    try {
+      GroupWorker worker = admitRequest(connection.getPeer(), request);
+      if (request.hasClock()) {
+        sendReply.accept(LedgerReply.newBuilder());
+      } else {
+        Consumer<LedgerReply.Builder> onReply =
+            reply -> environment.scheduler().execute(() -> sendReply.accept(reply));
+        worker.submitTask(ledger -> executeRequest(worker, ledger, request, onReply));
+      }
+    } catch (RefusalException exception) {
+      sendReply.accept(LedgerReply.newBuilder().setRefusal(exception.getRefusal()));
+    }
+  }
+
+  private GroupWorker admitRequest(Principal sender, LedgerRequest request)
+      throws RefusalException {
+    if (pendingRequestCounts.merge(sender, 1, Integer::sum) > MAX_REQUESTS_PER_PRINCIPAL) {
+      throw new RefusalException(
+          ErrorCode.RESOURCE_EXHAUSTED,
+          "%s has %d requests pending".formatted(sender, MAX_REQUESTS_PER_PRINCIPAL));
+    }
+    GroupWorker worker = workers.get(request.getGroup());
+    if (worker == null) {
+      throw new RefusalException(
+          ErrorCode.INVALID_ARGUMENT, "this shard does not consume group=" + request.getGroup());
+    }
+    RequestAuthorizer.checkRequest(environment.config(), sender, request);
+    return worker;
+  }
+
+  /** Runs on the worker thread. */
+  private void executeRequest(
+      GroupWorker worker,
+      GroupLedger ledger,
+      LedgerRequest request,
+      Consumer<LedgerReply.Builder> onReply)
+      throws IOException {
+    LedgerReply.Builder reply = LedgerReply.newBuilder();
+    switch (request.getKindCase()) {
+      case RECORD -> {
+        JournalView view = ledger.createRecordView(request.getRecord().getFromSequence());
+        recordReader.execute(() -> onReply.accept(readRecord(view, request.getRecord())));
+      }
+      case RESOURCE ->
+          onReply.accept(
+              reply.setResource(ledger.getDurableState().answerQuery(request.getResource())));
+      case COMMAND ->
+          onReply.accept(
+              reply.setCommand(ledger.getDurableState().answerQuery(request.getCommand())));
+      case SET_OUTAGE -> {
+        ledger.setOutage(request.getSetOutage());
+        onReply.accept(reply.setStatus(worker.readStatus()));
+      }
+      default -> onReply.accept(reply.setStatus(worker.readStatus()));
+    }
+  }
+
+  private static LedgerReply.Builder readRecord(JournalView view, LedgerRecordQuery query) {
+    try {
+      return LedgerReply.newBuilder().setRecord(view.readPage(query));
+    } catch (IOException exception) {
+      return LedgerReply.newBuilder()
+          .setRefusal(
+              Refusal.newBuilder()
+                  .setCode(ErrorCode.UNAVAILABLE)
+                  .setMessage("cannot read the record: " + exception));
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package dev.fenceline.ledger.state;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.client.ledger.LedgerClient;
+import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.client.stream.StreamPosition;
+import dev.fenceline.protocol.effect.EffectCursor;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.CommandAnswer;
+import dev.fenceline.protocol.wire.CommandQuery;
+import dev.fenceline.protocol.wire.CommandRefusal;
+import dev.fenceline.protocol.wire.CommandState;
+import dev.fenceline.protocol.wire.LedgerEntry;
+import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.Outage;
+import dev.fenceline.protocol.wire.ResourceAnswer;
+import dev.fenceline.protocol.wire.ResourceQuery;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The service's state for one group: a deterministic function of the journal's entries. */
+public final class GroupState {
+  private static final int MAX_VIOLATION_MESSAGES = 16;
+  private static final int MAX_REFUSALS = 65_536;
+
+  private final ResourceTable resources;
+  private final Map<String, Outage> outages = new TreeMap<>();
+  private final Deque<CommandRefusal> refusals = new ArrayDeque<>();
+
+  /** The position, the counters and the violations. */
+  private final LedgerStatus.Builder status = LedgerStatus.newBuilder();
+
+  /** The highest commit timestamp of a refusal that is no longer kept. */
+  private long evictedRefusalTimestamp;
+
+  public GroupState() {
+    this(new ResourceTable(false));
+  }
+
+  private GroupState(ResourceTable resources) {
+    this.resources = resources;
+  }
+
+  /** Applies an entry, and returns it with its branch id prefixes and refusals filled in. */
+  public LedgerEntry applyEntry(LedgerEntry entry) {
+    Outage outage = entry.getOutage();
+    if (entry.hasOutage()) {
+      outages.compute(outage.getResource(), (resource, old) -> outage.getIsDown() ? outage : null);
+      return entry;
+    }
+    LedgerEntry.Builder completed = entry.toBuilder().clearBranchIdPrefixes().clearRefusals();
+    for (ByteString result : entry.getResultsList()) {
+      applyBranch(StreamBlock.parseResult(result).getApplied(), completed);
+    }
+    status.setSequence(entry.getSequence()).clearProof();
+    if (entry.hasProof()) {
+      status.setProof(entry.getProof());
+    }
+    return completed.build();
+  }
+
+  public StreamPosition getPosition() {
+    return new StreamPosition(status.getSequence(), status.hasProof() ? status.getProof() : null);
+  }
+
+  public LedgerStatus getStatus() {
+    return status.clone().addAllOutages(outages.values()).build();
+  }
+
+  public long getViolationCount() {
+    return status.getViolationCount();
+  }
+
+  public ResourceAnswer answerQuery(ResourceQuery query) {
+    return resources.getResource(query.getResource()).answerQuery(query);
+  }
+
+  /** A resource applies branches in commit order, so its last commit tells what is delivered. */
+  public CommandAnswer answerQuery(CommandQuery query) {
+    List<CommandRefusal> matches =
+        refusals.stream()
+            .filter(refusal -> refusal.getResource().equals(query.getResource()))
+            .filter(refusal -> refusal.getDecision().equals(query.getDecision()))
+            .toList();
+    CommitPosition commit = new CommitPosition(query.getCommitTimestamp(), query.getDecision());
+    CommandState state;
+    if (!matches.isEmpty()) {
+      state = CommandState.COMMAND_REFUSED;
+    } else if (resources.getResource(query.getResource()).getLastCommit().compareTo(commit) < 0) {
+      state = CommandState.COMMAND_PENDING;
+    } else if (commit.timestamp() <= evictedRefusalTimestamp) {
+      state = CommandState.COMMAND_EXPIRED;
+    } else {
+      state = CommandState.COMMAND_EXECUTED;
+    }
+    return CommandAnswer.newBuilder().setState(state).addAllRefusals(matches).build();
+  }
+
+  /** Returns a copy that another thread may write out while this state changes. */
+  public GroupState createCopy() {
+    GroupState copy = new GroupState(resources.createCopy());
+    copy.outages.putAll(outages);
+    copy.refusals.addAll(refusals);
+    copy.status.mergeFrom(status.build());
+    copy.evictedRefusalTimestamp = evictedRefusalTimestamp;
+    return copy;
+  }
+
+  public void writeTo(DataOutputStream output) throws IOException {
+    getStatus().writeDelimitedTo(output);
+    LedgerEntry.newBuilder().addAllRefusals(refusals).build().writeDelimitedTo(output);
+    output.writeLong(evictedRefusalTimestamp);
+    resources.writeTo(output);
+  }
+
+  public static GroupState readFrom(DataInputStream input) throws IOException {
+    GroupState state = new GroupState();
+    state.status.mergeDelimitedFrom(input);
+    state
+        .status
+        .getOutagesList()
+        .forEach(outage -> state.outages.put(outage.getResource(), outage));
+    state.status.clearOutages();
+    state.refusals.addAll(LedgerEntry.parseDelimitedFrom(input).getRefusalsList());
+    state.evictedRefusalTimestamp = input.readLong();
+    state.resources.readFrom(input);
+    return state;
+  }
+
+  private void applyBranch(Applied applied, LedgerEntry.Builder entry) {
+    entry.addBranchIdPrefixes(LedgerClient.getPrefix(applied.getBranchId()));
+    ResourceTable.Observer observer =
+        new ResourceTable.Observer() {
+          @Override
+          public void onViolation(String message) {
+            status.setViolationCount(status.getViolationCount() + 1);
+            if (status.getViolationsCount() < MAX_VIOLATION_MESSAGES) {
+              status.addViolations(message);
+            }
+          }
+
+          @Override
+          public void onEffect(LedgerResource resource, EffectCursor cursor) {
+            if (cursor.getOperation() == EffectCursor.EXTERNAL_COMMAND) {
+              runCommand(applied, resource.getName(), cursor, entry);
+            }
+          }
+        };
+    status.setEffectCount(status.getEffectCount() + resources.applyBranch(applied, observer));
+  }
+
+  private void runCommand(
+      Applied applied, String resource, EffectCursor cursor, LedgerEntry.Builder entry) {
+    Outage outage = outages.get(resource);
+    if (outage == null) {
+      return;
+    }
+    CommandRefusal refusal =
+        CommandRefusal.newBuilder()
+            .setDecision(applied.getDecision())
+            .setCommitTimestamp(applied.getCommitTimestamp())
+            .setResource(resource)
+            .setCommand(cursor.getText())
+            .setReason(outage.getReason())
+            .setRefusedAtUs(entry.getDeliveredAtUs())
+            .build();
+    entry.addRefusals(refusal);
+    status.setRefusedCommandCount(status.getRefusedCommandCount() + 1);
+    refusals.addLast(refusal);
+    if (refusals.size() > MAX_REFUSALS) {
+      evictedRefusalTimestamp =
+          Math.max(evictedRefusalTimestamp, refusals.removeFirst().getCommitTimestamp());
+    }
+  }
+}

@@ -1,0 +1,192 @@
+package dev.fenceline.ledger.state;
+
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.effect.EffectCursor;
+import dev.fenceline.protocol.wire.Applied;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies one group's committed effects, and checks each against the specification. It shares no
+ * logic with the replicas' state machine. An effect that fails a check is reported and skipped.
+ */
+public final class ResourceTable {
+  /** Receives the steps of {@link #applyBranch}. */
+  public interface Observer {
+    void onViolation(String message);
+
+    /** Called while {@code resource} still has its state before {@code version}. */
+    default void onNewVersion(LedgerResource resource, long version) {}
+
+    /** Called after the effect at the cursor is applied. */
+    default void onEffect(LedgerResource resource, EffectCursor cursor) {}
+  }
+
+  private final Map<String, LedgerResource> resources = new HashMap<>();
+  private final boolean isPrefixMissing;
+
+  /** The last lease holder. A branch's leases mostly have one holder, and share this string. */
+  private String lastHolder = "";
+
+  /** If {@code isPrefixMissing}, a resource may start at any version, with an unknown state. */
+  public ResourceTable(boolean isPrefixMissing) {
+    this.isPrefixMissing = isPrefixMissing;
+  }
+
+  /** Returns a resource's current state, which is empty if no branch has changed it. */
+  public LedgerResource getResource(String name) {
+    LedgerResource resource = resources.get(name);
+    return resource == null ? LedgerResource.createEmpty(name) : resource;
+  }
+
+  /** Applies the effects that have a version, and returns their number. */
+  @SuppressWarnings("ReferenceEquality")
+  public int applyBranch(Applied applied, Observer observer) {
+    CommitPosition commit = new CommitPosition(applied.getCommitTimestamp(), applied.getDecision());
+    EffectCursor cursor = new EffectCursor(applied.getPart().toByteArray());
+    int effectCount = 0;
+    while (advanceCursor(cursor, applied, observer)) {
+      long version = applied.getVersions(cursor.getIndex());
+      if (version == 0) {
+        continue;
+      }
+      LedgerResource resource =
+          resources.computeIfAbsent(cursor.getResource(), this::createResource);
+      // The identity of `commit` tells whether this call gave the resource its current version.
+      boolean isAccepted =
+          (resource.lastCommit == commit && version == resource.version)
+              || startVersion(resource, version, commit, observer);
+      if (isAccepted) {
+        String failure = applyEffect(resource, cursor);
+        if (failure == null) {
+          observer.onEffect(resource, cursor);
+          effectCount++;
+        } else {
+          observer.onViolation(describeViolation(resource, version, commit, failure));
+        }
+      }
+    }
+    return effectCount;
+  }
+
+  /** Returns a copy that another thread may read while this table changes. */
+  public ResourceTable createCopy() {
+    ResourceTable copy = new ResourceTable(isPrefixMissing);
+    resources.forEach((name, resource) -> copy.resources.put(name, resource.createCopy()));
+    return copy;
+  }
+
+  public void writeTo(DataOutput output) throws IOException {
+    output.writeInt(resources.size());
+    for (LedgerResource resource : resources.values()) {
+      output.writeUTF(resource.getName());
+      resource.writeTo(output);
+    }
+  }
+
+  public void readFrom(DataInput input) throws IOException {
+    Map<String, String> holders = new HashMap<>();
+    for (int count = input.readInt(); count > 0; count--) {
+      resources.computeIfAbsent(input.readUTF(), this::createResource).readFrom(input, holders);
+    }
+  }
+
+  private LedgerResource createResource(String name) {
+    return new LedgerResource(name, resources.size());
+  }
+
+  private static boolean advanceCursor(EffectCursor cursor, Applied applied, Observer observer) {
+    String problem;
+    try {
+      boolean hasEffect = cursor.advance();
+      if (!hasEffect || cursor.getIndex() < applied.getVersionsCount()) {
+        return hasEffect;
+      }
+      problem = "it has fewer versions than effects";
+    } catch (IllegalArgumentException exception) {
+      problem = String.valueOf(exception.getMessage());
+    }
+    observer.onViolation(
+        "malformed part of "
+            + CommitPosition.formatDecision(applied.getDecision())
+            + ": "
+            + problem);
+    return false;
+  }
+
+  private boolean startVersion(
+      LedgerResource resource, long version, CommitPosition commit, Observer observer) {
+    if (isPrefixMissing && resource.version == 0 && version > 1) {
+      resource.isPartial = true;
+    } else if (version != resource.version + 1) {
+      observer.onViolation(
+          describeViolation(resource, version, commit, "it follows version=" + resource.version));
+      if (version <= resource.version) {
+        return false;
+      }
+    }
+    if (commit.compareTo(resource.lastCommit) <= 0) {
+      String problem =
+          "commit_timestamp=%d is not after the previous version's %d in commit order"
+              .formatted(commit.timestamp(), resource.lastCommit.timestamp());
+      observer.onViolation(describeViolation(resource, version, commit, problem));
+    }
+    observer.onNewVersion(resource, version);
+    resource.version = version;
+    resource.lastCommit = commit;
+    return true;
+  }
+
+  /** Returns why the effect is infeasible, or null after it is applied. */
+  private @Nullable String applyEffect(LedgerResource resource, EffectCursor cursor) {
+    long first = cursor.getFirstOperand();
+    long second = cursor.getSecondOperand();
+    return switch (cursor.getOperation()) {
+      case EffectCursor.ACQUIRE_LEASE ->
+          resource.calendar.addLease(first, second, readHolder(cursor))
+              ? null
+              : "double booking of the window start=%d end=%d".formatted(first, second);
+      case EffectCursor.RELEASE_LEASE ->
+          resource.calendar.removeLease(first, cursor.getText()) || resource.isPartial
+              ? null
+              : "holder=%s has no lease at start=%d"
+                  .formatted(Names.quote(cursor.getText()), first);
+      case EffectCursor.POST_LEDGER_LINE -> postLine(resource, first, second);
+      case EffectCursor.EXTERNAL_COMMAND -> null;
+      default -> "expect_version has a version of its own";
+    };
+  }
+
+  private static @Nullable String postLine(LedgerResource resource, long amount, long minBalance) {
+    long sum = resource.balance + amount;
+    boolean isOverflow = ((resource.balance ^ sum) & (amount ^ sum)) < 0;
+    if (!resource.isPartial && (isOverflow || sum < minBalance)) {
+      return "amount=%d on balance=%d overflows or is below min_balance=%d"
+          .formatted(amount, resource.balance, minBalance);
+    }
+    resource.balance = sum;
+    return null;
+  }
+
+  private String readHolder(EffectCursor cursor) {
+    String holder = cursor.getText();
+    if (!holder.equals(lastHolder)) {
+      lastHolder = holder;
+    }
+    return lastHolder;
+  }
+
+  private static String describeViolation(
+      LedgerResource resource, long version, CommitPosition commit, String problem) {
+    return "resource=%s version=%d, of %s: %s"
+        .formatted(
+            Names.quote(resource.getName()),
+            version,
+            CommitPosition.formatDecision(commit.decision()),
+            problem);
+  }
+}
