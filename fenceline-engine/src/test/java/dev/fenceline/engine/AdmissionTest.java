@@ -1,0 +1,219 @@
+package dev.fenceline.engine;
+
+import static dev.fenceline.engine.TestCluster.acquireLease;
+import static dev.fenceline.engine.TestCluster.createReserve;
+import static dev.fenceline.engine.TestCluster.postLine;
+import static dev.fenceline.engine.TestCluster.releaseLease;
+import static dev.fenceline.protocol.wire.CandidateStatus.BLOCKED;
+import static dev.fenceline.protocol.wire.CandidateStatus.INFEASIBLE;
+import static dev.fenceline.protocol.wire.CandidateStatus.RESERVED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.engine.TestGroup.Reply;
+import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.Attempt;
+import dev.fenceline.protocol.wire.CandidateStatus;
+import dev.fenceline.protocol.wire.ReleaseReason;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class AdmissionTest {
+  private static final String BERTH = "T01/z1/berth";
+  private static final String ACCOUNT = "T01/z1/account";
+
+  private TestCluster cluster = new TestCluster();
+
+  @Test
+  void reservesDisjointWindowsAndBlocksOverlaps() {
+    cluster.commitRemotely(acquireLease(BERTH, 0, 10));
+    assertThat(reserveEffects(acquireLease(BERTH, 10, 20))).isEqualTo(RESERVED);
+    assertThat(reserveEffects(acquireLease(BERTH, 20, 30))).isEqualTo(RESERVED);
+    assertThat(reserveEffects(acquireLease(BERTH, 29, 31))).isEqualTo(BLOCKED);
+    assertThat(reserveEffects(acquireLease(BERTH, 9, 11))).isEqualTo(INFEASIBLE);
+  }
+
+  @Test
+  void blocksPartsThatDependOnReservedEffects() {
+    cluster.commitRemotely(acquireLease(BERTH, 0, 10));
+    reserveEffects(releaseLease(BERTH, 0), acquireLease(BERTH, 20, 30));
+    assertThat(reserveEffects(acquireLease(BERTH, 5, 6))).isEqualTo(BLOCKED);
+    assertThat(reserveEffects(releaseLease(BERTH, 0))).isEqualTo(BLOCKED);
+    assertThat(reserveEffects(releaseLease(BERTH, 20))).isEqualTo(BLOCKED);
+    assertThat(reserveEffects(new Effect.ReleaseLease(BERTH, 20, "other"))).isEqualTo(INFEASIBLE);
+  }
+
+  @Test
+  void runsEffectsOfOneBranchInOrder() {
+    cluster.commitRemotely(acquireLease(BERTH, 0, 10));
+    assertThat(reserveEffects(acquireLease(BERTH, 5, 15), releaseLease(BERTH, 0)))
+        .isEqualTo(INFEASIBLE);
+    assertThat(reserveEffects(acquireLease(BERTH, 20, 30), acquireLease(BERTH, 25, 35)))
+        .isEqualTo(INFEASIBLE);
+    assertThat(reserveEffects(releaseLease(BERTH, 0), releaseLease(BERTH, 0)))
+        .isEqualTo(INFEASIBLE);
+    assertThat(
+            reserveEffects(
+                releaseLease(BERTH, 0),
+                acquireLease(BERTH, 5, 15),
+                releaseLease(BERTH, 5),
+                acquireLease(BERTH, 0, 6)))
+        .isEqualTo(RESERVED);
+  }
+
+  @Test
+  void escrowsDebits() {
+    cluster.commitRemotely(postLine(ACCOUNT, 100));
+    assertThat(reserveEffects(postLine(ACCOUNT, -60, 0))).isEqualTo(RESERVED);
+    assertThat(reserveEffects(postLine(ACCOUNT, -40, 0))).isEqualTo(RESERVED);
+    assertThat(reserveEffects(postLine(ACCOUNT, -1, 0))).isEqualTo(BLOCKED);
+    assertThat(reserveEffects(postLine(ACCOUNT, -101, 0))).isEqualTo(INFEASIBLE);
+  }
+
+  @Test
+  void protectsReservedMinimumFromUnconditionalDebit() {
+    cluster.commitRemotely(postLine(ACCOUNT, 100));
+    reserveEffects(postLine(ACCOUNT, -60, 0));
+    assertThat(reserveEffects(postLine(ACCOUNT, -41))).isEqualTo(BLOCKED);
+    assertThat(reserveEffects(postLine(ACCOUNT, 1000))).isEqualTo(RESERVED);
+    assertThat(reserveEffects(postLine(ACCOUNT, -500, 0))).isEqualTo(BLOCKED);
+  }
+
+  @Test
+  void escrowsAgainstOverflow() {
+    cluster.commitRemotely(postLine(ACCOUNT, Long.MIN_VALUE));
+    assertThat(reserveEffects(postLine(ACCOUNT, -1))).isEqualTo(INFEASIBLE);
+    assertThat(reserveEffects(postLine(ACCOUNT, Long.MAX_VALUE), postLine(ACCOUNT, Long.MAX_VALUE)))
+        .isEqualTo(RESERVED);
+    assertThat(reserveEffects(postLine(ACCOUNT, 1))).isEqualTo(RESERVED);
+    assertThat(reserveEffects(postLine(ACCOUNT, 1))).isEqualTo(BLOCKED);
+  }
+
+  @Test
+  void countsRivalsOfOneDecisionOnce() {
+    cluster.commitRemotely(postLine(ACCOUNT, 100));
+    List<Effect> branch = List.of(postLine(ACCOUNT, -60, 0), acquireLease(BERTH, 0, 10));
+    Attempt attempt = cluster.createAttempt(cluster.createDecision(), List.of(branch, branch));
+    assertThat(cluster.reserveAttempt(1, attempt).listStatuses())
+        .containsExactly(RESERVED, RESERVED);
+    assertThat(cluster.reserveAttempt(1, cluster.createRetry(attempt)).listStatuses())
+        .containsExactly(RESERVED, RESERVED);
+    assertThat(reserveEffects(postLine(ACCOUNT, -40, 0))).isEqualTo(RESERVED);
+  }
+
+  @Test
+  void checksExpectedVersionsAgainstReservedWrites() {
+    assertThat(reserveEffects(new Effect.ExpectVersion(BERTH, 0))).isEqualTo(RESERVED);
+    assertThat(reserveEffects(new Effect.ExpectVersion(BERTH, 0))).isEqualTo(RESERVED);
+    assertThat(reserveEffects(acquireLease(BERTH, 0, 10))).isEqualTo(BLOCKED);
+    reserveEffects(postLine(ACCOUNT, 1));
+    assertThat(reserveEffects(new Effect.ExpectVersion(ACCOUNT, 0))).isEqualTo(BLOCKED);
+    assertThat(reserveEffects(new Effect.ExpectVersion(ACCOUNT, 1))).isEqualTo(BLOCKED);
+    assertThat(reserveEffects(new Effect.ExpectVersion(ACCOUNT, 2))).isEqualTo(INFEASIBLE);
+  }
+
+  @Test
+  void neverFallsToLowerRankBecauseOfReservation() {
+    reserveEffects(acquireLease(BERTH, 0, 10));
+    Attempt attempt =
+        cluster.createAttempt(
+            cluster.createDecision(),
+            List.of(List.of(acquireLease(BERTH, 0, 10)), List.of(acquireLease(BERTH, 10, 20))));
+    Reply vote = cluster.reserveAttempt(1, attempt);
+    assertThat(vote.listStatuses()).containsExactly(BLOCKED, RESERVED);
+    assertThat(cluster.commitAttempt(attempt, vote).getReleaseReason())
+        .isEqualTo(ReleaseReason.CONTENDED);
+  }
+
+  @Test
+  void keepsWindowForOldestBlockedDecision() {
+    Attempt holder = cluster.createAttempt(acquireLease(BERTH, 0, 10));
+    Attempt older = cluster.createAttempt(acquireLease(BERTH, 0, 10));
+    Attempt younger = cluster.createAttempt(acquireLease(BERTH, 0, 10));
+    cluster.reserveAttempt(1, holder);
+    Reply olderProof = cluster.reserveAttempt(1, older);
+    Reply youngerProof = cluster.reserveAttempt(1, younger);
+    cluster.cancelAttempt(holder);
+
+    assertThat(reserveEffects(acquireLease(BERTH, 5, 6))).isEqualTo(BLOCKED);
+    assertThat(reserveEffects(acquireLease(BERTH, 10, 20))).isEqualTo(RESERVED);
+    assertThat(retryAttempt(younger, youngerProof).listStatuses()).containsExactly(BLOCKED);
+    assertThat(retryAttempt(older, olderProof).listStatuses()).containsExactly(RESERVED);
+  }
+
+  @Test
+  void keepsFundsForBlockedLargeDebit() {
+    cluster.commitRemotely(postLine(ACCOUNT, 100));
+    Attempt small = cluster.createAttempt(postLine(ACCOUNT, -20, 0));
+    cluster.reserveAttempt(1, small);
+    assertThat(reserveEffects(postLine(ACCOUNT, -90, 0))).isEqualTo(BLOCKED);
+    cluster.cancelAttempt(small);
+    assertThat(reserveEffects(postLine(ACCOUNT, -11, 0))).isEqualTo(BLOCKED);
+    assertThat(reserveEffects(postLine(ACCOUNT, -10, 0))).isEqualTo(RESERVED);
+  }
+
+  @Test
+  void dropsClaimOfDeadCoordinator() {
+    Attempt holder = cluster.createAttempt(acquireLease(BERTH, 0, 10));
+    cluster.reserveAttempt(1, holder);
+    assertThat(reserveEffects(acquireLease(BERTH, 0, 10))).isEqualTo(BLOCKED);
+    cluster.cancelAttempt(holder);
+    cluster.timeMs += Setting.CLAIM_LIFETIME_MS.getDefaultValue();
+    assertThat(reserveEffects(acquireLease(BERTH, 0, 10))).isEqualTo(RESERVED);
+    assertThat(cluster.getGroup(1).store.countRows(KeySpace.CLAIM)).isZero();
+  }
+
+  @Test
+  void ignoresClaimThatBecameInfeasible() {
+    Attempt winner = cluster.createAttempt(acquireLease(BERTH, 0, 10));
+    Reply vote = cluster.reserveAttempt(1, winner);
+    assertThat(reserveEffects(acquireLease(BERTH, 5, 15))).isEqualTo(BLOCKED);
+    cluster.finalizeVerdict(1, cluster.commitAttempt(winner, vote));
+    assertThat(reserveEffects(acquireLease(BERTH, 10, 20))).isEqualTo(RESERVED);
+  }
+
+  @Test
+  void declinesAgeProofOfAnotherDecision() {
+    reserveEffects(acquireLease(BERTH, 0, 10));
+    Reply proof = cluster.reserveAttempt(1, cluster.createAttempt(acquireLease(BERTH, 0, 10)));
+    assertThat(retryAttempt(cluster.createAttempt(postLine(ACCOUNT, 1)), proof).getReleaseReason())
+        .isEqualTo(ReleaseReason.INVALID_ATTEMPT);
+  }
+
+  @Test
+  void appliesReservationQuotaPerCoordinator() {
+    cluster = new TestCluster(Map.of(Setting.RESERVATION_QUOTA_BYTES, 1024L), 1);
+    Attempt first = cluster.createAttempt(postLine(ACCOUNT, 1));
+    cluster.reserveAttempt(1, first);
+    reserveEffects(postLine(ACCOUNT, 1));
+    Attempt excess = cluster.createAttempt(postLine(ACCOUNT, 1));
+    assertThat(cluster.reserveAttempt(1, excess).getReleaseReason())
+        .isEqualTo(ReleaseReason.QUOTA_EXCEEDED);
+    assertThat(
+            cluster.reserveAttempt(1, excess.toBuilder().setCoordinator(1).build()).listStatuses())
+        .containsExactly(RESERVED);
+    cluster.cancelAttempt(first);
+    assertThat(reserveEffects(postLine(ACCOUNT, 1))).isEqualTo(RESERVED);
+  }
+
+  @Test
+  void blocksDisjointWindowsWithExclusiveReservations() {
+    cluster = new TestCluster(Map.of(Setting.EXCLUSIVE_RESERVATIONS, 1L), 1);
+    assertThat(reserveEffects(acquireLease(BERTH, 0, 10))).isEqualTo(RESERVED);
+    assertThat(reserveEffects(acquireLease(BERTH, 10, 20))).isEqualTo(BLOCKED);
+  }
+
+  private CandidateStatus reserveEffects(Effect... effects) {
+    return cluster.reserveAttempt(1, cluster.createAttempt(effects)).listStatuses().getFirst();
+  }
+
+  private Reply retryAttempt(Attempt attempt, Reply ageProof) {
+    return cluster
+        .getGroup(1)
+        .submitRequest(
+            Principal.ofCoordinator(0), createReserve(cluster.createRetry(attempt), ageProof));
+  }
+}

@@ -1,0 +1,25 @@
+package dev.fenceline.engine;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.crypto.Keyring;
+
+/** Signs with a digest of the signer and the message. */
+record FakeKeyring(Principal principal) implements Keyring {
+  @Override
+  public Principal getPrincipal() {
+    return principal;
+  }
+
+  @Override
+  public ByteString sign(Domain domain, ByteString message) {
+    return Digests.computeDigest(
+        Digests.Domain.PROOF, ByteString.copyFromUtf8(principal + domain.getTag()).concat(message));
+  }
+
+  @Override
+  public boolean verify(Principal signer, Domain domain, ByteString message, ByteString signature) {
+    return new FakeKeyring(signer).sign(domain, message).equals(signature);
+  }
+}

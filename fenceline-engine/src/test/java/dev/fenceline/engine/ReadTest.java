@@ -1,0 +1,231 @@
+package dev.fenceline.engine;
+
+import static dev.fenceline.engine.TestCluster.acquireLease;
+import static dev.fenceline.engine.TestCluster.postLine;
+import static dev.fenceline.engine.TestCluster.releaseLease;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fenceline.engine.TestGroup.Reply;
+import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.Attempt;
+import dev.fenceline.protocol.wire.EffectFailure;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.FailureReason;
+import dev.fenceline.protocol.wire.HistoryAnswer;
+import dev.fenceline.protocol.wire.HistoryQuery;
+import dev.fenceline.protocol.wire.HistoryRecord;
+import dev.fenceline.protocol.wire.LeaseRecord;
+import dev.fenceline.protocol.wire.OrderedRead;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.ResourceAnswer;
+import dev.fenceline.protocol.wire.ResourceQuery;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+
+class ReadTest {
+  private static final String HOME_BERTH = "T01/z0/berth";
+  private static final String BERTH = "T01/z1/berth";
+  private static final String CRANE = "T01/z1/crane";
+  private static final Principal COORDINATOR = Principal.ofCoordinator(0);
+
+  private final TestCluster cluster = new TestCluster();
+  private final TestGroup home = cluster.getGroup(0);
+  private final TestGroup participant = cluster.getGroup(1);
+
+  @Test
+  void hidesCommitBehindLowerProposalOnThatResourceAlone() throws RefusalException {
+    cluster.commitRemotely(acquireLease(BERTH, 0, 10), acquireLease(CRANE, 0, 7));
+    ResourceAnswer before = participant.readResource(BERTH);
+    Attempt slow = cluster.createAttempt(acquireLease(BERTH, 50, 60));
+    cluster.reserveAttempt(1, slow);
+    Attempt fast =
+        cluster.createAttempt(
+            releaseLease(BERTH, 0),
+            acquireLease(BERTH, 5, 20),
+            postLine(BERTH, 3),
+            releaseLease(CRANE, 0));
+    cluster.finalizeVerdict(1, cluster.commitAttempt(fast, cluster.reserveAttempt(1, fast)));
+    Query.Builder appliedQuery = Query.newBuilder().setAppliedEffects(fast.getDecision());
+    StateMachine.Barrier barrier =
+        participant.engine.createBarrier(COORDINATOR, appliedQuery.build());
+
+    assertThat(participant.readResource(BERTH)).isEqualTo(before);
+    assertThat(participant.appliedResults.getLast().getVersionsList())
+        .containsExactly(0L, 0L, 0L, 2L);
+    assertThat(barrier.isCleared()).isFalse();
+
+    cluster.cancelAttempt(slow);
+    assertThat(barrier.isCleared()).isTrue();
+    assertThat(participant.appliedResults.getLast().getVersionsList())
+        .containsExactly(2L, 2L, 2L, 0L);
+    Applied merged = participant.readAnswer(appliedQuery).getAppliedEffects().getApplied(0);
+    assertThat(merged.getVersionsList()).containsExactly(2L, 2L, 2L, 2L);
+    assertThat(merged.getReleasedLeaseEndsList()).containsExactly(10L, 7L);
+  }
+
+  @Test
+  void clearsBarriersWithoutWaitingForLaterReservations() throws RefusalException {
+    Attempt earlier = cluster.createAttempt(acquireLease(BERTH, 0, 10));
+    Reply verdict = cluster.commitAttempt(earlier, cluster.reserveAttempt(1, earlier));
+    StateMachine.Barrier read = participant.engine.createBarrier(COORDINATOR, createQuery(BERTH));
+    StateMachine.Barrier launch = speculateEffects(postLine(BERTH, 1)).barrier();
+    cluster.reserveAttempt(1, cluster.createAttempt(acquireLease(BERTH, 10, 20)));
+
+    assertThat(List.of(read, launch)).noneMatch(StateMachine.Barrier::isCleared);
+    assertThat(speculateEffects(postLine(CRANE, 1)).barrier().isCleared()).isTrue();
+    cluster.finalizeVerdict(1, verdict);
+    assertThat(List.of(read, launch)).allMatch(StateMachine.Barrier::isCleared);
+  }
+
+  @Test
+  void holdsReadBarrierWhileAwaitedCommitIsQueued() throws RefusalException {
+    Attempt earlier = cluster.createAttempt(acquireLease(BERTH, 0, 10));
+    Reply vote = cluster.reserveAttempt(1, earlier);
+    StateMachine.Barrier read = participant.engine.createBarrier(COORDINATOR, createQuery(BERTH));
+    Attempt later = cluster.createAttempt(acquireLease(BERTH, 10, 20));
+    cluster.reserveAttempt(1, later);
+    cluster.finalizeVerdict(1, cluster.commitAttempt(earlier, vote));
+    assertThat(read.isCleared()).isFalse();
+    cluster.cancelAttempt(later);
+    assertThat(read.isCleared()).isTrue();
+  }
+
+  @Test
+  void speculatesWithoutChangingState() throws RefusalException {
+    cluster.commitRemotely(acquireLease(BERTH, 0, 10));
+    assertThat(speculateEffects(releaseLease(BERTH, 0), acquireLease(BERTH, 5, 15)).failure())
+        .isNull();
+    assertThat(
+            speculateEffects(postLine(CRANE, 1), acquireLease(BERTH, 5, 15), postLine(CRANE, -2, 0))
+                .failure())
+        .isEqualTo(
+            EffectFailure.newBuilder()
+                .setGroup(1)
+                .setEffectIndex(1)
+                .setReason(FailureReason.LEASE_OVERLAP)
+                .build());
+  }
+
+  @Test
+  void refusesInvalidParts() {
+    byte[] valid = PartCodec.encodePart(List.of(postLine(BERTH, 1)));
+    byte[] malformedName = valid.clone();
+    malformedName[2 + BERTH.length() - 1] = (byte) 0xff;
+    byte[] foreign = PartCodec.encodePart(List.of(postLine(HOME_BERTH, 1)));
+    for (byte[] part :
+        List.of(new byte[0], Arrays.copyOf(valid, valid.length - 1), malformedName, foreign)) {
+      assertThatThrownBy(() -> participant.engine.speculate(COORDINATOR, part))
+          .isInstanceOf(RefusalException.class);
+    }
+    assertThatThrownBy(() -> participant.engine.speculate(Principal.ofCoordinator(2), valid))
+        .hasMessageContaining("no grant");
+  }
+
+  @Test
+  void boundsCacheUnderFloodOfUnknownResources() throws RefusalException {
+    Engine engine =
+        new TestCluster(Map.of(Setting.ENGINE_CACHE_BYTES, 1L << 20), 1).getGroup(1).engine;
+    for (int index = 0; index < 50_000; index++) {
+      engine.speculate(COORDINATOR, PartCodec.encodePart(List.of(postLine(BERTH + index, 1))));
+    }
+    assertThat(engine.getCacheByteCount()).isLessThan(2L << 20);
+  }
+
+  @Test
+  void authorizesReaders() throws RefusalException {
+    for (Principal reader : List.of(Principal.OPERATOR, Principal.ofConsumer(0), COORDINATOR)) {
+      assertThat(home.engine.createBarrier(reader, createQuery(HOME_BERTH)).isCleared()).isTrue();
+    }
+    for (Principal reader : List.of(Principal.ofConsumer(1), Principal.ofCoordinator(2))) {
+      assertThatThrownBy(() -> home.engine.createBarrier(reader, createQuery(HOME_BERTH)))
+          .hasMessageContaining("no grant");
+    }
+    assertThatThrownBy(() -> home.engine.createBarrier(COORDINATOR, createQuery(BERTH)))
+        .hasMessageContaining("not in group=0");
+  }
+
+  @Test
+  void pagesHistoryAcrossChunks() {
+    for (int amount = 1; amount <= 150; amount++) {
+      cluster.commitEffects(postLine(HOME_BERTH, amount), postLine("T01/z0/other", 1));
+    }
+    HistoryAnswer page = home.readHistory(HOME_BERTH, 60, 80);
+    assertThat(page.getHasMore()).isTrue();
+    assertThat(page.getRecordsList())
+        .hasSize(80)
+        .allSatisfy(
+            entry ->
+                assertThat(PartCodec.decodePart(entry.getEffects().toByteArray()))
+                    .containsExactly(postLine(HOME_BERTH, entry.getVersion())));
+    assertThat(home.readHistory(HOME_BERTH, 140, 80).getHasMore()).isFalse();
+    assertThat(home.readHistory(HOME_BERTH, -1, 80).getRecordsList()).isEmpty();
+  }
+
+  @Test
+  void answersOrderedReadAtEndOfItsBlock() {
+    Query query =
+        Query.newBuilder()
+            .setHistory(HistoryQuery.newBuilder().setResource(HOME_BERTH).setLimit(5))
+            .build();
+    Request read = Request.newBuilder().setRead(OrderedRead.newBuilder().setQuery(query)).build();
+    Request commit =
+        TestCluster.createCommit(cluster.createAttempt(postLine(HOME_BERTH, 1)), null, List.of());
+    List<Reply> replies = home.executeBlock(List.of(home.createBatch(COORDINATOR, commit, read)));
+    assertThat(replies.get(1).result().getRead().getAnswer().getHistory().getRecordsList())
+        .extracting(HistoryRecord::getBranchId)
+        .containsExactly(replies.get(0).getOutcome().getBranchId());
+    assertThat(home.submitRequest(Principal.ofCoordinator(2), read).getErrorCode())
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
+  }
+
+  @Test
+  void pagesLargeCalendarAsItGrowsAndShrinks() {
+    SplittableRandom random = new SplittableRandom(1);
+    TreeSet<Long> starts = new TreeSet<>();
+    for (int round = 0; round < 120; round++) {
+      List<Effect> effects = new ArrayList<>();
+      for (int count = 0; count < 40; count++) {
+        long start = random.nextLong(-1000, 1000) * 10;
+        Long held = starts.ceiling(round % 2 == 0 ? start : 0);
+        if (round >= 60 && count > 2 && held != null) {
+          starts.remove(held);
+          effects.add(releaseLease(HOME_BERTH, held));
+        } else if (starts.add(start)) {
+          effects.add(acquireLease(HOME_BERTH, start, start + 10));
+        }
+      }
+      assertThat(cluster.commitEffects(effects.toArray(Effect[]::new)).getKind())
+          .isEqualTo(OutcomeKind.COMMITTED);
+      long from = random.nextLong(-1000, 1000) * 10;
+      ResourceAnswer answer = home.readResource(HOME_BERTH, from + 9, Long.MAX_VALUE, 200);
+      assertThat(answer.getLeasesList())
+          .extracting(LeaseRecord::getStart)
+          .isEqualTo(starts.tailSet(from).stream().limit(200).toList());
+      assertThat(answer.getHasMoreLeases()).isEqualTo(starts.tailSet(from).size() > 200);
+    }
+    starts.forEach(start -> cluster.commitEffects(releaseLease(HOME_BERTH, start)));
+    assertThat(home.store.countRows(KeySpace.LEASE_PAGE)).isEqualTo(1);
+  }
+
+  private StateMachine.Speculation speculateEffects(Effect... effects) throws RefusalException {
+    return participant.engine.speculate(COORDINATOR, PartCodec.encodePart(List.of(effects)));
+  }
+
+  private static Query createQuery(String resource) {
+    return Query.newBuilder().setResource(ResourceQuery.newBuilder().setResource(resource)).build();
+  }
+}

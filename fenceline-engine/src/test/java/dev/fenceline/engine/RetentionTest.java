@@ -1,0 +1,198 @@
+package dev.fenceline.engine;
+
+import static dev.fenceline.engine.TestCluster.postLine;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.engine.TestGroup.Reply;
+import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.wire.Attempt;
+import dev.fenceline.protocol.wire.ConsumerAcknowledgement;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.HistoryRecord;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.ReleaseReason;
+import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.ResumePruningRequest;
+import dev.fenceline.protocol.wire.WatermarkReport;
+import dev.fenceline.protocol.wire.WatermarkRequest;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RetentionTest {
+  private static final String HOME_ACCOUNT = "T01/z0/account";
+  private static final String ACCOUNT = "T01/z1/account";
+  private static final long HOUR_MS = 3_600_000;
+
+  private final TestCluster cluster =
+      new TestCluster(
+          Map.of(Setting.RETENTION_SECONDS, 60L, Setting.CLOCK_JUMP_THRESHOLD_SECONDS, 600L), 1);
+  private final TestGroup home = cluster.getGroup(0);
+  private final TestGroup participant = cluster.getGroup(1);
+
+  @Test
+  void prunesOnlyAcknowledgedBlocksAndNeverCommitsPrunedDecision() {
+    Attempt attempt = cluster.createAttempt(postLine(HOME_ACCOUNT, 1));
+    cluster.commitAttempt(attempt);
+    advanceTime(100_000);
+    assertThat(home.engine.getPrunedSequence()).isZero();
+    assertThat(cluster.commitAttempt(attempt).getOutcome().getKind())
+        .isEqualTo(OutcomeKind.COMMITTED);
+
+    acknowledgeBlocks(home, 0);
+    assertThat(home.engine.getPrunedSequence()).isEqualTo(1);
+    assertThat(home.store.get(StateReader.createSequenceKey(StateReader.OUTBOX_SPACE, 1))).isNull();
+    assertThat(home.store.countRows(KeySpace.DECISION)).isZero();
+    Attempt retry =
+        cluster.createAttempt(attempt.getDecision(), List.of(List.of(postLine(HOME_ACCOUNT, 1))));
+    assertThat(cluster.commitAttempt(retry).getErrorCode())
+        .isEqualTo(ErrorCode.DATE_OUT_OF_RETENTION);
+    assertThat(
+            home.readAnswer(Query.newBuilder().setOutcome(attempt.getDecision()))
+                .getRefusal()
+                .getCode())
+        .isEqualTo(ErrorCode.DATE_OUT_OF_RETENTION);
+    assertThat(home.readResource(HOME_ACCOUNT).getBalance()).isEqualTo(1);
+  }
+
+  @Test
+  void waitsForEveryConsumerAndPrunesNothingWithoutOne() {
+    advanceTime(0);
+    advanceTime(100_000);
+    acknowledgeBlocks(participant, 0);
+    assertThat(participant.engine.getPrunedSequence()).isZero();
+    acknowledgeBlocks(participant, 1);
+    assertThat(participant.engine.getPrunedSequence()).isEqualTo(1);
+    assertThat(acknowledgeBlocks(cluster.getGroup(2), 0).getErrorCode())
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
+    assertThat(cluster.getGroup(2).engine.getPrunedSequence()).isZero();
+  }
+
+  @Test
+  void keepsCommitUntilParticipantHasFinalizedIt() {
+    Attempt attempt = cluster.createAttempt(postLine(ACCOUNT, 1));
+    cluster.commitAttempt(attempt, cluster.reserveAttempt(1, attempt));
+    advanceTime(100_000);
+    acknowledgeBlocks(home, 0);
+    reportWatermark();
+    assertThat(home.engine.listAwaitedWatermarks()).containsExactly(1);
+
+    cluster.finalizeVerdict(1, cluster.resolveAttempt(Principal.ofReplica(1, 0), attempt));
+    assertThat(participant.readResource(ACCOUNT).getBalance()).isEqualTo(1);
+    reportWatermark();
+    assertThat(home.engine.listAwaitedWatermarks()).isEmpty();
+    assertThat(home.store.countRows(KeySpace.DECISION)).isZero();
+  }
+
+  @Test
+  void keepsRowCountBoundedAndStartsHistoryAfterPrunedVersions() {
+    for (int second = 0; second < 600; second++) {
+      cluster.timeMs += 1000;
+      cluster.commitEffects(postLine(HOME_ACCOUNT, 1));
+      acknowledgeBlocks(home, 0);
+    }
+    assertThat(home.store.countRows(KeySpace.HISTORY)).isLessThanOrEqualTo(2);
+    assertThat(home.store.countRows(KeySpace.DECISION)).isBetween(60L, 63L);
+    assertThat(home.store.countRows(StateReader.OUTBOX_SPACE)).isBetween(118L, 124L);
+    List<HistoryRecord> records = home.readHistory(HOME_ACCOUNT, 1, 1000).getRecordsList();
+    assertThat(records).hasSizeBetween(59, 62);
+    assertThat(records.getLast().getVersion()).isEqualTo(600);
+  }
+
+  @Test
+  void refusesDistantFutureDate() {
+    DecisionKey decision = cluster.createDecision();
+    assertThat(
+            cluster
+                .abortDecision(decision.toBuilder().setDate(decision.getDate() + 90_000).build())
+                .getErrorCode())
+        .isEqualTo(ErrorCode.DATE_OUT_OF_RETENTION);
+  }
+
+  @Test
+  void pausesPruningAfterForwardJumpUntilOperatorResumes() {
+    advanceTime(0);
+    home.clockSkewMs = HOUR_MS;
+    assertThat(cluster.commitEffects(postLine(HOME_ACCOUNT, 1)).getKind())
+        .isEqualTo(OutcomeKind.COMMITTED);
+    acknowledgeBlocks(home, 0);
+    assertThat(resumePruning(Principal.ofCoordinator(0), 2).getErrorCode())
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
+    resumePruning(Principal.OPERATOR, 1);
+    assertThat(home.engine.getPruningPausedAtSequence()).isEqualTo(2);
+    assertThat(home.engine.getPrunedSequence()).isZero();
+    resumePruning(Principal.OPERATOR, 2);
+    assertThat(home.engine.getPruningPausedAtSequence()).isZero();
+    assertThat(home.engine.getPrunedSequence()).isEqualTo(1);
+  }
+
+  @Test
+  void keepsCommittingAndExpiringAcrossClockJumps() {
+    for (long skewMs : new long[] {0, HOUR_MS, -HOUR_MS}) {
+      home.clockSkewMs = skewMs;
+      assertThat(cluster.commitEffects(postLine(HOME_ACCOUNT, 1)).getKind())
+          .isEqualTo(OutcomeKind.COMMITTED);
+    }
+    assertThat(home.engine.getPruningPausedAtSequence()).isZero();
+    Attempt attempt = cluster.createAttempt(postLine(ACCOUNT, 1));
+    cluster.timeMs += 1_900;
+    Principal replica = Principal.ofReplica(1, 0);
+    assertThat(cluster.resolveAttempt(replica, attempt).result().getVerdict().hasRelease())
+        .isFalse();
+    cluster.timeMs += 100;
+    assertThat(cluster.resolveAttempt(replica, attempt).getReleaseReason())
+        .isEqualTo(ReleaseReason.EXPIRED);
+  }
+
+  @Test
+  void keepsClockRateUnderLeaderThatAlternatesBlockTimes() {
+    long toleranceMs = Setting.CLOCK_TOLERANCE_MS.getDefaultValue();
+    for (int index = 0; index < 100; index++) {
+      home.clockSkewMs = index % 2 == 0 ? toleranceMs : -toleranceMs;
+      home.executeBlock(List.of());
+    }
+    assertThat(home.engine.getGroupClockMs(cluster.timeMs))
+        .isLessThanOrEqualTo(cluster.timeMs + toleranceMs);
+  }
+
+  private void advanceTime(long durationMs) {
+    cluster.timeMs += durationMs;
+    cluster.groups.forEach(group -> group.executeBlock(List.of()));
+  }
+
+  private static Reply acknowledgeBlocks(TestGroup group, int consumer) {
+    ConsumerAcknowledgement.Builder acknowledgement =
+        ConsumerAcknowledgement.newBuilder()
+            .setSequence(group.engine.getLastReceipt().getSequence());
+    return group.submitRequest(
+        Principal.ofConsumer(consumer),
+        Request.newBuilder().setAcknowledge(acknowledgement).build());
+  }
+
+  private void reportWatermark() {
+    Principal replica = Principal.ofReplica(0, 0);
+    Reply watermark =
+        participant.submitRequest(
+            replica,
+            Request.newBuilder().setGetWatermark(WatermarkRequest.getDefaultInstance()).build());
+    home.submitRequest(
+        replica,
+        Request.newBuilder()
+            .setReportWatermark(WatermarkReport.newBuilder().setWatermark(watermark.certificate()))
+            .build());
+  }
+
+  private Reply resumePruning(Principal sender, long pausedAtSequence) {
+    return home.submitRequest(
+        sender,
+        Request.newBuilder()
+            .setResumePruning(
+                ResumePruningRequest.newBuilder().setPausedAtSequence(pausedAtSequence))
+            .build());
+  }
+}

@@ -1,0 +1,209 @@
+package dev.fenceline.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.batch.Batches;
+import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.CandidateStatus;
+import dev.fenceline.protocol.wire.CandidateVote;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.HistoryAnswer;
+import dev.fenceline.protocol.wire.HistoryQuery;
+import dev.fenceline.protocol.wire.IncludedResult;
+import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.ReleaseReason;
+import dev.fenceline.protocol.wire.ReplicaSignature;
+import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.ResourceAnswer;
+import dev.fenceline.protocol.wire.ResourceQuery;
+import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.Vote;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * One group as two replicas that must agree on every result, answer and row. The first keeps
+ * running with a large cache. The second has no cache, stores checkpoints late and is often
+ * rebuilt.
+ */
+final class TestGroup {
+  /** A result with its certificate. */
+  record Reply(Result result, Certificate certificate) {
+    Vote getVote() {
+      assertThat(result.hasVote()).as("%s", result).isTrue();
+      return result.getVote();
+    }
+
+    List<CandidateStatus> listStatuses() {
+      return getVote().getCandidatesList().stream().map(CandidateVote::getStatus).toList();
+    }
+
+    DecisionOutcome getOutcome() {
+      assertThat(result.getVerdict().hasOutcome()).as("%s", result).isTrue();
+      return result.getVerdict().getOutcome();
+    }
+
+    ReleaseReason getReleaseReason() {
+      return (result.hasVote() ? result.getVote().getDeclined() : result.getVerdict().getRelease())
+          .getReason();
+    }
+
+    ErrorCode getErrorCode() {
+      return result.getRefused().getRefusal().getCode();
+    }
+  }
+
+  final int group;
+  final Engine engine;
+  final MemoryStateReader store = new MemoryStateReader();
+  final List<Applied> appliedResults = new ArrayList<>();
+  long epoch = 1;
+  long clockSkewMs;
+
+  private final TestCluster cluster;
+  private final SplittableRandom random;
+  private final MemoryStateReader shadowStore = new MemoryStateReader();
+  private final ArrayDeque<Checkpoint> shadowCheckpoints = new ArrayDeque<>();
+  private final List<StateMachine.BlockInput> redoLog = new ArrayList<>();
+  private Engine shadow;
+
+  TestGroup(TestCluster cluster, int group, SplittableRandom random) {
+    this.cluster = cluster;
+    this.group = group;
+    this.random = random;
+    this.engine = createEngine(cluster.config, store);
+    this.shadow = createEngine(cluster.uncachedConfig, shadowStore);
+  }
+
+  Reply submitRequest(Principal sender, Request request) {
+    return executeBlock(List.of(createBatch(sender, request))).getFirst();
+  }
+
+  ParsedBatch createBatch(Principal sender, Request... requests) {
+    return ParsedBatch.parseBatch(
+        cluster.config,
+        group,
+        Batches.signBatch(new FakeKeyring(sender), group, List.of(requests)).batch());
+  }
+
+  /** Executes a block one millisecond after the last, and returns the reply to each request. */
+  List<Reply> executeBlock(List<ParsedBatch> batches) {
+    List<byte[]> parts =
+        batches.stream()
+            .flatMap(batch -> batch.listRequiredParts(group, epoch).stream())
+            .map(required -> cluster.partsByDigest.get(required.digest()))
+            .toList();
+    long sequence = engine.getLastReceipt().getSequence() + 1;
+    StateMachine.BlockInput block =
+        new StateMachine.BlockInput(
+            sequence, epoch, ++cluster.timeMs + clockSkewMs, ByteString.EMPTY, batches, parts);
+    StateMachine.BlockOutput output = engine.executeBlock(block);
+    if (output.checkpoint() != null) {
+      output.checkpoint().writeTo(store);
+      engine.onCheckpointStored(sequence);
+    }
+    executeOnShadow(block, output);
+    return createReplies(output);
+  }
+
+  Answer readAnswer(Query.Builder query) {
+    Answer answer = engine.answerQuery(query.build());
+    assertThat(shadow.answerQuery(query.build())).isEqualTo(answer);
+    return answer;
+  }
+
+  ResourceAnswer readResource(String resource) {
+    return readResource(resource, Long.MIN_VALUE, Long.MAX_VALUE, Limits.MAX_PAGE_SIZE);
+  }
+
+  ResourceAnswer readResource(String resource, long from, long to, int limit) {
+    ResourceQuery.Builder query =
+        ResourceQuery.newBuilder()
+            .setResource(resource)
+            .setFrom(from)
+            .setTo(to)
+            .setLeaseLimit(limit);
+    return readAnswer(Query.newBuilder().setResource(query)).getResource();
+  }
+
+  HistoryAnswer readHistory(String resource, long fromVersion, int limit) {
+    HistoryQuery.Builder query =
+        HistoryQuery.newBuilder().setResource(resource).setFromVersion(fromVersion).setLimit(limit);
+    return readAnswer(Query.newBuilder().setHistory(query)).getHistory();
+  }
+
+  private void executeOnShadow(StateMachine.BlockInput block, StateMachine.BlockOutput expected) {
+    StateMachine.BlockOutput output = shadow.executeBlock(block);
+    assertThat(output.results()).isEqualTo(expected.results());
+    assertThat(output.checkpoint() == null).isEqualTo(expected.checkpoint() == null);
+    redoLog.add(block);
+    if (output.checkpoint() != null) {
+      shadowCheckpoints.add(output.checkpoint());
+      redoLog.clear();
+    }
+    if (random.nextInt(4) == 0) {
+      shadowCheckpoints.forEach(checkpoint -> checkpoint.writeTo(shadowStore));
+      shadowCheckpoints.clear();
+      assertThat(shadowStore.listKeysAndValues().equals(store.listKeysAndValues()))
+          .as("the replicas' rows are equal at sequence=%s", block.sequence())
+          .isTrue();
+      shadow = createEngine(cluster.uncachedConfig, shadowStore);
+      redoLog.forEach(shadow::executeBlock);
+    } else if (!shadowCheckpoints.isEmpty() && random.nextBoolean()) {
+      Checkpoint checkpoint = shadowCheckpoints.remove();
+      checkpoint.writeTo(shadowStore);
+      shadow.onCheckpointStored(checkpoint.getSequence());
+    }
+  }
+
+  private List<Reply> createReplies(StateMachine.BlockOutput output) {
+    ByteString receipt = output.results().getReceipt();
+    CommitProof.Builder proof = CommitProof.newBuilder().addReceipts(receipt);
+    for (int index = 0; index < Quorums.QUORUM; index++) {
+      ByteString signature =
+          new FakeKeyring(Principal.ofReplica(group, index)).sign(Keyring.Domain.COMMIT, receipt);
+      proof.addSignatures(
+          ReplicaSignature.newBuilder().setReplicaIndex(index).setSignature(signature));
+    }
+    List<Reply> replies = new ArrayList<>();
+    for (int index = 0; index < output.results().getResultsCount(); index++) {
+      ByteString bytes = output.results().getResults(index);
+      Result result = KeySpace.parseRow(Result.parser(), bytes.toByteArray());
+      IncludedResult included =
+          IncludedResult.newBuilder()
+              .setResult(bytes)
+              .setIndex(index)
+              .setMerklePath(output.tree().getPath(index))
+              .build();
+      if (result.hasApplied()) {
+        appliedResults.add(result.getApplied());
+      } else {
+        replies.add(
+            new Reply(result, CertificateVerifier.createCertificate(included, proof.build())));
+      }
+    }
+    return replies;
+  }
+
+  private Engine createEngine(ClusterConfig config, StateReader reader) {
+    Keyring keyring = new FakeKeyring(Principal.ofReplica(group, 0));
+    return new Engine(config, group, new CertificateVerifier(config, keyring), reader);
+  }
+}
