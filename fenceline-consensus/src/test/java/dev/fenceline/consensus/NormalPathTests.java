@@ -1,0 +1,96 @@
+package dev.fenceline.consensus;
+
+import static dev.fenceline.consensus.EventQueue.MILLISECOND;
+import static dev.fenceline.consensus.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.protocol.config.Setting;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class NormalPathTests {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1})
+  void commitsUnderLoadWithoutLeaderChange(long allToAllVotes) {
+    TestGroup group = TestGroup.createWarm(Map.of(Setting.ALL_TO_ALL_VOTES, allToAllVotes));
+    group.runLoad(10 * SECOND, MILLISECOND);
+    group.commitRequest(20 * MILLISECOND);
+    group.waitUntilAllActive();
+    assertThat(group.getHighestEpoch()).isZero();
+  }
+
+  @Test
+  void costsFollowerOneMessageAndOneSyncPerBlockUnderLoad() {
+    TestGroup group = TestGroup.createWarm(Map.of(Setting.MIN_ROUND_INTERVAL_US, 5_000L));
+    TestReplica follower = group.getReplica(3);
+    TestReplica leader = group.getReplica(0);
+    long firstSequence = group.checker.getCommittedSequence();
+    follower.sentMessageCount = 0;
+    follower.disk.syncCount = 0;
+    follower.keyring.verificationCount = 0;
+    leader.disk.syncCount = 0;
+    leader.keyring.verificationCount = 0;
+
+    group.runLoad(2 * SECOND, MILLISECOND);
+
+    int blockCount = (int) (group.checker.getCommittedSequence() - firstSequence);
+    int checkpointCount = blockCount / 8;
+    assertThat(blockCount).isBetween(390, 405);
+    assertThat(follower.sentMessageCount).isBetween(blockCount, blockCount + 20);
+    assertThat(follower.disk.syncCount - checkpointCount).isBetween(blockCount, blockCount + 5);
+    assertThat(leader.disk.syncCount - checkpointCount).isBetween(blockCount, blockCount + 5);
+    assertThat(follower.keyring.verificationCount).isLessThanOrEqualTo(10 * blockCount);
+    assertThat(leader.keyring.verificationCount).isLessThanOrEqualTo(8 * (blockCount + 2));
+  }
+
+  @Test
+  void proposesAtOnceWhenIdleAndNeverEmptyBlocks() {
+    TestGroup group = TestGroup.createWarm(Map.of(Setting.MIN_ROUND_INTERVAL_US, 20_000L));
+    long sequence = group.checker.getCommittedSequence();
+    group.runFor(30 * SECOND);
+    assertThat(group.checker.getCommittedSequence()).isEqualTo(sequence);
+    assertThat(group.commitRequest(SECOND)).isLessThan(4 * MILLISECOND);
+  }
+
+  @Test
+  void keepsFirstLeaderWhenReplicasStartSecondsApart() {
+    TestGroup group = new TestGroup(1, Map.of());
+    for (TestReplica replica : group.replicas.reversed()) {
+      replica.start();
+      group.runFor(3 * SECOND);
+    }
+    group.commitRequest(SECOND);
+    assertThat(group.getHighestEpoch()).isZero();
+  }
+
+  @Test
+  void fetchesMissingAttachmentsFromLeader() {
+    TestGroup group = TestGroup.createWarm(Map.of());
+    group.getReplica(0).application.addRequest(-1);
+    group.waitUntil("the request commits", () -> group.checker.isCommitted(-1), 10 * MILLISECOND);
+    assertThat(group.getHighestEpoch()).isZero();
+  }
+
+  @Test
+  void ignoresTwoSlowFollowers() {
+    TestGroup group = TestGroup.createWarm(Map.of());
+    group.getReplica(1).pause();
+    group.extraDelayNanos[2] = SECOND;
+    group.runLoad(3 * SECOND, 20 * MILLISECOND);
+    assertThat(group.commitRequest(SECOND)).isLessThan(8 * MILLISECOND);
+    assertThat(group.getHighestEpoch()).isZero();
+  }
+
+  @Test
+  void settlesOnLeaderWhenRoundTripsExceedBaseTimeout() {
+    TestGroup group = TestGroup.createWarm(Map.of());
+    group.latencyNanos = 300 * MILLISECOND;
+    group.runLoad(15 * SECOND, 50 * MILLISECOND);
+    long epoch = group.getHighestEpoch();
+    group.runLoad(30 * SECOND, 50 * MILLISECOND);
+    group.commitRequest(4 * SECOND);
+    assertThat(group.getHighestEpoch()).isEqualTo(epoch);
+  }
+}

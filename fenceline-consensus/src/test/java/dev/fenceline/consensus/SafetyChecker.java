@@ -1,0 +1,137 @@
+package dev.fenceline.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.wire.Block;
+import dev.fenceline.protocol.wire.Receipt;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Checks agreement and the voting rules, from the signatures and commits of every replica. */
+final class SafetyChecker {
+  /** What one identity has signed, across restarts and lost disks. */
+  private static final class SignerHistory {
+    final Map<Rank, ByteString> prepareVotes = new HashMap<>();
+    Rank highestCommitVote = Rank.GENESIS;
+    long reportedEpoch;
+    long certifiedSequence;
+  }
+
+  final Set<Integer> faultyIndexes = new HashSet<>();
+
+  private final SignerHistory[] histories = new SignerHistory[Quorums.GROUP_SIZE];
+  private final Map<ByteString, Block> blocksByHash = new HashMap<>();
+  private final Map<ByteString, BitSet> commitVoters = new HashMap<>();
+  private final NavigableMap<Long, ByteString> committedHashes = new TreeMap<>();
+  private final Set<Long> committedRequests = new HashSet<>();
+
+  SafetyChecker() {
+    Arrays.setAll(histories, _ -> new SignerHistory());
+  }
+
+  /** Returns the highest sequence for which 5 commit votes exist, whether or not they have met. */
+  long getCommittedSequence() {
+    return committedHashes.isEmpty() ? 0 : committedHashes.lastKey();
+  }
+
+  Block getCommittedBlock(long sequence) {
+    return blocksByHash.get(committedHashes.get(sequence));
+  }
+
+  boolean isCommitted(long request) {
+    return committedRequests.contains(request);
+  }
+
+  /** Starts the record at a checkpoint from an earlier run. */
+  void adoptBase(Receipt base) {
+    blocksByHash.put(
+        base.getBlockHash(), Block.newBuilder().setSequence(base.getSequence()).build());
+    committedHashes.put(base.getSequence(), base.getBlockHash());
+  }
+
+  void onExecuted(Block block, ByteString hash) {
+    blocksByHash.put(hash, block);
+  }
+
+  void checkCommit(long sequence, ByteString hash) {
+    assertThat(hash)
+        .as("hash committed at sequence=%d", sequence)
+        .isEqualTo(committedHashes.get(sequence));
+  }
+
+  /** Checks that an active replica has executed the certified commits that it voted for. */
+  void checkActive(int index, long executedSequence) {
+    if (!faultyIndexes.contains(index) && executedSequence < histories[index].certifiedSequence) {
+      throw new AssertionError(
+          "replica %d is active at sequence=%d but voted for the commit at sequence=%d"
+              .formatted(index, executedSequence, histories[index].certifiedSequence));
+    }
+  }
+
+  void onSign(int index, Keyring.Domain domain, ByteString message) {
+    SignerHistory history = faultyIndexes.contains(index) ? new SignerHistory() : histories[index];
+    ByteBuffer buffer = message.asReadOnlyByteBuffer().slice();
+    switch (domain) {
+      case PREPARE -> {
+        Rank rank = new Rank(buffer.getLong(4), buffer.getLong(12));
+        assertThat(rank.epoch())
+            .as("vote epoch of replica %d", index)
+            .isGreaterThanOrEqualTo(history.reportedEpoch);
+        assertThat(history.prepareVotes.computeIfAbsent(rank, _ -> message))
+            .as("prepare vote of replica %d at %s", index, rank)
+            .isEqualTo(message);
+      }
+      case COMMIT -> onCommitVote(index, history, message);
+      case EPOCH_REPORT -> {
+        history.reportedEpoch = Math.max(history.reportedEpoch, buffer.getLong(4));
+        assertThat(new Rank(buffer.getLong(12), buffer.getLong(20)))
+            .as("report of replica %d", index)
+            .isGreaterThanOrEqualTo(history.highestCommitVote);
+      }
+      case SUSPECT, BATCH -> {}
+    }
+  }
+
+  private void onCommitVote(int index, SignerHistory history, ByteString message) {
+    Receipt receipt = ToyApplication.parseReceipt(message);
+    Rank rank = new Rank(receipt.getEpoch(), receipt.getSequence());
+    assertThat(rank.epoch())
+        .as("commit vote epoch of replica %d", index)
+        .isGreaterThanOrEqualTo(history.reportedEpoch);
+    history.highestCommitVote = Collections.max(List.of(history.highestCommitVote, rank));
+    BitSet voters = commitVoters.computeIfAbsent(message, _ -> new BitSet());
+    voters.set(index);
+    if (voters.cardinality() >= Quorums.QUORUM) {
+      voters.stream()
+          .mapToObj(voter -> histories[voter])
+          .forEach(
+              voter ->
+                  voter.certifiedSequence = Math.max(voter.certifiedSequence, rank.sequence()));
+      recordCommit(receipt.getBlockHash());
+    }
+  }
+
+  private void recordCommit(ByteString tipHash) {
+    for (ByteString hash = tipHash; !hash.isEmpty(); ) {
+      Block block = blocksByHash.get(hash);
+      if (committedHashes.putIfAbsent(block.getSequence(), hash) != null) {
+        checkCommit(block.getSequence(), hash);
+        return;
+      }
+      committedRequests.addAll(ToyApplication.parseRequests(block.getPayload()));
+      hash = block.getParentHash();
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package dev.fenceline.consensus;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import dev.fenceline.protocol.wire.Receipt;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** What outlives a replica's process: its log and its application's last checkpoint. */
+final class TestDisk {
+  final NavigableMap<Long, ByteString> records = new TreeMap<>();
+  long nextPosition;
+  long durablePosition;
+  boolean mayHaveLostRecords;
+  Receipt checkpoint = Receipt.getDefaultInstance();
+  int syncCount;
+
+  static TestDisk createWiped() {
+    TestDisk disk = new TestDisk();
+    disk.mayHaveLostRecords = true;
+    return disk;
+  }
+
+  TestDisk createCopy() {
+    TestDisk copy = new TestDisk();
+    copy.records.putAll(records.headMap(durablePosition));
+    copy.nextPosition = durablePosition;
+    copy.durablePosition = durablePosition;
+    copy.mayHaveLostRecords = mayHaveLostRecords;
+    copy.checkpoint = checkpoint;
+    return copy;
+  }
+
+  /** Keeps the synced records and the first {@code keptCount} unsynced ones. */
+  void losePower(long keptCount) {
+    nextPosition = Math.min(nextPosition, durablePosition + keptCount);
+    durablePosition = nextPosition;
+    records.tailMap(nextPosition).clear();
+  }
+
+  /** Returns a process's view of the log. {@code runAfterSync} delays its argument, in order. */
+  WriteAheadLog openLog(Consumer<Runnable> runAfterSync) {
+    return new WriteAheadLog() {
+      @Override
+      public void replay(Visitor visitor) {
+        records.forEach(visitor::visitRecord);
+      }
+
+      @Override
+      public boolean mayHaveLostRecords() {
+        return mayHaveLostRecords;
+      }
+
+      @Override
+      public void setMayHaveLostRecords(boolean value) {
+        mayHaveLostRecords = value;
+      }
+
+      @Override
+      public long append(MessageLite record) {
+        records.put(nextPosition, record.toByteString());
+        return nextPosition++;
+      }
+
+      @Override
+      public void sync(Runnable onDurable) {
+        syncCount++;
+        long position = nextPosition;
+        runAfterSync.accept(
+            () -> {
+              durablePosition = position;
+              onDurable.run();
+            });
+      }
+
+      @Override
+      public ByteString read(long position) {
+        return records.get(position);
+      }
+
+      @Override
+      public void discardBefore(long position) {
+        records.headMap(position).clear();
+      }
+    };
+  }
+}

@@ -1,0 +1,56 @@
+package dev.fenceline.consensus;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.wire.ReplicaSignature;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** Signatures that are digests of the signer and the statement. */
+final class TestKeyring implements Keyring {
+  private final int index;
+  private final BiConsumer<Domain, ByteString> onSign;
+  int verificationCount;
+
+  TestKeyring(int index, BiConsumer<Domain, ByteString> onSign) {
+    this.index = index;
+    this.onSign = onSign;
+  }
+
+  static ByteString computeSignature(int index, Domain domain, ByteString message) {
+    ByteString prefix = ByteString.copyFromUtf8(domain.name() + index);
+    return Digests.computeDigest(Digests.Domain.PROOF, prefix.concat(message));
+  }
+
+  static List<ReplicaSignature> signAs(Domain domain, ByteString message, int... indexes) {
+    return Arrays.stream(indexes)
+        .mapToObj(
+            index ->
+                ReplicaSignature.newBuilder()
+                    .setReplicaIndex(index)
+                    .setSignature(computeSignature(index, domain, message))
+                    .build())
+        .toList();
+  }
+
+  @Override
+  public Principal getPrincipal() {
+    return Principal.ofReplica(0, index);
+  }
+
+  @Override
+  public ByteString sign(Domain domain, ByteString message) {
+    onSign.accept(domain, message);
+    return computeSignature(index, domain, message);
+  }
+
+  @Override
+  public boolean verify(Principal signer, Domain domain, ByteString message, ByteString signature) {
+    verificationCount++;
+    return signer.isReplicaOf(0)
+        && signature.equals(computeSignature(signer.index(), domain, message));
+  }
+}

@@ -1,0 +1,217 @@
+package dev.fenceline.consensus;
+
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.ConsensusMessage;
+import dev.fenceline.protocol.wire.Frame;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** One simulated machine and the consensus process on it. Twins are two with the same index. */
+final class TestReplica implements Scheduler {
+  final TestGroup group;
+  final int index;
+  TestDisk disk = new TestDisk();
+  TestKeyring keyring;
+  ToyApplication application;
+  ConsensusNode node;
+  long wallClockOffsetMillis;
+  int sentMessageCount;
+
+  private final Map<TestReplica, Long> lastDeliveryNanos = new HashMap<>();
+  private final List<Runnable> pausedTasks = new ArrayList<>();
+  private boolean isRunning;
+  private boolean isPaused;
+  private int incarnation;
+  private long lastSyncNanos;
+
+  TestReplica(TestGroup group, int index) {
+    this.group = group;
+    this.index = index;
+  }
+
+  boolean isRunning() {
+    return isRunning;
+  }
+
+  boolean isActive() {
+    return isRunning && node.isActive();
+  }
+
+  void start() {
+    if (isRunning) {
+      return;
+    }
+    isRunning = true;
+    keyring =
+        new TestKeyring(index, (domain, message) -> group.checker.onSign(index, domain, message));
+    application = new ToyApplication(this);
+    Environment environment =
+        new Environment(group.config, keyring, this, TestConnection::new, group.random);
+    node = new ConsensusNode(environment, disk.openLog(this::runAfterSync), application);
+    node.start(disk.checkpoint);
+    application.onStatusChanged();
+    runRequestTimer();
+    notifyPeers(peer -> peer.node.onPeerConnected(index));
+  }
+
+  /** Ends the process. Its unsynced writes stay in the page cache. */
+  void kill() {
+    isRunning = false;
+    isPaused = false;
+    pausedTasks.clear();
+    incarnation++;
+    notifyPeers(peer -> peer.node.onPeerDisconnected(index));
+  }
+
+  void losePower(long keptRecordCount) {
+    kill();
+    disk.losePower(keptRecordCount);
+  }
+
+  void restartOn(TestDisk newDisk) {
+    kill();
+    disk = newDisk;
+    start();
+  }
+
+  void pause() {
+    isPaused = isRunning;
+  }
+
+  void resume() {
+    isPaused = false;
+    List<Runnable> tasks = List.copyOf(pausedTasks);
+    pausedTasks.clear();
+    tasks.forEach(Runnable::run);
+  }
+
+  /** Delivers {@code message} as if replica {@code senderIndex} had sent it. */
+  void injectMessage(int senderIndex, ConsensusMessage.Builder message) {
+    ConsensusMessage built = message.build();
+    execute(() -> node.onMessage(senderIndex, built));
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return group.events.getNowNanos();
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return 1_800_000_000_000L
+        + getMonotonicNanos() / EventQueue.MILLISECOND
+        + wallClockOffsetMillis;
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
+    boolean[] isCancelled = {!isRunning};
+    int scheduledIncarnation = incarnation;
+    Runnable guardedTask =
+        () -> {
+          if (!isCancelled[0] && incarnation == scheduledIncarnation) {
+            task.run();
+            if (node.isActive()) {
+              group.checker.checkActive(index, application.getExecutedHead().getSequence());
+            }
+          }
+        };
+    group.events.schedule(
+        delayNanos,
+        () -> {
+          if (isPaused) {
+            pausedTasks.add(guardedTask);
+          } else {
+            guardedTask.run();
+          }
+        });
+    return () -> isCancelled[0] = true;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(1_000, task);
+  }
+
+  private void runRequestTimer() {
+    application.checkRequestTimer();
+    schedule(100 * EventQueue.MILLISECOND, this::runRequestTimer);
+  }
+
+  private void runAfterSync(Runnable task) {
+    lastSyncNanos =
+        Math.max(lastSyncNanos, getMonotonicNanos() + group.drawLatencyNanos(group.syncNanos));
+    schedule(lastSyncNanos - getMonotonicNanos(), task);
+  }
+
+  private void notifyPeers(Consumer<TestReplica> notification) {
+    for (TestReplica peer : group.replicas) {
+      if (peer.index != index) {
+        peer.execute(() -> notification.accept(peer));
+      }
+    }
+  }
+
+  private void deliverMessage(TestReplica recipient, ConsensusMessage original) {
+    ConsensusMessage message = group.filter.filterMessage(index, recipient.index, original);
+    if (message != null
+        && group.isReachable(this, recipient)
+        && group.random.nextDouble() >= group.lossProbability) {
+      long delayNanos = group.drawLatencyNanos(group.latencyNanos) + group.extraDelayNanos[index];
+      long dueNanos =
+          lastDeliveryNanos.merge(recipient, getMonotonicNanos() + delayNanos, Math::max);
+      recipient.schedule(
+          dueNanos - getMonotonicNanos(), () -> recipient.node.onMessage(index, message));
+    }
+  }
+
+  private final class TestConnection implements Connection {
+    private final Principal peer;
+
+    TestConnection(Principal peer) {
+      this.peer = peer;
+    }
+
+    @Override
+    public Principal getPeer() {
+      return peer;
+    }
+
+    @Override
+    public boolean send(Frame frame) {
+      sentMessageCount++;
+      for (TestReplica recipient : group.replicas) {
+        if (recipient.index == peer.index()) {
+          deliverMessage(recipient, frame.getConsensus());
+        }
+      }
+      return isConnected();
+    }
+
+    @Override
+    public boolean isConnected() {
+      for (TestReplica replica : group.replicas) {
+        if (replica.index == peer.index() && replica.isRunning) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    @Override
+    public boolean isWritable() {
+      return isConnected();
+    }
+
+    @Override
+    public void close() {
+      throw new AssertionError("consensus must not close a peer connection");
+    }
+  }
+}
