@@ -1,0 +1,166 @@
+package dev.fenceline.client.core;
+
+import static dev.fenceline.client.core.ScriptedCluster.ID;
+import static dev.fenceline.client.core.ScriptedCluster.createFailure;
+import static dev.fenceline.client.core.ScriptedCluster.createReleased;
+import static dev.fenceline.client.core.ScriptedGroup.QUORUM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.client.Compensation;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.TimeWindow;
+import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.Attempt;
+import dev.fenceline.protocol.wire.OrderedRead;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.ReadResult;
+import dev.fenceline.protocol.wire.ReleaseReason;
+import dev.fenceline.protocol.wire.ResourceAnswer;
+import dev.fenceline.protocol.wire.Result;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class ReadTest extends ScriptedTestBase {
+  private static final int[] ALL = {0, 1, 2, 3, 4, 5, 6};
+  private static final String BERTH = "T01/g0/berth";
+
+  @Test
+  void needsFiveMatchingAnswers() {
+    var read = client.readResource(BERTH);
+    int[] fullSenders =
+        Arrays.stream(ALL)
+            .boxed()
+            .sorted(Comparator.comparing(index -> isDigestOnly(index)))
+            .mapToInt(index -> index)
+            .toArray();
+    home.answerReads(createBalance(666), fullSenders[0], fullSenders[6]);
+    home.answerReads(createBalance(7), Arrays.copyOfRange(fullSenders, 1, 5));
+    assertThat(read).isNotDone();
+    home.answerReads(createBalance(7), fullSenders[5]);
+    assertThat(getResult(read).balance()).isEqualTo(7);
+    assertThat(getResult(read).isOrdered()).isFalse();
+  }
+
+  @Test
+  void ordersTheReadOnlyAfterFiveAnswersAndChecksItsNonce() {
+    var read = client.readResource(BERTH);
+    home.answerReads(createBalance(1), 0, 1);
+    home.answerReads(createBalance(2), 2, 3);
+    cluster.scheduler.advance(100);
+    assertThat(home.takeBatches(0)).isEmpty();
+    home.answerReads(createBalance(3), 4);
+    ParsedBatch batch = home.takeBatch();
+    OrderedRead request = batch.requests().get(0).request().getRead();
+    home.reply(
+        0, home.certify(batch, createReadResult(request.toBuilder().clearNonce().build(), 1)));
+    assertThat(read).isNotDone();
+    home.reply(1, home.certify(batch, createReadResult(request, 3)));
+    assertThat(getResult(read).balance()).isEqualTo(3);
+    assertThat(getResult(read).isOrdered()).isTrue();
+  }
+
+  @Test
+  void failsWithoutAQuorum() {
+    var read = client.readResource(BERTH);
+    home.answerReads(createBalance(1), 0, 1, 2, 3);
+    cluster.scheduler.advance(10_100);
+    assertThat(getFailureCode(read)).isEqualTo(FencelineException.Code.UNAVAILABLE);
+  }
+
+  @Test
+  void findsFreeWindowsAcrossPages() {
+    var windows = client.findFreeWindows(BERTH, new TimeWindow(0, 100), Duration.ofSeconds(10));
+    home.answerReads(createLeases(true, -5, 10, 15, 30), ALL);
+
+    home.answerReads(createLeases(false, 50, 60), ALL);
+    assertThat(getResult(windows)).containsExactly(new TimeWindow(30, 50), new TimeWindow(60, 100));
+  }
+
+  @Test
+  void keepsTheCompensationIdFreeWhenTheReversalIsInfeasible() {
+    var command = new Effect.ExternalCommand(BERTH, "move");
+    byte[] part =
+        PartCodec.encodePart(
+            List.of(
+                new Effect.ReleaseLease(BERTH, 0, "old"),
+                new Effect.AcquireLease(BERTH, 5, 20, "new"),
+                command,
+                new Effect.PostLedgerLine(BERTH, -30, 0, "fee")));
+    var compensation = client.compensate(ID);
+    Answer.Builder outcome = Answer.newBuilder();
+    outcome
+        .getOutcomeBuilder()
+        .getOutcomeBuilder()
+        .setKind(OutcomeKind.COMMITTED)
+        .getBranchBuilder()
+        .addPartsBuilder();
+    home.answerReads(outcome, ALL);
+    Answer.Builder applied = Answer.newBuilder();
+    applied
+        .getAppliedEffectsBuilder()
+        .addAppliedBuilder()
+        .setPart(ByteString.copyFrom(part))
+        .addAllVersions(List.of(2L, 2L, 2L, 2L))
+        .addReleasedLeaseEnds(10);
+    home.answerReads(applied, ALL);
+    home.acknowledge(QUORUM);
+    Attempt attempt =
+        getAttempt(
+                home.answerBatch(
+                    sent ->
+                        createReleased(
+                            sent, ReleaseReason.CANDIDATES_EXHAUSTED, createFailure(0, 2))))
+            .attempt();
+
+    assertThat(attempt.getIsLast()).isFalse();
+    assertThat(attempt.getDecision()).isEqualTo(ID.toCompensationId().toKey());
+    Compensation result = getResult(compensation);
+    assertThat(result.status()).isEqualTo(Compensation.Status.INFEASIBLE);
+    assertThat(result.irreversibleCommands()).containsExactly(command);
+    assertThat(result.reversingEffects())
+        .containsExactly(
+            new Effect.PostLedgerLine(BERTH, 30, Effect.PostLedgerLine.NO_MINIMUM, "fee"),
+            new Effect.ReleaseLease(BERTH, 5, "new"),
+            new Effect.AcquireLease(BERTH, 0, 10, "old"));
+    assertThat(result.failure().orElseThrow().effectIndex()).isEqualTo(2);
+  }
+
+  private boolean isDigestOnly(int index) {
+    cluster.scheduler.advance(0);
+    return home.replicas.get(index).received.get(0).getRead().getDigestOnly();
+  }
+
+  private static Answer.Builder createBalance(long balance) {
+    return Answer.newBuilder().setResource(ResourceAnswer.newBuilder().setBalance(balance));
+  }
+
+  private static Answer.Builder createLeases(boolean hasMore, long... bounds) {
+    ResourceAnswer.Builder answer = ResourceAnswer.newBuilder().setHasMoreLeases(hasMore);
+    for (int index = 0; index < bounds.length; index += 2) {
+      answer
+          .addLeasesBuilder()
+          .setStart(bounds[index])
+          .setEnd(bounds[index + 1])
+          .setHolder("holder");
+    }
+    return Answer.newBuilder().setResource(answer);
+  }
+
+  private static Result createReadResult(OrderedRead request, long balance) {
+    return Result.newBuilder()
+        .setRead(
+            ReadResult.newBuilder()
+                .setRequestDigest(
+                    Digests.computeDigest(Digests.Domain.ORDERED_READ, request.toByteString()))
+                .setAnswer(createBalance(balance)))
+        .build();
+  }
+}
