@@ -1,0 +1,141 @@
+package dev.fenceline.examples;
+
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.BranchId;
+import dev.fenceline.client.Compensation;
+import dev.fenceline.client.Decision;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.client.Speculation;
+import dev.fenceline.client.TimeWindow;
+import dev.fenceline.protocol.effect.Effect;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Books the earliest of three berths for one vessel call, or cancels the booking. */
+public final class BerthPlanner {
+  private static final String HOME = "T01/quay-1";
+  private static final List<String> BERTHS =
+      List.of("T01/quay-1/berth-1", "T01/quay-1/berth-2", "T01/quay-2/berth-3");
+  private static final String ACCOUNT = "T01/finance/carrier-12";
+  private static final Duration STAY = Duration.ofHours(8);
+  private static final Duration HORIZON = Duration.ofDays(30);
+  private static final long FEE = 125_000;
+  private static final long CREDIT_LIMIT = 9_000_000;
+  private static final int MAX_RETRY_COUNT = 3;
+
+  private record Slot(String berth, long start) {}
+
+  private BerthPlanner() {}
+
+  public static void main(String[] arguments) {
+    boolean isCancellation = arguments.length == 3 && arguments[2].equals("--cancel");
+    if (arguments.length != 2 && !isCancellation) {
+      System.err.println("usage: berth-planner CLUSTER_DIRECTORY CALL_NAME [--cancel]");
+      System.exit(2);
+    }
+    boolean isSuccess;
+    try (FencelineClient client = FencelineClient.open(Path.of(arguments[0]), 0)) {
+      DecisionId id = client.createDecisionId(HOME, arguments[1]);
+      isSuccess = isCancellation ? cancelBooking(client, id) : bookBerth(client, id);
+    }
+    System.exit(isSuccess ? 0 : 1);
+  }
+
+  private static boolean bookBerth(FencelineClient client, DecisionId id) {
+    List<Slot> slots = findSlots(client);
+    if (slots.isEmpty()) {
+      System.out.println("No berth has a free window within " + HORIZON.toDays() + " days.");
+      return false;
+    }
+    List<Branch> branches = slots.stream().map(slot -> createBranch(slot, id.name())).toList();
+    try (Decision decision = client.launch(id, branches)) {
+      // The branches run on the replicas while the planner evaluates them.
+      List<Speculation> speculations = new ArrayList<>(decision.awaitSpeculations().join());
+      Map<BranchId, Slot> slotsByBranch = new HashMap<>();
+      for (int index = 0; index < slots.size(); index++) {
+        Speculation speculation = speculations.get(index);
+        slotsByBranch.put(speculation.branchId(), slots.get(index));
+        System.out.printf(
+            "%s: %s, %d rival holds%n",
+            formatSlot(slots.get(index)), speculation.feasibility(), speculation.rivalHoldCount());
+      }
+      speculations.sort(
+          Comparator.comparingLong(
+                  (Speculation entry) -> slotsByBranch.get(entry.branchId()).start())
+              .thenComparingInt(Speculation::rivalHoldCount));
+      List<BranchId> ranking = speculations.stream().map(Speculation::branchId).toList();
+
+      Outcome outcome = decision.commit(ranking).join();
+      // A retry is safe: it returns the first outcome if there is one.
+      for (int count = 0; count < MAX_RETRY_COUNT && outcome instanceof Outcome.Unknown; count++) {
+        outcome = decision.commit(ranking).join();
+      }
+      return reportOutcome(client, outcome, slotsByBranch);
+    }
+  }
+
+  private static List<Slot> findSlots(FencelineClient client) {
+    long arrival =
+        Instant.now().truncatedTo(ChronoUnit.DAYS).plus(1, ChronoUnit.DAYS).getEpochSecond();
+    TimeWindow horizon = new TimeWindow(arrival, arrival + HORIZON.toSeconds());
+    List<Slot> slots = new ArrayList<>();
+    for (String berth : BERTHS) {
+      client.findFreeWindows(berth, horizon, STAY).join().stream()
+          .findFirst()
+          .ifPresent(window -> slots.add(new Slot(berth, window.start())));
+    }
+    return slots;
+  }
+
+  private static Branch createBranch(Slot slot, String call) {
+    return Branch.of(
+        new Effect.AcquireLease(slot.berth(), slot.start(), slot.start() + STAY.toSeconds(), call),
+        new Effect.PostLedgerLine(ACCOUNT, -FEE, -CREDIT_LIMIT, "berth fee for " + call),
+        new Effect.ExternalCommand(slot.berth(), "prepare mooring for " + call));
+  }
+
+  private static boolean reportOutcome(
+      FencelineClient client, Outcome outcome, Map<BranchId, Slot> slotsByBranch) {
+    if (outcome instanceof Outcome.Committed committed) {
+      client.awaitApplied(committed).join();
+      Slot slot = slotsByBranch.get(committed.branchId());
+      System.out.printf(
+          "COMMITTED in epoch %d: %s; the balance is %d%n",
+          committed.epoch(),
+          slot == null ? "the booking of an earlier run" : formatSlot(slot),
+          client.readResource(ACCOUNT).join().balance());
+      return true;
+    }
+    if (outcome instanceof Outcome.Rejected rejected) {
+      System.out.println("REJECTED");
+      rejected.failures().forEach(failure -> System.out.println(failure.formatMessage()));
+    } else if (outcome instanceof Outcome.Unknown unknown) {
+      System.out.println("UNKNOWN: " + unknown.reason());
+    } else {
+      System.out.println("ABORTED");
+    }
+    return false;
+  }
+
+  private static boolean cancelBooking(FencelineClient client, DecisionId id) {
+    Compensation compensation = client.compensate(id).join();
+    System.out.println(compensation.status());
+    compensation
+        .irreversibleCommands()
+        .forEach(command -> System.out.println("not reversible: " + command.command()));
+    return compensation.status() == Compensation.Status.REVERSED;
+  }
+
+  private static String formatSlot(Slot slot) {
+    return slot.berth() + " from " + Instant.ofEpochSecond(slot.start());
+  }
+}
