@@ -141,14 +141,14 @@ final class RandomFaultTests {
     long sides = group.random.nextLong();
     if (group.random.nextBoolean()) {
       group.links =
-          (sender, recipient) -> (sides >> 7 * sender.index + recipient.index & 0x81) != 0;
+          (sender, recipient) -> ((sides >> (7 * sender.index + recipient.index)) & 0x81) != 0;
       return;
     }
     Map<TestReplica, Boolean> sideByReplica = new HashMap<>();
     for (TestReplica replica : group.replicas) {
       Boolean twinSide = sideByReplica.get(group.getReplica(replica.index));
       sideByReplica.put(
-          replica, twinSide == null ? (sides >> 2 * replica.index & 3) == 0 : !twinSide);
+          replica, twinSide == null ? ((sides >> (2 * replica.index)) & 3) == 0 : !twinSide);
     }
     group.links =
         (sender, recipient) -> sideByReplica.get(sender).equals(sideByReplica.get(recipient));
@@ -156,7 +156,7 @@ final class RandomFaultTests {
 
   /** Keeps certificates or commit votes from some replicas, which leaves blocks to be carried. */
   private static void dropMessageKind(TestGroup group) {
-    int recipients = group.random.nextInt() | group.random.nextInt();
+    int recipients = group.random.nextInt() | (1 << group.random.nextInt(Quorums.GROUP_SIZE));
     Predicate<ConsensusMessage> isDropped =
         switch (group.random.nextInt(3)) {
           case 0 -> ConsensusMessage::hasPrepareCertificate;
@@ -165,7 +165,7 @@ final class RandomFaultTests {
         };
     group.filter =
         (_, recipientIndex, message) ->
-            (recipients >> recipientIndex & 1) != 0 && isDropped.test(message) ? null : message;
+            ((recipients >> recipientIndex) & 1) != 0 && isDropped.test(message) ? null : message;
   }
 
   /** Wipes a disk, or rolls it back later, if the group then has at most 2 faulty members. */
