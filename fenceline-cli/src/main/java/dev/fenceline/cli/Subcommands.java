@@ -3,6 +3,8 @@ package dev.fenceline.cli;
 import dev.fenceline.cli.cluster.ClusterCommand;
 import dev.fenceline.cli.ledger.ExternalServiceCommand;
 import dev.fenceline.cli.ledger.LedgerCommand;
+import dev.fenceline.cli.replica.BackupCommand;
+import dev.fenceline.cli.replica.RestoreCommand;
 import dev.fenceline.cli.verify.CertificateCommand;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +23,8 @@ final class Subcommands {
     classes.add(ClusterCommand.class);
 
     // Replicas and their data.
+    classes.add(BackupCommand.class);
+    classes.add(RestoreCommand.class);
 
     // Decisions and resources.
 

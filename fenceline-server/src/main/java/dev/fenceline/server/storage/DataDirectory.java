@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.evidence.EvidenceFiles;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.channels.FileChannel;
@@ -19,6 +20,9 @@ import java.util.Set;
 
 /** A replica's data directory, locked for one process. docs/storage.md describes its layout. */
 public final class DataDirectory implements AutoCloseable {
+  public static final String LOG_DIRECTORY = "log";
+  public static final String STATE_DIRECTORY = "state";
+
   private static final String FORMAT_VERSION = "1";
   private static final String IDENTITY_FILE = "identity";
   private static final String LOCK_FILE = "lock";
@@ -65,7 +69,7 @@ public final class DataDirectory implements AutoCloseable {
     DataDirectory directory = new DataDirectory(path, clusterId, replica, lockChannel);
     try {
       directory.acquireLock();
-      directory.checkIdentity();
+      directory.loadIdentity();
       return directory;
     } catch (IOException exception) {
       directory.close();
@@ -78,15 +82,15 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   public Path getLogPath() {
-    return path.resolve("log");
+    return path.resolve(LOG_DIRECTORY);
   }
 
   public Path getStatePath() {
-    return path.resolve("state");
+    return path.resolve(STATE_DIRECTORY);
   }
 
   public Path getEvidencePath() {
-    return path.resolve("evidence");
+    return path.resolve(EvidenceFiles.DIRECTORY_NAME);
   }
 
   /** Returns whether the directory is formatted and has never held a log. */
@@ -110,41 +114,47 @@ public final class DataDirectory implements AutoCloseable {
   private void acquireLock() throws IOException {
     try {
       if (lockChannel.tryLock() == null) {
-        throw createError("is in use by another process");
+        throw createError(path, "is in use by another process");
       }
     } catch (OverlappingFileLockException exception) {
-      throw createError("is already in use by this process");
+      throw createError(path, "is already in use by this process");
     }
   }
 
-  private void checkIdentity() throws IOException {
-    Path file = path.resolve(IDENTITY_FILE);
-    if (!Files.exists(file)) {
-      if (hasData(path)) {
-        throw createError("has files but no identity file; empty it to rebuild it from peers");
-      }
+  private void loadIdentity() throws IOException {
+    if (Files.exists(path.resolve(IDENTITY_FILE))) {
+      isNew = "true".equals(checkIdentity(path, clusterId, replica).getProperty("is_new"));
+    } else if (hasData(path)) {
+      throw createError(path, "has files but no identity file; empty it to rebuild it from peers");
+    } else {
       writeIdentity(path, clusterId, replica, false);
-      return;
     }
-    Properties identity = new Properties();
-    identity.load(
-        new StringReader(Files.readString(file, StandardCharsets.ISO_8859_1).replace('\\', '?')));
-    checkField(identity, "format_version", FORMAT_VERSION);
-    checkField(identity, "cluster_id", Digests.formatHex(clusterId));
-    checkField(identity, "replica", replica.toString());
-    isNew = "true".equals(identity.getProperty("is_new"));
   }
 
-  private void checkField(Properties identity, String key, String expected) throws IOException {
+  /** Returns the identity file's fields, or throws if they are not those of {@code replica}. */
+  public static Properties checkIdentity(Path path, ByteString clusterId, Principal replica)
+      throws IOException {
+    String text = Files.readString(path.resolve(IDENTITY_FILE), StandardCharsets.ISO_8859_1);
+    Properties identity = new Properties();
+    identity.load(new StringReader(text.replace('\\', '?')));
+    checkField(path, identity, "format_version", FORMAT_VERSION);
+    checkField(path, identity, "cluster_id", Digests.formatHex(clusterId));
+    checkField(path, identity, "replica", replica.toString());
+    return identity;
+  }
+
+  private static void checkField(Path path, Properties identity, String key, String expected)
+      throws IOException {
     String actual = identity.getProperty(key, "");
     if (!actual.equals(expected)) {
       throw createError(
+          path,
           "has %s=%s in its identity file; expected %s"
               .formatted(key, Names.quote(actual), expected));
     }
   }
 
-  private IOException createError(String problem) {
+  private static IOException createError(Path path, String problem) {
     return new IOException("data directory " + path + " " + problem);
   }
 

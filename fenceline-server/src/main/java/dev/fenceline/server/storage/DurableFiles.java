@@ -32,7 +32,7 @@ public final class DurableFiles {
     renameFile(temporary, file);
   }
 
-  /** Renames a file or a directory within its parent directory. */
+  /** Renames a file or a directory within its file system. */
   public static void renameFile(Path source, Path target) throws IOException {
     Files.move(source, target, ATOMIC_MOVE);
     syncFile(getParent(target));

@@ -3,7 +3,6 @@ package dev.fenceline.server.storage.log;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.fenceline.consensus.WriteAheadLog;
-import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.server.storage.DataDirectory;
 import dev.fenceline.server.storage.StorageException;
 import dev.fenceline.server.storage.StorageThread;
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,7 +46,7 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
 
   private final Path directory;
   private final Options options;
-  private final Scheduler scheduler;
+  private final Executor scheduler;
   private final Segments segments;
   private final RecordCodec codec;
   private final StorageThread syncThread;
@@ -69,7 +69,7 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
       Path directory,
       Options options,
       LogRecovery.RecoveredLog log,
-      Scheduler scheduler,
+      Executor scheduler,
       Consumer<Throwable> onFailure) {
     this.directory = directory;
     this.options = options;
@@ -90,7 +90,7 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
    * @param onFailure receives a write failure, on any thread
    */
   public static FileLog open(
-      DataDirectory data, Options options, Scheduler scheduler, Consumer<Throwable> onFailure)
+      DataDirectory data, Options options, Executor scheduler, Consumer<Throwable> onFailure)
       throws IOException {
     Path directory = data.getLogPath();
     if (data.isNew() && !Files.exists(directory.resolve(LogManifest.FILE_NAME))) {
@@ -107,7 +107,7 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
   public void replay(Visitor visitor) {
     try {
       long endPosition =
-          LogRecovery.visitRecords(
+          codec.visitRecords(
               segments,
               startPosition,
               (position, record) -> {
@@ -275,7 +275,7 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
     try {
       segments.writeBytes(buffer.getStartPosition(), buffer.getPaddedContent());
       segments.syncRange(buffer.getStartPosition(), buffer.getEndPosition());
-      segments.getSyncMark().writePosition(buffer.getEndPosition());
+      segments.writeSyncMark(buffer.getEndPosition());
     } catch (IOException exception) {
       throw new StorageException("write log " + directory, exception);
     }

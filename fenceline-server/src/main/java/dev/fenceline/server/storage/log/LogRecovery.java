@@ -1,7 +1,5 @@
 package dev.fenceline.server.storage.log;
 
-import com.google.protobuf.ByteString;
-import dev.fenceline.consensus.WriteAheadLog;
 import dev.fenceline.server.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -48,18 +46,6 @@ final class LogRecovery {
     }
   }
 
-  /** Visits the valid records from {@code position} on, and returns the position after them. */
-  static long visitRecords(Segments segments, long position, WriteAheadLog.Visitor visitor)
-      throws IOException {
-    RecordCodec codec = new RecordCodec(segments.getManifest().salt());
-    long next = position;
-    for (ByteString payload; (payload = codec.readPayload(segments, next)) != null; ) {
-      visitor.visitRecord(next, payload);
-      next += RecordCodec.getRecordBytes(payload.size());
-    }
-    return next;
-  }
-
   private static RecoveredLog openLog(Path directory) throws IOException {
     Segments segments = new Segments(directory);
     try {
@@ -73,8 +59,8 @@ final class LogRecovery {
   private long repairTail() throws IOException {
     segments.checkSegments();
     LogManifest manifest = segments.getManifest();
-    long endPosition = visitRecords(segments, manifest.startPosition(), (_, _) -> {});
-    long syncedPosition = Math.max(manifest.startPosition(), segments.getSyncMark().readPosition());
+    long endPosition = codec.visitRecords(segments, manifest.startPosition(), (_, _) -> {});
+    long syncedPosition = Math.max(manifest.startPosition(), segments.readSyncMark());
     Map<Long, RecordCodec.Header> laterHeaders = findHeaders(endPosition);
     for (RecordCodec.Header header : laterHeaders.values()) {
       syncedPosition = Math.max(syncedPosition, header.durablePosition());
@@ -90,7 +76,7 @@ final class LogRecovery {
     }
     rewriteRange(syncedPosition, endPosition);
     segments.syncRange(syncedPosition, manifest.allocatedPosition());
-    segments.getSyncMark().writePosition(endPosition);
+    segments.writeSyncMark(endPosition);
     return endPosition;
   }
 
@@ -121,20 +107,8 @@ final class LogRecovery {
   }
 
   private static void copyValidPrefix(Path damaged, Path directory) throws IOException {
-    try (Segments source = new Segments(damaged);
-        Segments target = new Segments(directory)) {
-      RecordCodec sourceCodec = new RecordCodec(source.getManifest().salt());
-      RecordCodec targetCodec = new RecordCodec(target.getManifest().salt());
-      long startPosition = source.getManifest().startPosition();
-      long position = 0;
-      for (ByteString payload;
-          (payload = sourceCodec.readPayload(source, startPosition + position)) != null; ) {
-        ByteBuffer record = ByteBuffer.allocate(RecordCodec.getRecordBytes(payload.size()));
-        payload.copyTo(record.position(RecordCodec.HEADER_BYTES));
-        targetCodec.encodeHeader(record, 0, position, 0, payload.size());
-        target.writeBytes(position, record.clear());
-        position += record.capacity();
-      }
+    try (LogReader reader = new LogReader(damaged)) {
+      reader.copyRecords(directory);
     } catch (DamagedLogException exception) {
       LOGGER.debug("no record of {} is readable: {}", damaged, exception.getMessage());
     }

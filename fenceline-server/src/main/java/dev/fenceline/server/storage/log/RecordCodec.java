@@ -2,6 +2,7 @@ package dev.fenceline.server.storage.log;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.fenceline.consensus.WriteAheadLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
@@ -72,6 +73,17 @@ record RecordCodec(long salt) {
         source.readBytes(position + HEADER_BYTES, payload)
             && computeChecksum(payload, 0, header.payloadBytes) == header.payloadChecksum;
     return isValid ? UnsafeByteOperations.unsafeWrap(payload.rewind()) : null;
+  }
+
+  /** Visits the valid records from {@code position} on, and returns the position after them. */
+  long visitRecords(Source source, long position, WriteAheadLog.Visitor visitor)
+      throws IOException {
+    long next = position;
+    for (ByteString payload; (payload = readPayload(source, next)) != null; ) {
+      visitor.visitRecord(next, payload);
+      next += getRecordBytes(payload.size());
+    }
+    return next;
   }
 
   private long computeHeaderChecksum(ByteBuffer buffer, int offset) {

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log's bytes, stored in files of equal size. A segment is zero-filled or recycled before its
@@ -29,6 +30,11 @@ final class Segments implements RecordCodec.Source, AutoCloseable {
   private static final String SUFFIX = ".segment";
   private static final int MAX_SPARE_COUNT = 16;
   private static final int ZERO_FILL_BYTES = 64 << 10;
+
+  /** Returns a segment's file, or null if it does not exist. */
+  interface ChannelSource {
+    @Nullable FileChannel findChannel(long index) throws IOException;
+  }
 
   private final Path directory;
   private final int segmentBytes;
@@ -71,8 +77,12 @@ final class Segments implements RecordCodec.Source, AutoCloseable {
     return manifest;
   }
 
-  SyncMark getSyncMark() {
-    return syncMark;
+  long readSyncMark() throws IOException {
+    return SyncMark.readPosition(directory, manifest.salt());
+  }
+
+  void writeSyncMark(long position) throws IOException {
+    syncMark.writePosition(position);
   }
 
   /** Throws unless every segment of the manifest exists and has its full size. */
@@ -87,10 +97,18 @@ final class Segments implements RecordCodec.Source, AutoCloseable {
 
   @Override
   public boolean readBytes(long position, ByteBuffer target) throws IOException {
+    return readBytes(channels::get, segmentBytes, position, target);
+  }
+
+  /** Fills {@code target}, and returns false if a segment is missing or truncated. */
+  static boolean readBytes(ChannelSource source, int segmentBytes, long position, ByteBuffer target)
+      throws IOException {
     for (long next = position; target.hasRemaining(); ) {
-      FileChannel channel = channels.get(getIndex(next));
+      FileChannel channel = source.findChannel(next / segmentBytes);
       int count =
-          channel == null ? -1 : channel.read(sliceToSegment(target, next), next % segmentBytes);
+          channel == null
+              ? -1
+              : channel.read(sliceToSegment(target, next, segmentBytes), next % segmentBytes);
       if (count < 0) {
         return false;
       }
@@ -107,7 +125,8 @@ final class Segments implements RecordCodec.Source, AutoCloseable {
     }
     for (long next = position; source.hasRemaining(); ) {
       int count =
-          getChannel(getIndex(next)).write(sliceToSegment(source, next), next % segmentBytes);
+          getChannel(getIndex(next))
+              .write(sliceToSegment(source, next, segmentBytes), next % segmentBytes);
       source.position(source.position() + count);
       next += count;
     }
@@ -187,7 +206,7 @@ final class Segments implements RecordCodec.Source, AutoCloseable {
     }
   }
 
-  private ByteBuffer sliceToSegment(ByteBuffer buffer, long position) {
+  private static ByteBuffer sliceToSegment(ByteBuffer buffer, long position, int segmentBytes) {
     int length = Math.min(buffer.remaining(), segmentBytes - (int) (position % segmentBytes));
     return buffer.slice(buffer.position(), length);
   }
@@ -205,6 +224,10 @@ final class Segments implements RecordCodec.Source, AutoCloseable {
   }
 
   private Path getPath(long index) {
+    return getPath(directory, index);
+  }
+
+  static Path getPath(Path directory, long index) {
     return directory.resolve(HexFormat.of().toHexDigits(index) + SUFFIX);
   }
 }

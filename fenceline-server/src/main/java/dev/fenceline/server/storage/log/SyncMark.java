@@ -1,13 +1,13 @@
 package dev.fenceline.server.storage.log;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.fenceline.server.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
@@ -17,26 +17,28 @@ import java.nio.file.Path;
 final class SyncMark implements AutoCloseable {
   static final String FILE_NAME = "sync-mark";
 
+  private static final int SIZE = 16;
+
   private final FileChannel channel;
   private final long salt;
-  private final ByteBuffer content = ByteBuffer.allocateDirect(16);
+  private final ByteBuffer content = ByteBuffer.allocateDirect(SIZE);
 
   SyncMark(Path directory, long salt) throws IOException {
-    channel = FileChannel.open(directory.resolve(FILE_NAME), CREATE, READ, WRITE);
+    channel = FileChannel.open(directory.resolve(FILE_NAME), CREATE, WRITE);
     this.salt = salt;
   }
 
-  /** Returns the position, or 0 if the file is empty or invalid. */
-  long readPosition() throws IOException {
-    boolean isValid =
-        channel.read(content.clear(), 0) == content.capacity()
-            && content.getLong(8) == computeChecksum();
-    return isValid ? content.getLong(0) : 0;
+  /** Returns the position, or 0 if the file is missing or invalid. */
+  static long readPosition(Path directory, long salt) throws IOException {
+    Path file = directory.resolve(FILE_NAME);
+    ByteBuffer bytes = ByteBuffer.wrap(Files.exists(file) ? Files.readAllBytes(file) : new byte[0]);
+    boolean isValid = bytes.limit() >= SIZE && bytes.getLong(8) == computeChecksum(bytes, salt);
+    return isValid ? bytes.getLong(0) : 0;
   }
 
   void writePosition(long position) throws IOException {
     content.clear().putLong(0, position);
-    DurableFiles.writeFully(channel, content.putLong(8, computeChecksum()), 0);
+    DurableFiles.writeFully(channel, content.putLong(8, computeChecksum(content, salt)), 0);
   }
 
   @Override
@@ -44,7 +46,7 @@ final class SyncMark implements AutoCloseable {
     channel.close();
   }
 
-  private long computeChecksum() {
+  private static long computeChecksum(ByteBuffer content, long salt) {
     return salt ^ RecordCodec.computeChecksum(content, 0, Long.BYTES);
   }
 }

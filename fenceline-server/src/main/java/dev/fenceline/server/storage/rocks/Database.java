@@ -5,6 +5,7 @@ import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.server.storage.StorageException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +68,16 @@ final class Database {
   long readSequence() throws RocksDBException {
     byte[] value = rocks.get(SEQUENCE_KEY);
     return value == null ? 0 : ByteBuffer.wrap(value).getLong();
+  }
+
+  /** Throws if a live file is missing. RocksDB itself opens a blob file only on its first read. */
+  void checkFiles() throws RocksDBException {
+    for (String name : rocks.getLiveFiles(false).files) {
+      if (!Files.exists(Path.of(path + name))) {
+        throw new RocksDBException(path + name + " does not exist");
+      }
+    }
+    readSequence();
   }
 
   byte @Nullable [] get(ReadOptions source, byte[] key) {

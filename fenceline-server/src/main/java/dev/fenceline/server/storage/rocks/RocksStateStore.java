@@ -1,7 +1,6 @@
 package dev.fenceline.server.storage.rocks;
 
 import dev.fenceline.engine.state.Checkpoint;
-import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.server.storage.DataDirectory;
 import dev.fenceline.server.storage.StateStore;
 import dev.fenceline.server.storage.StorageException;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -41,7 +41,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   private final RocksOptions rocksOptions;
   private final StateDirectory directory;
   private final FileStore volume;
-  private final Scheduler scheduler;
+  private final Executor scheduler;
   private final StorageThread checkpointThread;
   private final StorageThread backgroundThread;
   private final Set<RocksView> openViews = ConcurrentHashMap.newKeySet();
@@ -49,12 +49,13 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   private final Semaphore checkpointPermits = new Semaphore(MAX_PENDING_CHECKPOINTS);
   private volatile Database database;
   private volatile long durableSequence;
+  private volatile long writtenSequence;
   private long lastFlushNanos = System.nanoTime();
   private long freeSpaceDeadlineNanos = System.nanoTime();
   private boolean isNearlyFull;
 
   private RocksStateStore(
-      DataDirectory data, Options options, Scheduler scheduler, Consumer<Throwable> onFailure)
+      DataDirectory data, Options options, Executor scheduler, Consumer<Throwable> onFailure)
       throws IOException, RocksDBException {
     this.options = options;
     this.scheduler = scheduler;
@@ -63,6 +64,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     directory = new StateDirectory(data.getStatePath(), rocksOptions);
     database = directory.openDatabase();
     durableSequence = database.readSequence();
+    writtenSequence = durableSequence;
     Consumer<Throwable> onCheckpointFailure =
         failure -> {
           // Unblocks storeCheckpoint, whose later checkpoints the failed thread skips.
@@ -79,7 +81,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
    * @param onFailure receives a failure of background work, on any thread
    */
   public static RocksStateStore open(
-      DataDirectory data, Options options, Scheduler scheduler, Consumer<Throwable> onFailure)
+      DataDirectory data, Options options, Executor scheduler, Consumer<Throwable> onFailure)
       throws IOException {
     RocksOptions.loadLibrary(data.getPath());
     try {
@@ -115,13 +117,20 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
           View view = new RocksView(database, backgroundThread, openViews);
           scheduler.execute(() -> onStored.accept(view));
           checkpointPermits.release();
-          flushIfDue(checkpoint.getSequence());
+          writtenSequence = checkpoint.getSequence();
+          flushIfDue();
         });
   }
 
   @Override
   public void awaitCheckpoints() {
     checkpointThread.awaitTasks();
+  }
+
+  /** Blocks until every checkpoint passed so far is durable. */
+  public void flushCheckpoints() {
+    checkpointThread.execute(this::flushDatabase);
+    awaitCheckpoints();
   }
 
   @Override
@@ -152,6 +161,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     }
     backgroundThread.execute(database::discardDatabase);
     database = installed;
+    writtenSequence = sequence;
     durableSequence = sequence;
   }
 
@@ -199,12 +209,16 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     rocksOptions.close();
   }
 
-  private void flushIfDue(long sequence) {
+  private void flushIfDue() {
     long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastFlushNanos);
     if (database.isFlushDue() || elapsedMs >= options.flushIntervalMs) {
-      database.flushRows();
-      durableSequence = sequence;
-      lastFlushNanos = System.nanoTime();
+      flushDatabase();
     }
+  }
+
+  private void flushDatabase() {
+    database.flushRows();
+    durableSequence = writtenSequence;
+    lastFlushNanos = System.nanoTime();
   }
 }

@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
  */
 final class StateDirectory {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateDirectory.class);
-  private static final String CURRENT_FILE = "current";
-  private static final String DAMAGE_FILE = "damaged";
+  static final String CURRENT_FILE = "current";
+  static final String DAMAGE_FILE = "damaged";
   private static final String GENERATION_PREFIX = "generation-";
 
   private final Path path;
@@ -89,7 +89,7 @@ final class StateDirectory {
     lastGeneration = Long.parseLong(name.substring(GENERATION_PREFIX.length()));
     Database database = new Database(databasePath, options, false);
     try {
-      database.readSequence();
+      database.checkFiles();
     } catch (RocksDBException exception) {
       database.releaseReference();
       throw exception;

@@ -1,0 +1,99 @@
+package dev.fenceline.cli.replica;
+
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.server.storage.DurableFiles;
+import dev.fenceline.server.storage.backup.BackupManifest;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/**
+ * The options and checks for restarting a whole group from a backup. The group resumes in an epoch
+ * that is the Unix time in milliseconds. Epochs advance more slowly than that, so it is above every
+ * epoch in which a replica may have cast a vote that the backup lacks.
+ */
+final class GroupRestart {
+  private static final Duration MAX_EPOCH_AGE = Duration.ofHours(1);
+  private static final Duration CLOCK_TOLERANCE = Duration.ofMinutes(1);
+  private static final int CONNECT_TIMEOUT_MS = 1_000;
+
+  @Option(
+      names = "--restart-group",
+      required = true,
+      description = "Let the restored replicas vote, in an epoch that the group has never used.")
+  boolean isRequested;
+
+  @Option(
+      names = "--accept-loss-after",
+      paramLabel = "SEQUENCE",
+      description =
+          "The backup's certified_sequence. It confirms that any later commit is lost, and that"
+              + " its certificate becomes evidence of a fork.")
+  @Nullable Long acceptedSequence;
+
+  @Option(
+      names = "--epoch",
+      paramLabel = "N",
+      description = "The epoch that the restore on the group's first host printed.")
+  @Nullable Long requestedEpoch;
+
+  /** Checks the restart, and durably records its epoch so that {@code replicas} never reuse it. */
+  long claimEpoch(ClusterDirectory directory, BackupManifest backup, List<Principal> replicas)
+      throws IOException {
+    if (!Objects.equals(acceptedSequence, backup.certifiedSequence())) {
+      throw new IOException(
+          "the backup of %s ends at sequence %d, and a restart loses every later commit; confirm that with --accept-loss-after %d"
+              .formatted(
+                  backup.createdAt(), backup.certifiedSequence(), backup.certifiedSequence()));
+    }
+    checkGroupIsStopped(directory.getConfig(), backup.group());
+    long nowMs = System.currentTimeMillis();
+    long epoch = Objects.requireNonNullElse(requestedEpoch, nowMs);
+    if (epoch <= backup.epoch()
+        || epoch < nowMs - MAX_EPOCH_AGE.toMillis()
+        || epoch > nowMs + CLOCK_TOLERANCE.toMillis()) {
+      throw new IOException(
+          "epoch=%d is not a Unix time in milliseconds of the last hour, above the backup's epoch=%d"
+              .formatted(epoch, backup.epoch()));
+    }
+    for (Principal replica : replicas) {
+      Path file = directory.getDataRoot().resolve(replica + ".restart-epoch");
+      if (Files.exists(file) && Long.parseLong(Files.readString(file).strip()) >= epoch) {
+        throw new IOException(
+            "%s was already restored with epoch=%d or later; restore all 7 replicas again with a new epoch"
+                .formatted(replica, epoch));
+      }
+      DurableFiles.replaceFile(file, Long.toString(epoch).getBytes(StandardCharsets.UTF_8));
+    }
+    return epoch;
+  }
+
+  private static void checkGroupIsStopped(ClusterConfig config, int group) throws IOException {
+    for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
+      Principal replica = Principal.ofReplica(group, index);
+      if (isListening(config.getMember(replica))) {
+        throw new IOException(replica + " is running; stop all 7 replicas before --restart-group");
+      }
+    }
+  }
+
+  private static boolean isListening(ClusterConfig.Member member) {
+    try (Socket socket = new Socket()) {
+      socket.connect(new InetSocketAddress(member.host(), member.port()), CONNECT_TIMEOUT_MS);
+      return true;
+    } catch (IOException exception) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package dev.fenceline.cli.replica;
+
+import dev.fenceline.cli.DirectoryOption;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.server.storage.DataDirectory;
+import dev.fenceline.server.storage.backup.BackupManifest;
+import dev.fenceline.server.storage.backup.Backups;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Restores replicas from a backup. */
+@Command(
+    name = "restore",
+    description = {
+      "Fill empty data directories from a backup.",
+      "A restored replica votes only after it has rejoined through 5 intact peers. A group that"
+          + " no longer has 5 needs --restart-group on all 7 replicas."
+    })
+public final class RestoreCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+  @Mixin DirectoryOption directoryOption;
+  @Mixin LocalReplicasOption replicasOption;
+
+  @Option(names = "--input", required = true, paramLabel = "PATH", description = "The backup.")
+  Path input;
+
+  @ArgGroup(exclusive = false)
+  @Nullable GroupRestart restart;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterDirectory directory = directoryOption.open();
+    List<Principal> replicas = replicasOption.listReplicas(directory);
+    BackupManifest backup = BackupManifest.readManifest(input, directory.getConfig().clusterId());
+    if (backup.group() != replicasOption.group) {
+      throw new IOException(
+          "backup %s has group=%d; expected %d"
+              .formatted(input, backup.group(), replicasOption.group));
+    }
+    for (Principal replica : replicas) {
+      try (DataDirectory data = openData(directory, replica)) {
+        Backups.checkEmpty(data);
+      }
+    }
+    OptionalLong epoch =
+        restart == null
+            ? OptionalLong.empty()
+            : OptionalLong.of(restart.claimEpoch(directory, backup, replicas));
+    for (Principal replica : replicas) {
+      try (DataDirectory data = openData(directory, replica)) {
+        Backups.restoreBackup(input, backup, data, epoch);
+      }
+      spec.commandLine()
+          .getOut()
+          .printf("Restored %s to certified_sequence=%d%n", replica, backup.certifiedSequence());
+    }
+    if (epoch.isPresent() && replicas.size() < Quorums.GROUP_SIZE) {
+      spec.commandLine()
+          .getOut()
+          .printf("Restore the group's other replicas with --epoch %d%n", epoch.getAsLong());
+    }
+    return 0;
+  }
+
+  private static DataDirectory openData(ClusterDirectory directory, Principal replica)
+      throws IOException {
+    return DataDirectory.open(
+        directory.getDataDirectory(replica), directory.getConfig().clusterId(), replica);
+  }
+}

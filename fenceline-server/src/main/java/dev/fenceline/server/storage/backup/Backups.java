@@ -1,0 +1,177 @@
+package dev.fenceline.server.storage.backup;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.wire.EpochProof;
+import dev.fenceline.protocol.wire.LogRecord;
+import dev.fenceline.protocol.wire.VotingRecord;
+import dev.fenceline.server.storage.DataDirectory;
+import dev.fenceline.server.storage.DurableFiles;
+import dev.fenceline.server.storage.log.FileLog;
+import dev.fenceline.server.storage.log.LogReader;
+import dev.fenceline.server.storage.rocks.StateFiles;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Copies a replica's state and log to a backup, and back. A backup has no identity file, so no
+ * replica starts on it, and its log is marked as having lost records, so no replica votes from it.
+ */
+public final class Backups {
+  private static final int MAX_CAPTURE_ATTEMPTS = 20;
+  private static final String STAGING_DIRECTORY = "staging";
+
+  private Backups() {}
+
+  /** Writes a backup of a running or stopped replica to {@code output}, which must be empty. */
+  public static BackupManifest createBackup(
+      Path dataPath, ByteString clusterId, Principal replica, Path output) throws IOException {
+    DataDirectory.checkIdentity(dataPath, clusterId, replica);
+    DurableFiles.createDirectories(output);
+    if (!DurableFiles.listFiles(output).isEmpty()) {
+      throw new IOException("the backup directory " + output + " is not empty");
+    }
+    Path staging = Files.createTempDirectory(dataPath, STAGING_DIRECTORY);
+    try {
+      captureReplica(dataPath, staging);
+      LogSummary log = LogSummary.readSummary(staging.resolve(DataDirectory.LOG_DIRECTORY));
+      BackupManifest manifest =
+          new BackupManifest(
+              BackupManifest.FORMAT_VERSION,
+              Digests.formatHex(clusterId),
+              replica.group(),
+              replica.index(),
+              Instant.now().toString(),
+              log.epoch(),
+              log.certifiedEpoch(),
+              log.certifiedSequence(),
+              copyData(staging, output));
+      manifest.writeManifest(output);
+      return manifest;
+    } finally {
+      DurableFiles.deleteRecursively(staging);
+    }
+  }
+
+  /**
+   * Fills a data directory that holds neither a log nor a state.
+   *
+   * @param restartEpoch if empty, the replica does not vote until it has rejoined through intact
+   *     peers. Otherwise it votes from this epoch on, which must exceed every epoch ever used.
+   */
+  public static void restoreBackup(
+      Path input, BackupManifest manifest, DataDirectory data, OptionalLong restartEpoch)
+      throws IOException {
+    checkEmpty(data);
+    data.markUsed();
+    Path staging = data.getPath().resolve(STAGING_DIRECTORY);
+    DurableFiles.deleteRecursively(staging);
+    try {
+      checkDigests(input, manifest.files(), copyData(input, staging));
+      Files.move(staging.resolve(DataDirectory.STATE_DIRECTORY), data.getStatePath());
+      DurableFiles.renameFile(staging.resolve(DataDirectory.LOG_DIRECTORY), data.getLogPath());
+    } finally {
+      DurableFiles.deleteRecursively(staging);
+    }
+    if (restartEpoch.isPresent()) {
+      enterEpoch(data, restartEpoch.getAsLong());
+    }
+  }
+
+  /** Throws if a restore would replace data. */
+  public static void checkEmpty(DataDirectory data) throws IOException {
+    if (Files.exists(data.getLogPath()) || Files.exists(data.getStatePath())) {
+      throw new IOException(
+          "data directory " + data.getPath() + " holds data; move it away before a restore");
+    }
+  }
+
+  /** The log's start is fixed before the state and its end after, so the log covers the state. */
+  private static void captureReplica(Path dataPath, Path staging) throws IOException {
+    for (int attempt = 0; attempt < MAX_CAPTURE_ATTEMPTS; attempt++) {
+      try (LogReader log = new LogReader(dataPath.resolve(DataDirectory.LOG_DIRECTORY))) {
+        if (StateFiles.linkState(
+                dataPath.resolve(DataDirectory.STATE_DIRECTORY),
+                staging.resolve(DataDirectory.STATE_DIRECTORY))
+            && log.copyRecords(staging.resolve(DataDirectory.LOG_DIRECTORY))) {
+          return;
+        }
+      }
+    }
+    throw new IOException(
+        "data directory %s is damaged, or changed during each of %d attempts to capture it"
+            .formatted(dataPath, MAX_CAPTURE_ATTEMPTS));
+  }
+
+  private static void enterEpoch(DataDirectory data, long epoch) throws IOException {
+    FileLog.Options options = new FileLog.Options(FileLog.DEFAULT_SEGMENT_BYTES, 0);
+    // Clearing the marker waits for the record and throws on failure, so no callback is needed.
+    try (FileLog log = FileLog.open(data, options, _ -> {}, _ -> {})) {
+      log.append(
+          LogRecord.newBuilder()
+              .setVoting(
+                  VotingRecord.newBuilder().setEpochProof(EpochProof.newBuilder().setEpoch(epoch)))
+              .build());
+      log.setMayHaveLostRecords(false);
+    }
+  }
+
+  private static void checkDigests(
+      Path input, Map<String, String> expected, Map<String, String> actual) throws IOException {
+    Set<String> names = new TreeSet<>(expected.keySet());
+    names.addAll(actual.keySet());
+    for (String name : names) {
+      if (!Objects.equals(expected.get(name), actual.get(name))) {
+        throw new IOException(
+            "backup %s is damaged: %s is missing, unlisted or altered".formatted(input, name));
+      }
+    }
+  }
+
+  /** Durably copies the log and the state, and returns each file's digest by relative path. */
+  private static Map<String, String> copyData(Path source, Path target) throws IOException {
+    Map<String, String> digests = new TreeMap<>();
+    copyTree(source, target, DataDirectory.LOG_DIRECTORY, digests);
+    copyTree(source, target, DataDirectory.STATE_DIRECTORY, digests);
+    return digests;
+  }
+
+  private static void copyTree(Path source, Path target, String name, Map<String, String> digests)
+      throws IOException {
+    if (Files.isDirectory(source.resolve(name))) {
+      DurableFiles.createDirectories(target.resolve(name));
+      for (Path child : DurableFiles.listFiles(source.resolve(name))) {
+        copyTree(source, target, name + "/" + child.getFileName(), digests);
+      }
+    } else {
+      digests.put(name, copyFile(source.resolve(name), target.resolve(name)));
+    }
+    DurableFiles.syncFile(target.resolve(name));
+  }
+
+  private static String copyFile(Path source, Path target) throws IOException {
+    try (DigestInputStream input =
+            new DigestInputStream(
+                Files.newInputStream(source), MessageDigest.getInstance("SHA-256"));
+        OutputStream output = Files.newOutputStream(target)) {
+      input.transferTo(output);
+      return HexFormat.of().formatHex(input.getMessageDigest().digest());
+    } catch (NoSuchAlgorithmException exception) {
+      throw new IllegalStateException(exception);
+    }
+  }
+}

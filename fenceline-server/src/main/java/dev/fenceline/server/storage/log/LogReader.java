@@ -1,0 +1,90 @@
+package dev.fenceline.server.storage.log;
+
+import static java.nio.file.StandardOpenOption.READ;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.consensus.WriteAheadLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a log without changing it. The log may be damaged, or in use by another process. */
+public final class LogReader implements AutoCloseable {
+  private final Path directory;
+  private final LogManifest manifest;
+  private final long syncedPosition;
+  private long openIndex = -1;
+  private @Nullable FileChannel openChannel;
+
+  /** Fixes the first record to read, and the last one that must be readable. */
+  public LogReader(Path directory) throws IOException {
+    this.directory = directory;
+    manifest = LogManifest.readManifest(directory);
+    syncedPosition = SyncMark.readPosition(directory, manifest.salt());
+  }
+
+  /** Visits the valid records, and returns whether they include all that are known as synced. */
+  public boolean visitRecords(WriteAheadLog.Visitor visitor) throws IOException {
+    RecordCodec codec = new RecordCodec(manifest.salt());
+    return codec.visitRecords(this::readBytes, manifest.startPosition(), visitor) >= syncedPosition;
+  }
+
+  /**
+   * Copies the valid records to a new, durable log that is marked as having lost records. Returns
+   * what {@link #visitRecords} does.
+   */
+  public boolean copyRecords(Path targetDirectory) throws IOException {
+    Segments.createLog(targetDirectory, manifest.segmentBytes(), true);
+    try (Segments target = new Segments(targetDirectory)) {
+      RecordCodec codec = new RecordCodec(target.getManifest().salt());
+      boolean isComplete =
+          visitRecords(
+              (position, payload) ->
+                  writeRecord(target, codec, position - manifest.startPosition(), payload));
+      target.syncRange(0, target.getManifest().allocatedPosition());
+      return isComplete;
+    } catch (UncheckedIOException exception) {
+      throw exception.getCause();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (openChannel != null) {
+      openChannel.close();
+    }
+  }
+
+  private static void writeRecord(
+      Segments target, RecordCodec codec, long position, ByteString payload) {
+    ByteBuffer record = ByteBuffer.allocate(RecordCodec.getRecordBytes(payload.size()));
+    payload.copyTo(record.position(RecordCodec.HEADER_BYTES));
+    codec.encodeHeader(record, 0, position, position, payload.size());
+    try {
+      target.writeBytes(position, record.clear());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private boolean readBytes(long position, ByteBuffer target) throws IOException {
+    return Segments.readBytes(this::openSegment, manifest.segmentBytes(), position, target);
+  }
+
+  private @Nullable FileChannel openSegment(long index) throws IOException {
+    if (index != openIndex) {
+      close();
+      openIndex = index;
+      try {
+        openChannel = FileChannel.open(Segments.getPath(directory, index), READ);
+      } catch (NoSuchFileException exception) {
+        openChannel = null;
+      }
+    }
+    return openChannel;
+  }
+}

@@ -1,0 +1,226 @@
+package dev.fenceline.server.snapshot;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.Network;
+import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.BlockResults;
+import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.SnapshotMessage;
+import dev.fenceline.server.storage.MemoryStateStore;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Seven {@link SnapshotTransfer}s on simulated time. Replica 0 is the recipient. */
+final class SnapshotGroup implements Scheduler {
+  static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final ByteString CLUSTER_ID = ByteString.copyFromUtf8("cluster");
+
+  /** Returns the message to deliver, or null to drop it. */
+  interface Filter {
+    @Nullable SnapshotMessage filterMessage(int sender, int recipient, SnapshotMessage message);
+  }
+
+  private record Event(long timeNanos, long order) {}
+
+  final List<MemoryStateStore> stores = new ArrayList<>();
+  final List<SnapshotTransfer> transfers = new ArrayList<>();
+  final List<Long> installedSequences = new ArrayList<>();
+  final Random random;
+  Filter filter = (_, _, message) -> message;
+  boolean isWritable = true;
+  long sequence;
+
+  private final ClusterConfig config =
+      new ClusterConfig(
+          CLUSTER_ID, "", 1, Map.of(), Map.of(), Map.of(Setting.SNAPSHOT_CHUNK_BYTES, 256L));
+  private final TreeMap<Event, Runnable> events =
+      new TreeMap<>(Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::order));
+  private long nowNanos;
+  private long eventCount;
+
+  SnapshotGroup(long seed) {
+    random = new Random(seed);
+    for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
+      stores.add(new MemoryStateStore(this, random));
+      transfers.add(createTransfer(index));
+    }
+  }
+
+  SnapshotTransfer createTransfer(int index) {
+    Network network = peer -> new Link(index, peer);
+    return new SnapshotTransfer(
+        new Environment(config, new DigestKeyring(index), this, network, random),
+        stores.get(index),
+        installedSequences::add);
+  }
+
+  /** Stores the next checkpoint on replicas 1 to 6: random rows, one block and its proof. */
+  void storeCheckpoint(int rowCount) {
+    long stored = ++sequence;
+    Checkpoint checkpoint = new Checkpoint(stored);
+    for (int row = 0; row < rowCount; row++) {
+      byte[] key = StateReader.createSequenceKey((byte) random.nextInt(0xf0), random.nextLong());
+      byte[] value = new byte[random.nextInt(100)];
+      random.nextBytes(value);
+      checkpoint.addChange(writer -> writer.put(key, value));
+    }
+    CommitProof proof = createProof(stored, 0);
+    byte[] block = BlockResults.newBuilder().setReceipt(proof.getReceipts(0)).build().toByteArray();
+    checkpoint.addChange(
+        writer -> {
+          writer.put(StateReader.createSequenceKey(StateReader.OUTBOX_SPACE, stored), block);
+          writer.put(
+              StateReader.createSequenceKey(StateReader.PROOF_SPACE, stored), proof.toByteArray());
+        });
+    for (int index = 1; index < Quorums.GROUP_SIZE; index++) {
+      SnapshotTransfer transfer = transfers.get(index);
+      stores
+          .get(index)
+          .storeCheckpoint(checkpoint, view -> transfer.onCheckpointStored(stored, view));
+    }
+  }
+
+  static CommitProof createProof(long sequence, int group) {
+    ByteString receipt =
+        Receipt.newBuilder()
+            .setClusterId(CLUSTER_ID)
+            .setGroup(group)
+            .setSequence(sequence)
+            .build()
+            .toByteString();
+    CommitProof.Builder proof = CommitProof.newBuilder().addReceipts(receipt);
+    for (int index = 0; index < Quorums.QUORUM; index++) {
+      proof
+          .addSignaturesBuilder()
+          .setReplicaIndex(index)
+          .setSignature(new DigestKeyring(index).sign(Keyring.Domain.COMMIT, receipt));
+    }
+    return proof.build();
+  }
+
+  List<ByteString> listRows(int index) {
+    List<ByteString> rows = new ArrayList<>();
+    stores
+        .get(index)
+        .scan(
+            new byte[] {0},
+            new byte[] {-1, 1},
+            (key, value) -> rows.add(ByteString.copyFrom(key).concat(ByteString.copyFrom(value))));
+    return rows;
+  }
+
+  /** Runs until {@code condition} holds or {@code durationNanos} have passed. */
+  void runUntil(BooleanSupplier condition, long durationNanos) {
+    long deadlineNanos = nowNanos + durationNanos;
+    schedule(durationNanos, () -> {});
+    while (!condition.getAsBoolean() && nowNanos < deadlineNanos) {
+      Map.Entry<Event, Runnable> next = events.pollFirstEntry();
+      nowNanos = next.getKey().timeNanos;
+      next.getValue().run();
+    }
+  }
+
+  void runSeconds(int secondCount) {
+    runUntil(() -> false, secondCount * SECOND_NANOS);
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return nowNanos;
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(nowNanos);
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
+    Event event = new Event(nowNanos + delayNanos, eventCount++);
+    events.put(event, task);
+    return () -> events.remove(event);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(0, task);
+  }
+
+  private record DigestKeyring(int index) implements Keyring {
+    @Override
+    public Principal getPrincipal() {
+      return Principal.ofReplica(0, index);
+    }
+
+    @Override
+    public ByteString sign(Domain domain, ByteString message) {
+      return Digests.computeDigest(
+          Digests.Domain.PROOF, message.concat(ByteString.copyFromUtf8("" + index)));
+    }
+
+    @Override
+    public boolean verify(
+        Principal signer, Domain domain, ByteString message, ByteString signature) {
+      return new DigestKeyring(signer.index()).sign(domain, message).equals(signature);
+    }
+  }
+
+  private final class Link implements Connection {
+    private final int sender;
+    private final Principal peer;
+
+    Link(int sender, Principal peer) {
+      this.sender = sender;
+      this.peer = peer;
+    }
+
+    @Override
+    public Principal getPeer() {
+      return peer;
+    }
+
+    @Override
+    public boolean send(Frame frame) {
+      SnapshotMessage message = filter.filterMessage(sender, peer.index(), frame.getSnapshot());
+      if (message != null) {
+        schedule(
+            random.nextLong(2_000_000),
+            () -> transfers.get(peer.index()).onMessage(sender, message));
+      }
+      return true;
+    }
+
+    @Override
+    public boolean isConnected() {
+      return true;
+    }
+
+    @Override
+    public boolean isWritable() {
+      return isWritable;
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,245 @@
+package dev.fenceline.server.snapshot;
+
+import static dev.fenceline.server.snapshot.SnapshotGroup.SECOND_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.SnapshotChunk;
+import dev.fenceline.protocol.wire.SnapshotManifest;
+import dev.fenceline.protocol.wire.SnapshotMessage;
+import dev.fenceline.protocol.wire.SnapshotRows;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class SnapshotTransferTest {
+  private static final ByteString JUNK = ByteString.copyFromUtf8("junk");
+
+  enum Lie {
+    SILENCE,
+    HUGE_OFFER,
+    FALSE_MANIFEST,
+    ALTERED_ROWS,
+    WITHHELD_CHUNKS,
+    WITHHELD_PROOFS,
+    HIDDEN_PROOFS,
+    INFLATED_PROOF_COUNTS,
+    FORGED_PROOFS,
+    OTHER_GROUPS_PROOFS
+  }
+
+  private SnapshotGroup group = createGroup(0);
+
+  @Test
+  void installsEveryRowAndProofOfAStateWithSeveralManifestPages() {
+    assertInstallsLatestState(5);
+    assertThat(group.listRows(0)).hasSize(1060);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void installsTheHonestStateDespiteTwoLiarsAndOneCrash(Lie lie) {
+    for (int seed = 0; seed < 5; seed++) {
+      group = createGroup(seed);
+      group.filter =
+          (sender, _, message) ->
+              sender == 6 ? null : sender == 1 || sender == 2 ? applyLie(lie, message) : message;
+      assertInstallsLatestState(30);
+    }
+  }
+
+  @Test
+  void installsNothingThatOnlyTwoPeersVouchFor() {
+    group.filter = (sender, _, message) -> sender > 2 && message.hasManifest() ? null : message;
+    group.transfers.getFirst().requestSnapshot(0);
+    group.runSeconds(30);
+    assertThat(group.installedSequences).isEmpty();
+    group.filter = (_, _, message) -> message;
+    assertInstallsLatestState(5);
+  }
+
+  @Test
+  void finishesWhileCheckpointsAdvanceAndMessagesAreLost() {
+    group.filter = (_, _, message) -> group.random.nextInt(20) == 0 ? null : message;
+    List<ByteString> expected = group.listRows(1);
+    long expectedSequence = group.sequence;
+    group.transfers.getFirst().requestSnapshot(0);
+    group.runUntil(() -> false, SECOND_NANOS / 20);
+    advanceCheckpointsUntilInstalled();
+    assertThat(group.sequence).isGreaterThan(expectedSequence + 8);
+    assertThat(group.installedSequences).containsExactly(expectedSequence);
+    assertThat(group.listRows(0)).isEqualTo(expected);
+    assertThat(group.transfers.get(1).getOldestRetainedSequence()).isEqualTo(expectedSequence);
+  }
+
+  @Test
+  void restartsWithALaterCheckpointAfterItsPinsExpire() {
+    group.filter = (_, _, message) -> message.hasChunk() ? null : message;
+    group.transfers.getFirst().requestSnapshot(0);
+    group.runSeconds(1);
+    group.filter = (_, _, _) -> null;
+    advanceCheckpoints(70);
+    assertThat(group.transfers.get(1).getOldestRetainedSequence()).isEqualTo(group.sequence - 7);
+    group.filter = (_, _, message) -> message;
+    assertInstallsLatestState(5);
+  }
+
+  @Test
+  void releasesThePinOfARequesterThatMakesNoProgress() {
+    SnapshotMessage request =
+        SnapshotMessage.newBuilder()
+            .setSequence(group.sequence)
+            .setManifestRequest(ChunkCodec.FIRST_KEY)
+            .build();
+    for (int second = 0; second < 70; second++) {
+      group.transfers.get(1).onMessage(5, request);
+      group.transfers.get(1).onMessage(6, request);
+      advanceCheckpoints(1);
+    }
+    assertThat(group.transfers.get(1).getOldestRetainedSequence()).isEqualTo(group.sequence - 7);
+  }
+
+  @Test
+  void limitsTheChunksThatAFloodOfRequestsObtains() {
+    List<SnapshotMessage> replies = new ArrayList<>();
+    group.filter = (_, _, message) -> replies.add(message) ? null : message;
+    for (int index = 0; index < 10_000; index++) {
+      ByteString key = ByteString.copyFrom(StateReader.createSequenceKey((byte) 0, index));
+      group
+          .transfers
+          .get(1)
+          .onMessage(
+              6,
+              SnapshotMessage.newBuilder()
+                  .setSequence(group.sequence)
+                  .setChunkRequest(key)
+                  .build());
+    }
+    group.runSeconds(10);
+    assertThat(replies).hasSizeBetween(1, 9);
+  }
+
+  @Test
+  void sendsNoChunkOnACongestedConnection() {
+    List<SnapshotMessage> chunks = new ArrayList<>();
+    group.filter =
+        (_, _, message) -> {
+          group.isWritable &=
+              !message.hasChunkRequest() || group.getMonotonicNanos() > 4 * SECOND_NANOS;
+          if (message.hasChunk()) {
+            chunks.add(message);
+          }
+          return message;
+        };
+    group.transfers.getFirst().requestSnapshot(0);
+    group.runSeconds(2);
+    assertThat(chunks).isEmpty();
+    group.isWritable = true;
+    assertInstallsLatestState(30);
+  }
+
+  @Test
+  void installsNothingAfterACancellationOrAtTheCommittedSequence() {
+    SnapshotTransfer recipient = group.transfers.getFirst();
+    recipient.requestSnapshot(0);
+    group.runUntil(() -> false, SECOND_NANOS / 3);
+    recipient.cancelRequest();
+    group.runSeconds(10);
+    recipient.requestSnapshot(0);
+    group.runUntil(() -> false, SECOND_NANOS / 3);
+    recipient.requestSnapshot(group.sequence);
+    group.runSeconds(10);
+    assertThat(group.installedSequences).isEmpty();
+    assertThat(group.listRows(0)).isEmpty();
+  }
+
+  @Test
+  void servesTheDurableCheckpointAfterARestart() {
+    for (int index = 1; index < Quorums.GROUP_SIZE; index++) {
+      group.stores.get(index).crash();
+      group.transfers.set(index, group.createTransfer(index));
+    }
+    assertInstallsLatestState(5);
+  }
+
+  private static SnapshotGroup createGroup(int seed) {
+    SnapshotGroup created = new SnapshotGroup(seed);
+    for (int count = 0; count < 30; count++) {
+      created.storeCheckpoint(count < 10 ? 100 : 0);
+    }
+    created.runSeconds(3);
+    return created;
+  }
+
+  private void assertInstallsLatestState(int timeoutSeconds) {
+    group.transfers.getFirst().requestSnapshot(0);
+    group.runUntil(() -> !group.installedSequences.isEmpty(), timeoutSeconds * SECOND_NANOS);
+    assertThat(group.installedSequences).containsExactly(group.sequence);
+    assertThat(group.listRows(0)).isEqualTo(group.listRows(3));
+  }
+
+  private void advanceCheckpoints(int secondCount) {
+    for (int second = 0; second < secondCount; second++) {
+      group.storeCheckpoint(1);
+      group.runSeconds(1);
+    }
+  }
+
+  private void advanceCheckpointsUntilInstalled() {
+    for (int count = 0; count < 600 && group.installedSequences.isEmpty(); count++) {
+      group.storeCheckpoint(1);
+      group.runUntil(() -> false, SECOND_NANOS / 10);
+    }
+  }
+
+  private static @Nullable SnapshotMessage applyLie(Lie lie, SnapshotMessage message) {
+    if (lie == Lie.SILENCE || (lie == Lie.WITHHELD_CHUNKS && message.hasChunk())) {
+      return null;
+    }
+    SnapshotMessage.Builder altered = message.toBuilder();
+    if (message.hasOffer() && lie == Lie.HUGE_OFFER) {
+      altered.getOfferBuilder().addSequences(Long.MAX_VALUE);
+    } else if (message.hasManifest()) {
+      alterManifest(lie, altered.getManifestBuilder());
+    } else if (message.hasChunk()) {
+      alterChunk(lie, altered.getChunkBuilder());
+    }
+    return altered.build();
+  }
+
+  private static void alterManifest(Lie lie, SnapshotManifest.Builder manifest) {
+    for (int index = 0; index < manifest.getProofCountsCount(); index++) {
+      switch (lie) {
+        case FALSE_MANIFEST -> manifest.getPageBuilder().setDigests(index, JUNK).clearNextKey();
+        case HIDDEN_PROOFS -> manifest.setProofCounts(index, 0);
+        case INFLATED_PROOF_COUNTS -> manifest.setProofCounts(index, -1);
+        default -> {}
+      }
+    }
+  }
+
+  private static void alterChunk(Lie lie, SnapshotChunk.Builder chunk) {
+    if (lie == Lie.ALTERED_ROWS) {
+      SnapshotRows extraRow = SnapshotRows.newBuilder().addKeys(JUNK).addValues(JUNK).build();
+      chunk.setRows(chunk.getRows().concat(extraRow.toByteString()));
+    } else if (lie == Lie.WITHHELD_PROOFS || lie == Lie.HIDDEN_PROOFS) {
+      chunk.clearProofs();
+    } else if (lie == Lie.FORGED_PROOFS && chunk.getProofsCount() > 0) {
+      chunk.getProofsBuilder(0).getSignaturesBuilder(0).setSignature(JUNK);
+    } else if (lie == Lie.OTHER_GROUPS_PROOFS && chunk.getProofsCount() > 0) {
+      try {
+        long sequence = Receipt.parseFrom(chunk.getProofs(0).getReceipts(0)).getSequence();
+        chunk.setProofs(0, SnapshotGroup.createProof(sequence, 1));
+      } catch (InvalidProtocolBufferException exception) {
+        throw new AssertionError(exception);
+      }
+    }
+  }
+}

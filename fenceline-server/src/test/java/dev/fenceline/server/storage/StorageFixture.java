@@ -1,0 +1,117 @@
+package dev.fenceline.server.storage;
+
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.server.storage.log.FileLog;
+import dev.fenceline.server.storage.rocks.RocksStateStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** Opens logs and stores whose callbacks run on the test's thread. */
+public final class StorageFixture implements Executor {
+  public static final ByteString CLUSTER_ID = ByteString.copyFromUtf8("0123456789abcdef");
+  public static final Principal REPLICA = Principal.ofReplica(3, 5);
+  public static final int SEGMENT_BYTES = 16 << 10;
+
+  public final List<Throwable> failures = new CopyOnWriteArrayList<>();
+
+  private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+
+  public static DataDirectory formatDirectory(Path path) throws IOException {
+    DataDirectory.format(path, CLUSTER_ID, REPLICA);
+    return openDirectory(path);
+  }
+
+  public static DataDirectory openDirectory(Path path) throws IOException {
+    return DataDirectory.open(path, CLUSTER_ID, REPLICA);
+  }
+
+  public static BytesValue createRecord(Random random, int byteCount) {
+    byte[] bytes = new byte[byteCount];
+    random.nextBytes(bytes);
+    return BytesValue.of(ByteString.copyFrom(bytes));
+  }
+
+  public static NavigableMap<Long, ByteString> replayLog(FileLog log) {
+    NavigableMap<Long, ByteString> records = new TreeMap<>();
+    log.replay(records::put);
+    return records;
+  }
+
+  public static void copyTree(Path source, Path target) throws IOException {
+    DurableFiles.deleteRecursively(target);
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, target.resolve(source.relativize(file)));
+      }
+    }
+  }
+
+  public static List<Path> findFiles(Path directory, String suffix) throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      return files.filter(file -> file.toString().endsWith(suffix)).sorted().toList();
+    }
+  }
+
+  public static void flipBit(Path file, int offset) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    content[offset] ^= 4;
+    Files.write(file, content);
+  }
+
+  public FileLog openLog(DataDirectory data) throws IOException {
+    return openLog(data, 0);
+  }
+
+  public FileLog openLog(DataDirectory data, int inlineSyncBytes) throws IOException {
+    tasks.clear();
+    return FileLog.open(
+        data, new FileLog.Options(SEGMENT_BYTES, inlineSyncBytes), this, failures::add);
+  }
+
+  public RocksStateStore openStore(DataDirectory data, long flushIntervalMs) throws IOException {
+    return RocksStateStore.open(
+        data, new RocksStateStore.Options(1 << 20, flushIntervalMs, 0), this, failures::add);
+  }
+
+  public void syncLog(FileLog log) {
+    AtomicBoolean isDurable = new AtomicBoolean();
+    log.sync(() -> isDurable.set(true));
+    runUntil(isDurable::get);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+  }
+
+  public void runUntil(BooleanSupplier condition) {
+    await()
+        .pollInSameThread()
+        .pollInterval(Duration.ofMillis(1))
+        .atMost(Duration.ofSeconds(60))
+        .until(
+            () -> {
+              for (Runnable task; (task = tasks.poll()) != null; ) {
+                task.run();
+              }
+              return condition.getAsBoolean();
+            });
+  }
+}

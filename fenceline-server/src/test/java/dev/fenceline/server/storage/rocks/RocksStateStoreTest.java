@@ -1,0 +1,259 @@
+package dev.fenceline.server.storage.rocks;
+
+import static dev.fenceline.server.storage.StorageFixture.createRecord;
+import static dev.fenceline.server.storage.StorageFixture.findFiles;
+import static dev.fenceline.server.storage.StorageFixture.flipBit;
+import static dev.fenceline.server.storage.StorageFixture.formatDirectory;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.server.storage.DataDirectory;
+import dev.fenceline.server.storage.DurableFiles;
+import dev.fenceline.server.storage.StateStore;
+import dev.fenceline.server.storage.StorageException;
+import dev.fenceline.server.storage.StorageFixture;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RocksStateStoreTest {
+  private static final long NO_TIMED_FLUSH = Long.MAX_VALUE;
+  private static final byte[] SPACES = {1, StateReader.OUTBOX_SPACE, StateReader.PROOF_SPACE};
+
+  @TempDir Path path;
+
+  private final StorageFixture fixture = new StorageFixture();
+  private DataDirectory data;
+
+  @BeforeEach
+  void createDirectory() throws IOException {
+    data = formatDirectory(path);
+  }
+
+  @AfterEach
+  void closeDirectory() throws IOException {
+    data.close();
+  }
+
+  @Test
+  void matchesAnOrderedMapAtEachCheckpoint() throws IOException {
+    Random random = new Random(1);
+    NavigableMap<String, String> model = new TreeMap<>();
+    List<Map<String, String>> expected = new ArrayList<>();
+    List<StateStore.View> views = new ArrayList<>();
+    try (RocksStateStore store = fixture.openStore(data, 20)) {
+      for (int sequence = 1; sequence <= 60; sequence++) {
+        Checkpoint checkpoint = new Checkpoint(sequence);
+        for (int change = 0; change < 20; change++) {
+          addRandomChange(random, checkpoint, model);
+        }
+        expected.add(new TreeMap<>(model));
+        store.storeCheckpoint(checkpoint, views::add);
+      }
+      store.awaitCheckpoints();
+      assertThat(readRows(store)).isEqualTo(model);
+      fixture.runUntil(() -> views.size() == expected.size());
+      assertThat(views.stream().map(RocksStateStoreTest::readRows).toList()).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void restartsAtTheLastFlushInAllKeySpaces() throws IOException {
+    try (RocksStateStore store = fixture.openStore(data, NO_TIMED_FLUSH)) {
+      storeRows(store, 1);
+      store.flushCheckpoints();
+      storeRows(store, 2);
+      assertThat(store.getDurableSequence()).isEqualTo(1);
+    }
+    assertRestartsAt(1);
+  }
+
+  @Test
+  void flushesBySize() throws IOException {
+    try (RocksStateStore store = fixture.openStore(data, NO_TIMED_FLUSH)) {
+      Checkpoint checkpoint = new Checkpoint(7);
+      for (int index = 0; index < 65; index++) {
+        byte[] key = StateReader.createSequenceKey(StateReader.OUTBOX_SPACE, index);
+        checkpoint.addChange(writer -> writer.put(key, new byte[1 << 20]));
+      }
+      store.storeCheckpoint(checkpoint, StateStore.View::close);
+      store.awaitCheckpoints();
+      assertThat(store.getDurableSequence()).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void deletesTheFilesOfPrunedResults() throws IOException {
+    try (RocksStateStore store = fixture.openStore(data, 0)) {
+      for (int sequence = 1; sequence <= 60; sequence++) {
+        byte[] key = StateReader.createSequenceKey(StateReader.OUTBOX_SPACE, sequence);
+        byte[] floor =
+            StateReader.createSequenceKey(StateReader.OUTBOX_SPACE, Math.max(0, sequence - 5));
+        Checkpoint checkpoint = new Checkpoint(sequence);
+        checkpoint.addChange(writer -> writer.put(key, new byte[100_000]));
+        checkpoint.addChange(writer -> writer.deleteRange(new byte[] {key[0]}, floor));
+        store.storeCheckpoint(checkpoint, StateStore.View::close);
+        long expectedSequence = sequence;
+        fixture.runUntil(() -> store.getDurableSequence() == expectedSequence);
+      }
+      await().ignoreExceptions().until(() -> findFiles(path, ".blob").size() < 20);
+    }
+  }
+
+  @Test
+  void installsAReplacementAndKeepsOlderViewsReadable() throws IOException {
+    try (RocksStateStore store = fixture.openStore(data, NO_TIMED_FLUSH)) {
+      StateStore.View view = storeRows(store, 1);
+      try (StateStore.Replacement replacement = store.createReplacement()) {
+        writeRows(replacement, 9);
+        assertThat(readRows(store)).isEqualTo(listRows(1));
+        store.installReplacement(replacement, 9);
+      }
+      assertThat(readRows(store)).isEqualTo(listRows(9));
+      assertThat(readRows(view)).isEqualTo(listRows(1));
+      view.close();
+      fixture.runUntil(() -> !Files.exists(data.getStatePath().resolve("generation-1")));
+      assertThatThrownBy(() -> readRows(view)).hasMessageContaining("closed");
+    }
+    assertRestartsAt(9);
+  }
+
+  @Test
+  void keepsTheLastStateWhenTheDiskFillsDuringAnInstallation() throws IOException {
+    Path link = data.getStatePath().resolve("current.tmp");
+    try (RocksStateStore store = fixture.openStore(data, 0)) {
+      storeRows(store, 1);
+      StateStore.Replacement replacement = store.createReplacement();
+      writeRows(replacement, 9);
+      Files.createSymbolicLink(link, Path.of("/dev/full"));
+      assertThatThrownBy(() -> store.installReplacement(replacement, 9))
+          .isInstanceOf(StorageException.class)
+          .hasMessageContaining("No space left on device");
+    }
+    assertRestartsAt(1);
+    assertThat(DurableFiles.listFiles(data.getStatePath())).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"current", "CURRENT", ".sst", ".blob"})
+  void setsAsideAStateThatLacksAFile(String suffix) throws IOException {
+    try (RocksStateStore store = fixture.openStore(data, 0)) {
+      storeRows(store, 1);
+    }
+    Files.delete(findFiles(data.getStatePath(), suffix).getFirst());
+    assertRestartsAt(0);
+    assertThat(path.resolve("state.damaged")).isNotEmptyDirectory();
+  }
+
+  @Test
+  void setsAsideAStateAfterAReadFindsCorruption() throws IOException {
+    try (RocksStateStore store = fixture.openStore(data, 0)) {
+      storeRows(store, 1);
+    }
+    Path blob = findFiles(data.getStatePath(), ".blob").getFirst();
+    // The last value precedes a footer of 32 bytes.
+    flipBit(blob, (int) Files.size(blob) - 33);
+    try (RocksStateStore store = fixture.openStore(data, 0)) {
+      assertThatThrownBy(() -> readRows(store)).isInstanceOf(StorageException.class);
+    }
+    assertRestartsAt(0);
+  }
+
+  @Test
+  void reportsANearlyFullDisk() throws IOException {
+    RocksStateStore.Options options = new RocksStateStore.Options(1 << 20, 0, Long.MAX_VALUE);
+    try (RocksStateStore store = RocksStateStore.open(data, options, fixture, _ -> {})) {
+      assertThat(store.isNearlyFull()).isTrue();
+    }
+    try (RocksStateStore store = fixture.openStore(data, 0)) {
+      assertThat(store.isNearlyFull()).isFalse();
+    }
+  }
+
+  private void assertRestartsAt(int sequence) throws IOException {
+    try (RocksStateStore store = fixture.openStore(data, NO_TIMED_FLUSH)) {
+      assertThat(store.getDurableSequence()).isEqualTo(sequence);
+      assertThat(readRows(store)).isEqualTo(sequence == 0 ? Map.of() : listRows(sequence));
+    }
+  }
+
+  private StateStore.View storeRows(StateStore store, int sequence) {
+    Checkpoint checkpoint = new Checkpoint(sequence);
+    checkpoint.addChange(writer -> writeRows(writer, sequence));
+    List<StateStore.View> views = new ArrayList<>();
+    store.storeCheckpoint(checkpoint, views::add);
+    fixture.runUntil(() -> !views.isEmpty());
+    return views.getFirst();
+  }
+
+  private static void writeRows(Checkpoint.Writer writer, int sequence) {
+    listRows(sequence).forEach((key, value) -> writer.put(parseHex(key), parseHex(value)));
+  }
+
+  private static Map<String, String> listRows(int sequence) {
+    Map<String, String> rows = new TreeMap<>();
+    for (byte space : SPACES) {
+      rows.put(formatKey(space, sequence), formatKey(space, sequence));
+    }
+    return rows;
+  }
+
+  private static void addRandomChange(
+      Random random, Checkpoint checkpoint, NavigableMap<String, String> model) {
+    byte space = SPACES[random.nextInt(SPACES.length)];
+    int index = random.nextInt(100);
+    String key = formatKey(space, index);
+    int kind = random.nextInt(10);
+    if (kind == 0) {
+      String toKey = formatKey(space, index + random.nextInt(10));
+      model.subMap(key, toKey).clear();
+      checkpoint.addChange(writer -> writer.deleteRange(parseHex(key), parseHex(toKey)));
+    } else if (kind == 1) {
+      model.remove(key);
+      checkpoint.addChange(writer -> writer.delete(parseHex(key)));
+    } else {
+      byte[] value = createRecord(random, random.nextInt(20)).getValue().toByteArray();
+      model.put(key, HexFormat.of().formatHex(value));
+      checkpoint.addChange(writer -> writer.put(parseHex(key), value));
+    }
+  }
+
+  private static Map<String, String> readRows(StateReader reader) {
+    Map<String, String> rows = new TreeMap<>();
+    for (byte space : SPACES) {
+      reader.scan(
+          new byte[] {space},
+          new byte[] {space, 1},
+          (key, value) -> {
+            assertThat(reader.get(key)).isEqualTo(value);
+            rows.put(HexFormat.of().formatHex(key), HexFormat.of().formatHex(value));
+            return true;
+          });
+    }
+    return rows;
+  }
+
+  private static String formatKey(byte space, int index) {
+    return HexFormat.of().formatHex(StateReader.createSequenceKey(space, index));
+  }
+
+  private static byte[] parseHex(String text) {
+    return HexFormat.of().parseHex(text);
+  }
+}
