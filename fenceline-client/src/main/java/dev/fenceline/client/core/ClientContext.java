@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +43,7 @@ final class ClientContext {
   private final @Nullable GroupLink[] linksByGroup;
   private final List<GroupLink> links = new ArrayList<>();
   private final Set<PendingCall<?>> calls = new LinkedHashSet<>();
+  private final AtomicIntegerArray overloadFlags;
   private long lastMessageId;
   private boolean isTickScheduled;
   private boolean isClosed;
@@ -55,6 +57,7 @@ final class ClientContext {
     this.forkListener = forkListener;
     this.verifier = new CertificateVerifier(config, environment.keyring());
     this.linksByGroup = new GroupLink[config.groupCount()];
+    this.overloadFlags = new AtomicIntegerArray(config.groupCount());
     this.lastMessageId = environment.random().nextLong() >>> 2;
     this.forkDetector = new ForkDetector(verifier, this::onFork);
   }
@@ -101,8 +104,17 @@ final class ClientContext {
     calls.remove(call);
   }
 
-  boolean isClosed() {
-    return isClosed;
+  void setOverloaded(int group, boolean isOverloaded) {
+    overloadFlags.set(group, isOverloaded ? 1 : 0);
+  }
+
+  /** Refuses a new decision that needs an overloaded group. Any thread may call this. */
+  void checkLoad(int group) {
+    if (overloadFlags.get(group) != 0) {
+      throw new FencelineException(
+          FencelineException.Code.RESOURCE_EXHAUSTED,
+          "group=" + group + " is overloaded or has no quorum");
+    }
   }
 
   void requestTick() {

@@ -190,10 +190,13 @@ public final class ClientNode implements ClientEndpoint {
 
   private List<EncodedBranch> encodeBranches(LiveDecision decision, List<Branch> branches) {
     DecisionHandle.checkBranchCount(branches.size());
+    context.checkLoad(decision.homeGroup);
     List<EncodedBranch> encoded = new ArrayList<>(branches.size());
     for (Branch branch : branches) {
       encoded.add(encoder.encodeBranch(decision.key, decision.homeGroup, branch));
     }
+    // A lower rank is rarely needed, so its groups must not spread their outage to the decision.
+    encoded.get(0).parts.forEach(part -> context.checkLoad(part.group));
     return encoded;
   }
 }

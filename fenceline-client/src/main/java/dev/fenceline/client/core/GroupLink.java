@@ -20,6 +20,7 @@ final class GroupLink {
   static final long UNKNOWN_EPOCH = -1;
 
   final int group;
+  final Backlog backlog = new Backlog();
   final Launcher launcher;
   final Submitter submitter;
   final Map<Long, QuorumRead> reads = new LinkedHashMap<>();
@@ -62,6 +63,10 @@ final class GroupLink {
 
   boolean isConnected(int replicaIndex) {
     return connections[replicaIndex].isConnected();
+  }
+
+  boolean isWritable(int replicaIndex) {
+    return connections[replicaIndex].isWritable();
   }
 
   boolean send(int replicaIndex, Frame frame) {
@@ -139,7 +144,9 @@ final class GroupLink {
   /** Returns whether the link still has a timeout to watch. */
   boolean onTick(long nowNanos) {
     boolean hasLaunches = launcher.onTick(nowNanos);
-    return submitter.onTick(nowNanos) || hasLaunches;
+    boolean hasBatches = submitter.onTick(nowNanos);
+    context.setOverloaded(group, backlog.checkOverload(nowNanos));
+    return hasLaunches || hasBatches;
   }
 
   void close() {

@@ -50,6 +50,8 @@ final class Launcher {
   private final ArrayDeque<PartLaunch> queued = new ArrayDeque<>();
   private final ArrayDeque<PartLaunch> deferred = new ArrayDeque<>();
   private final ArrayDeque<Withdrawal> withdrawals = new ArrayDeque<>();
+  private final long[] lastAnsweredIds = new long[Quorums.GROUP_SIZE];
+  private final long[] lastAnswerNanos = new long[Quorums.GROUP_SIZE];
   private int rerunsPerTick = MIN_RERUNS_PER_TICK;
   private long lastFlushNanos;
   private boolean isFlushPending;
@@ -106,10 +108,15 @@ final class Launcher {
   }
 
   void onReply(int replicaIndex, LaunchReply reply) {
+    long nowNanos = context.getNowNanos();
     for (int index = 0; index < reply.getAnswersCount(); index++) {
       LaunchAnswer answer = reply.getAnswers(index);
       PartLaunch launch = launchesById.get(answer.getLaunchId());
       if (launch != null) {
+        if (launch.id > lastAnsweredIds[replicaIndex]) {
+          lastAnsweredIds[replicaIndex] = launch.id;
+          lastAnswerNanos[replicaIndex] = nowNanos;
+        }
         long previousEpoch = launch.getEpoch();
         if (launch.addAnswer(replicaIndex, reply.getEpoch(), answer)) {
           finishRun(launch, previousEpoch);
@@ -171,6 +178,7 @@ final class Launcher {
   private void finishRun(PartLaunch launch, long previousEpoch) {
     launch.state = PartLaunch.State.IDLE;
     unanswered.remove(launch);
+    link.backlog.recordAnswers(1);
     launch.decision.onRunFinished(launch, previousEpoch);
   }
 
@@ -199,12 +207,25 @@ final class Launcher {
   private void retransmitLaunches(long nowNanos) {
     List<PartLaunch> overdue = new ArrayList<>();
     for (PartLaunch launch : unanswered) {
+      if (!launch.isAnswered()) {
+        link.backlog.addRequests(1, nowNanos - launch.sentAtNanos);
+      }
       if (launch.pollRetry(nowNanos)) {
         overdue.add(launch);
       }
     }
     for (int index = 0; index < Quorums.GROUP_SIZE && !overdue.isEmpty(); index++) {
-      resendLaunches(index, link.getEpoch(), overdue);
+      // A replica that is still working through earlier launches has lost nothing.
+      boolean isWorking =
+          lastAnsweredIds[index] != 0
+              && nowNanos - lastAnswerNanos[index] < PartLaunch.MIN_RETRY_NANOS;
+      long lastLostId = isWorking ? lastAnsweredIds[index] : Long.MAX_VALUE;
+      if (link.isWritable(index)) {
+        resendLaunches(
+            index,
+            link.getEpoch(),
+            overdue.stream().filter(launch -> launch.id <= lastLostId).toList());
+      }
     }
   }
 

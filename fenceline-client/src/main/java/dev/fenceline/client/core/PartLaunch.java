@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Parts of one decision that run together in one group, and the replicas' answers for them. */
 final class PartLaunch {
-  private static final long MIN_RETRY_NANOS = ClientContext.toNanos(400);
+  static final long MIN_RETRY_NANOS = ClientContext.toNanos(400);
   private static final long MAX_RETRY_NANOS = ClientContext.toNanos(3200);
 
   /** Where the launch is in its {@link Launcher}. */
@@ -36,6 +36,7 @@ final class PartLaunch {
   private static final class Answers {
     final long[] epochs = new long[Quorums.GROUP_SIZE];
     final @Nullable LaunchAnswer[] hints = new LaunchAnswer[Quorums.GROUP_SIZE];
+    int answeredMask;
     int acknowledgedMask;
     @Nullable RefusalTally refusals;
   }
@@ -98,6 +99,11 @@ final class PartLaunch {
     return failure != null || (state == State.SENT && retryDelayNanos > MIN_RETRY_NANOS);
   }
 
+  /** Returns whether 5 replicas have run it, so that only the read barrier delays it. */
+  boolean isAnswered() {
+    return answers == null || Integer.bitCount(answers.answeredMask) >= Quorums.QUORUM;
+  }
+
   String describeWait() {
     return "5 acknowledgements from group=%d (%d arrived)"
         .formatted(link.group, answers == null ? 0 : Integer.bitCount(answers.acknowledgedMask));
@@ -153,6 +159,7 @@ final class PartLaunch {
       holderMask |= replyEpoch == epoch && !answer.hasRefusal() ? bit : 0;
       return false;
     }
+    run.answeredMask |= bit;
     if (answer.hasRefusal()) {
       return addRefusal(run, replicaIndex, answer.getRefusal());
     }

@@ -29,8 +29,9 @@ final class RequestQueue {
     unsentFinalizes.add(submission);
   }
 
-  boolean hasRequests() {
-    return !requests.isEmpty();
+  /** Counts the waiting requests other than Finalize. */
+  int countRequests() {
+    return requests.size();
   }
 
   boolean isEmpty() {

@@ -53,6 +53,15 @@ final class SentBatch {
     return false;
   }
 
+  /** Counts the pending requests other than Finalize, which several batches may share. */
+  int countRequests() {
+    int count = 0;
+    for (Submission submission : submissions) {
+      count += submission.isPending() && !submission.request.hasFinalize() ? 1 : 0;
+    }
+    return count;
+  }
+
   /** Returns the frame with only the parts that {@code replicaIndex} has not acknowledged. */
   Frame createFrame(int replicaIndex) {
     return createFrame(part -> !part.getLaunch().isHeldBy(replicaIndex));

@@ -118,6 +118,7 @@ final class Submitter {
       List<Result> results = batch.verifyResults(context.verifier, receipt, reply);
       sentBatches.remove(reply.getBatchDigest());
       recordLatency(replicaIndex, batch);
+      link.backlog.recordAnswers(batch.countRequests());
       link.advanceEpoch(receipt.getEpoch());
       deliverResults(batch, reply, results);
     } catch (InvalidCertificateException exception) {
@@ -157,7 +158,9 @@ final class Submitter {
     if (sentBatches.values().removeIf(batch -> !batch.isPending()) && !queue.isEmpty()) {
       requestFlush(0);
     }
+    link.backlog.addRequests(queue.countRequests(), 0);
     for (SentBatch batch : sentBatches.values()) {
+      link.backlog.addRequests(batch.countRequests(), nowNanos - batch.sentAtNanos);
       if (nowNanos - batch.retryAtNanos >= 0) {
         batch.isOverdue |= !batch.isBroadcast && !batch.isRefused;
         batch.retryDelayNanos = Math.min(2 * batch.retryDelayNanos, MAX_TIMEOUT_NANOS);
@@ -295,7 +298,7 @@ final class Submitter {
         batch.submissions.get(index).fail(distrust, false);
       }
     }
-    if (!queue.isEmpty() && (flushTimer == null || queue.hasRequests())) {
+    if (!queue.isEmpty() && (flushTimer == null || queue.countRequests() > 0)) {
       requestFlush(0);
     }
   }

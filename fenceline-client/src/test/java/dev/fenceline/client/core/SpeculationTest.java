@@ -212,6 +212,24 @@ final class SpeculationTest extends ScriptedTestBase {
     assertThat(client.launch(ID, valid).getBranchIds()).isEqualTo(first.getBranchIds());
   }
 
+  @Test
+  void refusesOnlyTheDecisionsThatNeedAStalledGroupUntilItAnswers() {
+    for (int index = 0; index < 100; index++) {
+      client.launch(new DecisionId("T01/g1", 0, "call-" + index), List.of(createBranch("a", 1)));
+    }
+    cluster.scheduler.advance(500);
+    assertThat(client.launch(ID, List.of(createBranch("a", 1))).getBranchIds()).hasSize(1);
+    cluster.scheduler.advance(500);
+    assertThatThrownBy(() -> client.launch(ID, List.of(createBranch("a", 1))))
+        .hasMessageContaining("group=1 is overloaded");
+    assertThat(
+            client.launch(ID, List.of(createBranch("a", 0), createBranch("b", 1))).getBranchIds())
+        .hasSize(2);
+    remote.acknowledge(QUORUM);
+    cluster.scheduler.advance(20);
+    assertThat(client.launch(ID, List.of(createBranch("a", 1))).getBranchIds()).hasSize(1);
+  }
+
   private int countLaunches() {
     return home.takeFrames(0, Frame.KindCase.LAUNCH).stream()
         .mapToInt(frame -> frame.getLaunch().getLaunchesCount())
