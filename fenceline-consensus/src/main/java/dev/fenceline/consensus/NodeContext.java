@@ -113,7 +113,7 @@ final class NodeContext {
   void broadcast(ConsensusMessage.Builder message) {
     Frame frame = Frame.newBuilder().setConsensus(message).build();
     for (Peer peer : peers) {
-      peer.connection.send(frame);
+      peer.sendFrame(frame);
     }
   }
 

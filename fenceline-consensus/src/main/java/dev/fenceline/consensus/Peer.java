@@ -36,6 +36,12 @@ final class Peer {
 
   /** Sends at most once: every message is repeated by some timer for as long as it matters. */
   void send(ConsensusMessage.Builder message) {
-    connection.send(Frame.newBuilder().setConsensus(message).build());
+    sendFrame(Frame.newBuilder().setConsensus(message).build());
+  }
+
+  /** Writes at once, so that the peer works while this replica syncs and executes. */
+  void sendFrame(Frame frame) {
+    connection.send(frame);
+    connection.flush();
   }
 }

@@ -1,0 +1,35 @@
+# Failure detection
+
+The targets conflict: replace a paused leader within 500 ms, never replace a healthy one at peak
+load or on a cold one-core host, and replace one that is slow on purpose.
+
+## What the timeout adapts to
+
+| option | verdict |
+| --- | --- |
+| A fixed timeout | No progress once a round takes longer than it. |
+| A multiple of the observed commit latency | The leader controls that input, so it can slow down step by step and raise its own timeout. Not built. |
+| The follower's own timer delays and voting latency, plus the third largest round trip to its peers | Chosen. Two liars cannot inflate any of them, and they rise when the hosts or the network are slow. |
+
+The round trip comes from timestamps in the once-a-second status, so it costs no message. In
+simulation, with a 600 ms round trip and the default 350 ms timeout, the group settles on one
+leader and keeps it.
+
+The detector runs on its own clock, which advances by at most 1.5 ticks per tick. A follower that
+was paused for 2 s therefore sees 75 ms of silence. Cold starts are different, because the leader
+can stall alone on code that only it runs, so every limit starts at 4 times its value and shrinks
+over the first 128 blocks.
+
+## Suspects expire
+
+Suspects do not bind, so they must also not accumulate: three followers with unrelated stalls on
+three different days would otherwise start a leader change. A suspect counts for 10 ticks after it
+was last received. Two liars that always suspect still lower the threshold to one honest replica.
+
+## A slow leader
+
+A leader that keeps every block just under the timeout never trips it. A score gains 2 for each
+tick on which the oldest uncommitted block is older than `slow_leader_margin_ms` plus 6 estimated
+rounds, and loses 1 otherwise; above 80 the leader is suspected. A leader that delays its messages by
+100 ms is replaced within 4 s in simulation. One that holds requests before it proposes them is
+seen only by the request timer, so it can add up to that timeout to every commit.
