@@ -1,0 +1,90 @@
+# Prometheus alert rules. They assume that the scrape job of the replicas is named "fenceline-replica".
+# docs/operations.md has the response to each alert.
+groups:
+  - name: fenceline-safety
+    rules:
+      - alert: FencelineFork
+        expr: fenceline_forks > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Replica {{ $labels.index }} of group {{ $labels.group }} holds conflicting certificates."
+      - alert: FencelineLogDamaged
+        expr: fenceline_log_damaged_reads_total > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Replica {{ $labels.index }} of group {{ $labels.group }} read an invalid log record."
+
+  - name: fenceline-availability
+    rules:
+      # The second term keeps a group in the result after all of its replicas have stopped answering.
+      - record: group:fenceline_active:sum
+        expr: >-
+          sum by (group) (fenceline_active)
+          or 0 * count by (group) (last_over_time(fenceline_active[1d]))
+      - alert: FencelineNoQuorum
+        expr: group:fenceline_active:sum < 5
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Group {{ $labels.group }} has {{ $value }} active replicas and needs 5."
+      - alert: FencelineNoSpareReplica
+        expr: group:fenceline_active:sum == 5
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Group {{ $labels.group }} stops if one more replica fails."
+      - alert: FencelineReplicaDown
+        expr: up{job="fenceline-replica"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: FencelineReplicaNotActive
+        expr: fenceline_active == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Replica {{ $labels.index }} of group {{ $labels.group }} has not rejoined."
+      - alert: FencelineFrequentLeaderChanges
+        expr: max by (group) (delta(fenceline_epoch[10m])) > 20
+        labels: {severity: warning}
+        annotations:
+          summary: "Group {{ $labels.group }} changed its leader more than 20 times in 10 minutes."
+      - alert: FencelineSlowOrdering
+        expr: fenceline_order_latency_p99_seconds > 0.1 and fenceline_leader == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Group {{ $labels.group }} orders requests with a p99 above 100 ms."
+
+  - name: fenceline-storage
+    rules:
+      - alert: FencelineDiskFilling
+        expr: fenceline_disk_free_bytes < 2 * 2^30 or predict_linear(fenceline_disk_free_bytes[6h], 86400) < 2^30
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Replica {{ $labels.index }} of group {{ $labels.group }} will soon refuse commits for lack of space."
+      - alert: FencelineSlowDisk
+        expr: rate(fenceline_log_sync_seconds_total[5m]) / rate(fenceline_log_syncs_total[5m]) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Log syncs of replica {{ $labels.index }} of group {{ $labels.group }} take more than 10 ms."
+      - alert: FencelineCheckpointsBehind
+        expr: fenceline_pending_checkpoints >= 4
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "RocksDB is behind on replica {{ $labels.index }} of group {{ $labels.group }}."
+      - alert: FencelineConsumerBehind
+        expr: min by (group) (fenceline_consumer_lag_blocks) > 50000
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A consumer of group {{ $labels.group }} is behind, which blocks pruning."
+      - alert: FencelinePruningPaused
+        expr: max by (group) (fenceline_pruning_paused) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "A forward clock jump paused pruning in group {{ $labels.group }}."
