@@ -5,7 +5,9 @@ import dev.fenceline.cli.ledger.ExternalServiceCommand;
 import dev.fenceline.cli.ledger.LedgerCommand;
 import dev.fenceline.cli.replica.BackupCommand;
 import dev.fenceline.cli.replica.RestoreCommand;
+import dev.fenceline.cli.verify.AuditCommand;
 import dev.fenceline.cli.verify.CertificateCommand;
+import dev.fenceline.cli.verify.CheckCommand;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -31,7 +33,9 @@ final class Subcommands {
     // The external service and verification.
     classes.add(LedgerCommand.class);
     classes.add(ExternalServiceCommand.class);
+    classes.add(CheckCommand.class);
     classes.add(CertificateCommand.class);
+    classes.add(AuditCommand.class);
 
     // Simulation.
 

@@ -21,10 +21,10 @@ import java.util.HexFormat;
 import java.util.List;
 
 /** Parses history lines. It ignores unknown fields, so that the format can grow. */
-final class CallParser {
+public final class CallParser {
   private CallParser() {}
 
-  static HistoryHeader parseHeader(JsonFields fields) {
+  public static HistoryHeader parseHeader(JsonFields fields) {
     if (!fields.getText("type").equals("header")) {
       throw new IllegalArgumentException("a history must start with a line of type header");
     }
@@ -39,7 +39,7 @@ final class CallParser {
         fields.getBoolean("is_compact"));
   }
 
-  static Call parseCall(JsonFields fields) {
+  public static Call parseCall(JsonFields fields) {
     Call.Span span =
         new Call.Span(
             fields.getInt("coordinator"), fields.getLong("start_ns"), fields.getLong("end_ns"));

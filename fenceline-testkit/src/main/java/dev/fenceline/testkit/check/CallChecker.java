@@ -1,0 +1,257 @@
+package dev.fenceline.testkit.check;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.ledger.state.CommitPosition;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.crypto.Ed25519Keyring;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.wire.Candidate;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.HistoryAnswer;
+import dev.fenceline.protocol.wire.HistoryQuery;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.PartReference;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.ResourceAnswer;
+import dev.fenceline.protocol.wire.ResourceQuery;
+import dev.fenceline.protocol.wire.Verdict;
+import dev.fenceline.testkit.check.CheckReport.Counter;
+import dev.fenceline.testkit.history.Call;
+import dev.fenceline.testkit.history.HistoryHeader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/** Checks each call by itself, and adds it to the index. One instance serves one thread. */
+final class CallChecker {
+  /** The history that a call is from. */
+  record Origin(int historyIndex, HistoryHeader header) {
+    Moment createMoment(long nanos) {
+      return new Moment(
+          header.originUnixMicros() * 1000 + nanos,
+          historyIndex,
+          TimeUnit.MILLISECONDS.toNanos(header.clockToleranceMillis()));
+    }
+
+    int getClient(Call call) {
+      return historyIndex << 14 | call.span().coordinator();
+    }
+  }
+
+  private final ClusterConfig config;
+  private final HistoryIndex index;
+  private final CheckReport report;
+  private final int signatureInterval;
+  private final CertificateVerifier verifier;
+  private long certificateCount;
+
+  CallChecker(ClusterConfig config, HistoryIndex index, CheckReport report, int signatureInterval) {
+    this.config = config;
+    this.index = index;
+    this.report = report;
+    this.signatureInterval = signatureInterval;
+    // A shared keyring would serialize the threads on each replica's key.
+    this.verifier = new CertificateVerifier(config, Ed25519Keyring.createVerifier(config));
+  }
+
+  /** Throws {@link IllegalArgumentException} if a call that succeeded names an unknown terminal. */
+  void checkCall(Origin origin, Call call) {
+    Moment start = origin.createMoment(call.span().startNanos());
+    Moment end = origin.createMoment(call.span().endNanos());
+    switch (call) {
+      case Call.Launch _ -> {}
+      case Call.Commit commit -> checkCommit(origin, commit, start, end);
+      case Call.Abort abort -> {
+        if (abort.outcome().status() != Call.Status.REFUSED) {
+          index.getOrCreateDecision(abort.decision()).hasAbortCall = true;
+          checkOutcome(call, abort.decision(), abort.outcome(), DecisionRecord.NO_CLIENT, end);
+        }
+      }
+      case Call.ReadOutcome read -> checkOutcomeRead(read, start, end);
+      case Call.ReadResource(var _, ResourceQuery query, ResourceAnswer answer, var _) -> {
+        if (answer != null) {
+          getGroupOf(query.getResource()).addResourceRead(query, answer, start, end);
+        }
+      }
+      case Call.ReadHistory(var _, HistoryQuery query, HistoryAnswer answer, var _) -> {
+        if (answer != null
+            && !getGroupOf(query.getResource()).addHistoryRead(query, answer, start, end)) {
+          report.addViolation(
+              Promise.P4,
+              "a history read of resource=%s has versions that are not consecutive"
+                  .formatted(Names.quote(query.getResource())));
+        }
+      }
+    }
+  }
+
+  private void checkCommit(Origin origin, Call.Commit commit, Moment start, Moment end) {
+    Call.Outcome outcome = commit.outcome();
+    if (outcome.status() == Call.Status.REFUSED) {
+      return;
+    }
+    DecisionRecord decision = index.getOrCreateDecision(commit.decision());
+    int client = origin.getClient(commit);
+    synchronized (decision) {
+      decision.addCommitCall(
+          client, origin.createMoment(commit.launchStartNanos()), start, commit.branches());
+    }
+    for (Call.Branch branch : commit.branches()) {
+      if (!branch.effects().isEmpty()
+          && (outcome.status() == Call.Status.UNKNOWN || branch.id().equals(outcome.branchId()))) {
+        checkBranchId(decision, branch);
+      }
+    }
+    checkOutcome(commit, commit.decision(), outcome, client, end);
+  }
+
+  /** The id binds the effects that the planner asked for to the parts that the groups applied. */
+  private void checkBranchId(DecisionRecord decision, Call.Branch branch) {
+    Map<Integer, List<Effect>> parts = new TreeMap<>();
+    for (Effect effect : branch.effects()) {
+      int group = config.getGroup(effect.resource());
+      parts.computeIfAbsent(group, _ -> new ArrayList<>()).add(effect);
+      index.getGroup(group).addChangedResource(effect.resource());
+    }
+    Candidate.Builder candidate = Candidate.newBuilder();
+    parts.forEach(
+        (group, effects) ->
+            candidate.addParts(
+                PartReference.newBuilder()
+                    .setGroup(group)
+                    .setDigest(
+                        Digests.computeDigest(
+                            Digests.Domain.PART, PartCodec.encodePart(effects)))));
+    if (!Digests.computeBranchId(decision.key, candidate.build()).equals(branch.id())) {
+      report.addViolation(
+          Promise.P3,
+          "%s: branch_id=%s is not the id of the effects that the call asked for"
+              .formatted(decision, Digests.formatHex(branch.id())));
+    }
+  }
+
+  private void checkOutcomeRead(Call.ReadOutcome read, Moment start, Moment end) {
+    if (read.outcome().status() == Call.Status.UNDECIDED) {
+      DecisionRecord decision = index.getOrCreateDecision(read.decision());
+      synchronized (decision) {
+        decision.undecidedReadStart = Moment.selectLatest(decision.undecidedReadStart, start);
+      }
+    } else {
+      checkOutcome(read, read.decision(), read.outcome(), DecisionRecord.NO_CLIENT, end);
+    }
+  }
+
+  private void checkOutcome(
+      Call call, DecisionKey key, Call.Outcome outcome, int client, Moment end) {
+    OutcomeKind kind =
+        switch (outcome.status()) {
+          case COMMITTED -> OutcomeKind.COMMITTED;
+          case REJECTED -> OutcomeKind.REJECTED;
+          case ABORTED -> OutcomeKind.ABORTED;
+          case UNKNOWN, REFUSED, UNDECIDED -> null;
+        };
+    if (kind == null) {
+      return;
+    }
+    DecisionRecord decision = index.getOrCreateDecision(key);
+    long claim =
+        DecisionRecord.computeClaimFingerprint(kind, outcome.branchId(), outcome.commitTimestamp());
+    Certificate certificate = outcome.certificate();
+    if (certificate != null) {
+      checkCertificate(decision, certificate, kind, claim, call instanceof Call.Commit);
+    } else if (!(call instanceof Call.ReadOutcome)) {
+      report.addViolation(
+          kind == OutcomeKind.COMMITTED ? Promise.P2 : Promise.P5,
+          "%s is reported as %s without a certificate".formatted(decision, kind));
+    }
+    synchronized (decision) {
+      if (decision.claimFingerprint != 0 && decision.claimFingerprint != claim) {
+        report.addViolation(Promise.P1, decision + " is reported with two different outcomes");
+      }
+      decision.claimFingerprint = claim;
+      if (decision.outcomeReturn == null || end.nanos() < decision.outcomeReturn.nanos()) {
+        decision.outcomeReturn = end;
+        decision.outcomeClient = client;
+      }
+    }
+  }
+
+  private void checkCertificate(
+      DecisionRecord decision,
+      Certificate certificate,
+      OutcomeKind kind,
+      long claim,
+      boolean isCommitCall) {
+    CertificateVerifier.CertifiedResult certified;
+    try {
+      certified = verifyCertificate(certificate);
+    } catch (InvalidCertificateException | InvalidProtocolBufferException exception) {
+      report.addViolation(
+          Promise.P2, decision + " has an invalid certificate: " + exception.getMessage());
+      return;
+    }
+    Verdict verdict = certified.result().getVerdict();
+    DecisionOutcome outcome = verdict.getOutcome();
+    if (!verdict.getDecision().equals(decision.key)
+        || DecisionRecord.computeClaimFingerprint(outcome) != claim) {
+      report.addViolation(
+          kind == OutcomeKind.COMMITTED ? Promise.P1 : Promise.P5,
+          "%s is reported as %s, but its certificate is for %s with outcome=%s branch_id=%s commit_timestamp=%d"
+              .formatted(
+                  decision,
+                  kind,
+                  CommitPosition.formatDecision(verdict.getDecision()),
+                  outcome.getKind(),
+                  Digests.formatHex(outcome.getBranchId()),
+                  outcome.getCommitTimestamp()));
+      return;
+    }
+    Receipt receipt = certified.receipt();
+    index
+        .getGroup(receipt.getGroup())
+        .addReceipt(
+            receipt.getSequence(),
+            Fingerprints.computeFingerprint(certificate.getProof().getReceipts(0)));
+    outcome
+        .getBranch()
+        .getPartsList()
+        .forEach(part -> index.getGroup(part.getGroup()).isTouched = true);
+    long fingerprint = Fingerprints.computeFingerprint(outcome);
+    synchronized (decision) {
+      if (decision.outcomeFingerprint != 0 && decision.outcomeFingerprint != fingerprint) {
+        report.addViolation(
+            Promise.P6, decision + " has certificates for two outcomes; run `fenceline audit`");
+      }
+      decision.outcomeFingerprint = fingerprint;
+      decision.outcomeSequence = outcome.getSequence();
+      decision.isOwnAttempt |=
+          isCommitCall && verdict.getAttemptId().equals(outcome.getAttemptId());
+    }
+  }
+
+  private CertificateVerifier.CertifiedResult verifyCertificate(Certificate certificate)
+      throws InvalidCertificateException, InvalidProtocolBufferException {
+    report.addCount(Counter.CERTIFICATES, 1);
+    if (certificateCount++ % signatureInterval == 0
+        || certificate.getProof().getReceiptsCount() == 0) {
+      report.addCount(Counter.CERTIFICATES_WITH_VERIFIED_SIGNATURES, 1);
+      return verifier.verifyCertificate(certificate);
+    }
+    Receipt receipt = Receipt.parseFrom(certificate.getProof().getReceipts(0));
+    return new CertificateVerifier.CertifiedResult(
+        receipt, verifier.verifyResult(receipt, certificate.getIncluded()));
+  }
+
+  private GroupHistory getGroupOf(String resource) {
+    return index.getGroup(config.getGroup(resource));
+  }
+}

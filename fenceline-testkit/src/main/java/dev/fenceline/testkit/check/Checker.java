@@ -1,0 +1,120 @@
+package dev.fenceline.testkit.check;
+
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.crypto.Digests;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Checks histories, the replicas' streams and reads, and the external service against P1 to P6. */
+public final class Checker {
+  /** Each streaming thread has its own connections, and a replica limits those of a principal. */
+  private static final int MAX_STREAM_THREADS = 8;
+
+  private Checker() {}
+
+  /**
+   * Checks all histories of a run.
+   *
+   * @throws IOException if a history is malformed, or a group or the service does not answer
+   */
+  public static CheckReport checkCluster(
+      ClusterDirectory directory,
+      Principal principal,
+      List<Path> historyFiles,
+      CheckOptions options,
+      Consumer<String> progress)
+      throws IOException, InterruptedException {
+    return SummaryMerger.mergeSummaries(
+        List.of(checkShard(directory, principal, historyFiles, options, progress)));
+  }
+
+  /**
+   * Checks one shard's histories against the groups that they touch, and the groups that it owns.
+   */
+  public static CheckSummary checkShard(
+      ClusterDirectory directory,
+      Principal principal,
+      List<Path> historyFiles,
+      CheckOptions options,
+      Consumer<String> progress)
+      throws IOException, InterruptedException {
+    try (LiveCluster cluster = new LiveCluster(directory, principal, options.settleTimeout())) {
+      return checkShard(directory.getConfig(), cluster, historyFiles, options, progress);
+    }
+  }
+
+  static CheckSummary checkShard(
+      ClusterConfig config,
+      ClusterAccess cluster,
+      List<Path> historyFiles,
+      CheckOptions options,
+      Consumer<String> progress)
+      throws IOException, InterruptedException {
+    var context =
+        new CheckContext(config, options, new HistoryIndex(config), cluster, new CheckReport());
+    long startNanos = System.nanoTime();
+    Consumer<String> reportProgress =
+        text ->
+            progress.accept(
+                String.format(
+                    Locale.ROOT, "%.1f s: %s", (System.nanoTime() - startNanos) / 1e9, text));
+    loadHistories(context, historyFiles);
+    Map<Integer, GroupCheck> groups = new TreeMap<>();
+    for (int group = 0; group < config.groupCount(); group++) {
+      if (context.index().getGroup(group).isTouched
+          || options.isOwner(group, config.groupCount())) {
+        groups.put(group, new GroupCheck(context, group));
+      }
+    }
+    reportProgress.accept(
+        "read %d decisions; waiting for %d groups to settle"
+            .formatted(context.index().getDecisionCount(), groups.size()));
+    cluster.awaitSettled(groups.keySet());
+    reportProgress.accept("replaying the streams");
+    try {
+      Tasks.runAll(groups.values(), getStreamThreadCount(options), GroupCheck::checkGroup);
+      reportProgress.accept("comparing the groups");
+      AtomicityCheck.checkAtomicity(context, groups);
+    } catch (IOException exception) {
+      if (context.report().isPassed() && cluster.listForks().isEmpty()) {
+        throw exception;
+      }
+      context.report().addNote("the check ended early: " + exception.getMessage());
+    }
+    cluster
+        .listForks()
+        .forEach(fork -> context.report().addViolation(Promise.P6, fork.formatAlarm()));
+    return new CheckSummary(
+        CheckSummary.FORMAT_VERSION,
+        Digests.formatHex(config.clusterId()),
+        options.shardIndex(),
+        options.shardCount(),
+        context.index().isComplete(),
+        context.report().getContent(),
+        groups.values().stream().map(GroupCheck::createSummary).toList());
+  }
+
+  static int getStreamThreadCount(CheckOptions options) {
+    return Math.min(MAX_STREAM_THREADS, options.threadCount());
+  }
+
+  private static void loadHistories(CheckContext context, List<Path> files)
+      throws IOException, InterruptedException {
+    try (var loader =
+        new HistoryLoader(context.config(), context.index(), context.report(), context.options())) {
+      Tasks.runAll(
+          IntStream.range(0, files.size()).boxed().toList(),
+          context.options().threadCount(),
+          index -> loader.loadHistory(index, files.get(index)));
+    }
+    context.report().addCount(CheckReport.Counter.DECISIONS, context.index().getDecisionCount());
+  }
+}

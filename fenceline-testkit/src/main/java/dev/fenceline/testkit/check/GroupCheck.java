@@ -1,0 +1,246 @@
+package dev.fenceline.testkit.check;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.HistoryAnswer;
+import dev.fenceline.protocol.wire.HistoryQuery;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.ResourceAnswer;
+import dev.fenceline.protocol.wire.ResourceQuery;
+import dev.fenceline.protocol.wire.Verdict;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Checks one group's stream, reads and deliveries against the histories. One thread at a time. */
+final class GroupCheck {
+  private static final int SAMPLED_DECISION_COUNT = 16;
+  private static final int SAMPLED_RECORD_COUNT = 20;
+
+  private final CheckContext context;
+  private final int group;
+  private final GroupHistory history;
+  private final GroupParts parts;
+  private final OutcomeLog outcomes;
+  private final LongArrayList receiptFingerprints = new LongArrayList();
+  private long firstSequence = 1;
+  private long lastSequence;
+
+  /** These two hold most of the memory, and exist only during {@link #checkGroup}. */
+  private @Nullable EffectReplay replay;
+
+  private @Nullable DeliveryCheck deliveries;
+
+  GroupCheck(CheckContext context, int group) {
+    this.context = context;
+    this.group = group;
+    this.history = context.index().getGroup(group);
+    this.parts = new GroupParts(context.config());
+    this.outcomes = new OutcomeLog(context.index(), context.report());
+  }
+
+  GroupParts getParts() {
+    return parts;
+  }
+
+  void checkGroup() throws IOException, InterruptedException {
+    readSampledResources();
+    Map<DecisionKey, DecisionOutcome> answers = readSampledOutcomes();
+    replay = createReplay();
+    boolean isOwner = context.options().isOwner(group, context.config().groupCount());
+    deliveries =
+        isOwner && context.cluster().isConsumed(group)
+            ? new DeliveryCheck(group, context.cluster(), context.report())
+            : null;
+    long deadlineNanos = System.nanoTime() + context.options().settleTimeout().toNanos();
+    readNewBlocks();
+    while (lastSequence < history.lastCertifiedSequence && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(200);
+      readNewBlocks();
+    }
+    Objects.requireNonNull(replay).finishReplay();
+    outcomes.checkDecisions(history.decisions, firstSequence);
+    if (firstSequence == 1) {
+      answers.forEach(outcomes::checkAnswer);
+    }
+    checkReceipts();
+    if (deliveries != null) {
+      checkDeliveries(deliveries, Objects.requireNonNull(replay));
+    }
+    replay = null;
+    deliveries = null;
+  }
+
+  /** After {@link #checkGroup}, further blocks only add outcomes and parts. */
+  void readNewBlocks() throws IOException, InterruptedException {
+    context.cluster().readBlocks(group, lastSequence, this::addBlock);
+  }
+
+  CheckSummary.Group createSummary() {
+    return new CheckSummary.Group(
+        group,
+        firstSequence,
+        lastSequence,
+        receiptFingerprints.isEmpty() ? 0 : receiptFingerprints.topLong(),
+        outcomes.createSummary(),
+        computeDigests(parts.committed),
+        computeDigests(parts.applied));
+  }
+
+  private void addBlock(StreamBlock block) {
+    long sequence = block.receipt().getSequence();
+    if (lastSequence == 0 && sequence > 1) {
+      firstSequence = sequence;
+      parts.minimumTimestamp = Long.MAX_VALUE;
+      replay = replay == null ? null : createReplay();
+      context
+          .report()
+          .addNote(
+              "groups have pruned blocks; what depends on those is counted as skipped_as_pruned");
+    }
+    lastSequence = sequence;
+    receiptFingerprints.add(Fingerprints.computeFingerprint(block.receiptBytes()));
+    context.report().addCount(CheckReport.Counter.BLOCKS, 1);
+    for (ByteString result : block.results()) {
+      switch (StreamBlock.getKind(result)) {
+        case VERDICT -> addVerdict(StreamBlock.parseResult(result).getVerdict());
+        case APPLIED -> addApplied(result);
+        default -> {}
+      }
+    }
+  }
+
+  private void addVerdict(Verdict verdict) {
+    if (verdict.hasOutcome()
+        && outcomes.addOutcome(verdict, lastSequence, firstSequence)
+        && verdict.getOutcome().getKind() == OutcomeKind.COMMITTED) {
+      parts.addCommit(verdict.getDecision(), verdict.getOutcome());
+    }
+  }
+
+  private void addApplied(ByteString result) {
+    Applied applied = StreamBlock.parseResult(result).getApplied();
+    parts.addApplied(applied);
+    if (replay != null) {
+      replay.replayBranch(applied);
+    }
+    if (deliveries != null) {
+      deliveries.addApplied(lastSequence, result);
+    }
+  }
+
+  private EffectReplay createReplay() {
+    boolean hasAllHistories = context.options().shardCount() == 1 && context.index().isComplete();
+    return new EffectReplay(
+        context.index(), group, context.report(), hasAllHistories, firstSequence > 1);
+  }
+
+  /** Adds reads of the replicas' current state, which the replay checks like those of a history. */
+  private void readSampledResources() throws IOException, InterruptedException {
+    Moment now = Moment.AFTER_HISTORIES;
+    for (String resource : history.sampledResources) {
+      ResourceQuery resourceQuery = createResourceQuery(resource);
+      ResourceAnswer state =
+          context
+              .cluster()
+              .runQuery(group, Query.newBuilder().setResource(resourceQuery).build())
+              .getResource();
+      history.addResourceRead(resourceQuery, state, now, now);
+      HistoryQuery historyQuery =
+          HistoryQuery.newBuilder()
+              .setResource(resource)
+              .setFromVersion(Math.max(1, state.getVersion() - SAMPLED_RECORD_COUNT / 2))
+              .setLimit(SAMPLED_RECORD_COUNT)
+              .build();
+      HistoryAnswer records =
+          context
+              .cluster()
+              .runQuery(group, Query.newBuilder().setHistory(historyQuery).build())
+              .getHistory();
+      if (!history.addHistoryRead(historyQuery, records, now, now)) {
+        context
+            .report()
+            .addViolation(
+                Promise.P4, "the history of resource=" + Names.quote(resource) + " has a gap");
+      }
+    }
+  }
+
+  private Map<DecisionKey, DecisionOutcome> readSampledOutcomes()
+      throws IOException, InterruptedException {
+    Map<DecisionKey, DecisionOutcome> answers = new HashMap<>();
+    long retentionStart =
+        Instant.now().getEpochSecond() - context.config().getSetting(Setting.RETENTION_SECONDS) / 2;
+    for (DecisionRecord decision : history.decisions.reversed()) {
+      if (answers.size() < SAMPLED_DECISION_COUNT
+          && decision.outcomeFingerprint != 0
+          && decision.key.getDate() > retentionStart) {
+        Answer answer =
+            context.cluster().runQuery(group, Query.newBuilder().setOutcome(decision.key).build());
+        answers.put(decision.key, answer.getOutcome().getOutcome());
+      }
+    }
+    return answers;
+  }
+
+  private void checkReceipts() {
+    for (int index = 0; index < history.receipts.size(); index += 2) {
+      long sequence = history.receipts.getLong(index);
+      if (sequence > lastSequence) {
+        context
+            .report()
+            .addViolation(
+                Promise.P2,
+                "group=%d ends at sequence=%d, but a certificate is for sequence=%d"
+                    .formatted(group, lastSequence, sequence));
+      } else if (sequence >= firstSequence
+          && receiptFingerprints.getLong((int) (sequence - firstSequence))
+              != history.receipts.getLong(index + 1)) {
+        context
+            .report()
+            .addViolation(
+                Promise.P6,
+                "group=%d has a receipt for sequence=%d other than a certificate's; run `fenceline audit`"
+                    .formatted(group, sequence));
+      }
+    }
+  }
+
+  private void checkDeliveries(DeliveryCheck check, EffectReplay effects)
+      throws IOException, InterruptedException {
+    if (check.awaitDelivery(context.options().settleTimeout())) {
+      check.compareRecord(firstSequence, lastSequence);
+      for (String resource : history.sampledResources) {
+        check.compareResource(effects.getResource(resource), createResourceQuery(resource));
+      }
+    }
+  }
+
+  private static ResourceQuery createResourceQuery(String resource) {
+    return ResourceQuery.newBuilder()
+        .setResource(resource)
+        .setFrom(Long.MIN_VALUE)
+        .setTo(Long.MAX_VALUE)
+        .setLeaseLimit(Limits.MAX_PAGE_SIZE)
+        .build();
+  }
+
+  private static Map<Integer, PartSet.Digest> computeDigests(Map<Integer, PartSet> sets) {
+    Map<Integer, PartSet.Digest> digests = new TreeMap<>();
+    sets.forEach((otherGroup, set) -> digests.put(otherGroup, set.getDigest()));
+    return digests;
+  }
+}

@@ -1,0 +1,65 @@
+package dev.fenceline.testkit.check;
+
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.wire.DecisionKey;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The histories of one check, indexed by decision and by group. */
+final class HistoryIndex {
+  private final ClusterConfig config;
+  private final Map<DecisionKey, DecisionRecord> decisions = new ConcurrentHashMap<>();
+  private final List<GroupHistory> groups;
+  private final Set<String> runIds = ConcurrentHashMap.newKeySet();
+  private volatile boolean isComplete = true;
+
+  HistoryIndex(ClusterConfig config) {
+    this.config = config;
+    this.groups = Stream.generate(GroupHistory::new).limit(config.groupCount()).toList();
+  }
+
+  GroupHistory getGroup(int group) {
+    return groups.get(group);
+  }
+
+  DecisionRecord getOrCreateDecision(DecisionKey key) {
+    return decisions.computeIfAbsent(
+        key,
+        _ -> {
+          DecisionRecord decision = new DecisionRecord(key);
+          getGroup(config.getGroup(key.getHome())).addDecision(decision);
+          return decision;
+        });
+  }
+
+  @Nullable DecisionRecord findDecision(DecisionKey key) {
+    return decisions.get(key);
+  }
+
+  int getDecisionCount() {
+    return decisions.size();
+  }
+
+  void addRun(String runId, boolean hasFooter) {
+    if (!runId.isEmpty()) {
+      runIds.add(runId);
+    }
+    if (!hasFooter) {
+      isComplete = false;
+    }
+  }
+
+  /** Returns whether every history has the calls that were in flight when its process ended. */
+  boolean isComplete() {
+    return isComplete;
+  }
+
+  /** Returns whether a decision's name marks it as part of a run that the histories record. */
+  boolean isOfRun(DecisionKey key) {
+    return runIds.stream().anyMatch(key.getName()::contains);
+  }
+}

@@ -1,0 +1,273 @@
+package dev.fenceline.testkit.check.audit;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.client.ledger.LedgerClient;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.crypto.Ed25519Keyring;
+import dev.fenceline.protocol.evidence.EvidenceFiles;
+import dev.fenceline.protocol.evidence.EvidenceVerifier;
+import dev.fenceline.protocol.evidence.Fork;
+import dev.fenceline.protocol.evidence.ForkDetector;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.protocol.wire.StreamPage;
+import dev.fenceline.protocol.wire.Verdict;
+import dev.fenceline.testkit.history.Call;
+import dev.fenceline.testkit.history.HistoryReader;
+import dev.fenceline.transport.NettyNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Searches files, replicas and the external service for conflicting certificates. */
+public final class Auditor {
+  private static final int RECEIPT_WINDOW = 1 << 16;
+  private static final int OUTCOME_WINDOW = 1 << 20;
+  private static final int MAX_ANCESTOR_COUNT = 16_384;
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  private final ClusterDirectory directory;
+  private final Consumer<String> warnings;
+  private final CertificateVerifier verifier;
+  private final ForkDetector detector;
+
+  /** For each group, the last proof of each source. Each is compared with every replica's chain. */
+  private final Map<Integer, Map<String, CommitProof>> anchors = new HashMap<>();
+
+  private long proofCount;
+  private int replicaCount;
+
+  /** {@code warnings} receives a line for each source that is invalid or does not answer. */
+  public Auditor(ClusterDirectory directory, Consumer<String> warnings) {
+    this.directory = directory;
+    this.warnings = warnings;
+    ClusterConfig config = directory.getConfig();
+    verifier = new CertificateVerifier(config, Ed25519Keyring.createVerifier(config));
+    detector = new ForkDetector(verifier, _ -> {}, RECEIPT_WINDOW, OUTCOME_WINDOW);
+  }
+
+  public List<Fork> listForks() {
+    return detector.listForks();
+  }
+
+  public long getProofCount() {
+    return proofCount;
+  }
+
+  /** Returns the number of replicas that answered. */
+  public int getReplicaCount() {
+    return replicaCount;
+  }
+
+  /** Reads the evidence files of the cluster directory and of its members' data directories. */
+  public void searchSavedEvidence() throws IOException {
+    List<Path> parents = new ArrayList<>(List.of(directory.getRoot()));
+    directory
+        .getConfig()
+        .members()
+        .keySet()
+        .forEach(member -> parents.add(directory.getDataDirectory(member)));
+    for (Path parent : parents) {
+      for (Path file : EvidenceFiles.listFiles(parent.resolve(EvidenceFiles.DIRECTORY_NAME))) {
+        try {
+          addEvidenceFile(file);
+        } catch (InvalidCertificateException exception) {
+          warnings.accept(file + " is not valid evidence: " + exception.getMessage());
+        }
+      }
+    }
+  }
+
+  public void addEvidenceFile(Path file) throws IOException, InvalidCertificateException {
+    detector.observeEvidence(
+        EvidenceFiles.loadFork(file, new EvidenceVerifier(verifier)).evidence());
+  }
+
+  public void addCertificate(String source, Certificate certificate) {
+    try {
+      Verdict verdict = verifier.verifyCertificate(certificate).result().getVerdict();
+      addProof(source, certificate.getProof());
+      detector.observeOutcome(certificate, verdict);
+    } catch (InvalidCertificateException exception) {
+      warnings.accept(source + " has an invalid certificate: " + exception.getMessage());
+    }
+  }
+
+  public void searchHistory(Path file) throws IOException {
+    try (HistoryReader reader = new HistoryReader(file)) {
+      for (Call call = reader.readCall(); call != null; call = reader.readCall()) {
+        Certificate certificate =
+            switch (call) {
+              case Call.Commit commit -> commit.outcome().certificate();
+              case Call.Abort abort -> abort.outcome().certificate();
+              case Call.ReadOutcome read -> read.outcome().certificate();
+              default -> null;
+            };
+        if (certificate != null) {
+          addCertificate(file.toString(), certificate);
+        }
+      }
+    }
+  }
+
+  /** Compares the service's positions and the replicas' chains, and tells them of any fork. */
+  public void searchCluster(Principal principal) {
+    try (NettyNode node = new NettyNode(directory, principal);
+        LedgerClient ledger = new LedgerClient(directory, principal, TIMEOUT)) {
+      ReplicaProbe probe = node.start(environment -> new ReplicaProbe(environment, TIMEOUT));
+      searchLedger(ledger);
+      for (int group = 0; group < directory.getConfig().groupCount(); group++) {
+        searchGroup(probe, group);
+      }
+      for (Fork fork : listForks()) {
+        listReplicas(fork.group()).forEach(replica -> probe.sendEvidence(replica, fork.evidence()));
+        if (ledger.isConsumed(fork.group())) {
+          awaitLedger(fork.group(), ledger.reportFork(fork));
+        }
+      }
+    }
+  }
+
+  private void searchLedger(LedgerClient ledger) {
+    Map<Integer, CompletableFuture<LedgerStatus>> statuses = new TreeMap<>();
+    IntStream.range(0, directory.getConfig().groupCount())
+        .filter(ledger::isConsumed)
+        .forEach(group -> statuses.put(group, ledger.readStatus(group)));
+    statuses.forEach(
+        (group, future) -> {
+          LedgerStatus status = awaitLedger(group, future);
+          if (status.hasEvidence()) {
+            detector.observeEvidence(status.getEvidence());
+          }
+          if (status.hasProof()) {
+            addProof("the external service", status.getProof());
+          }
+        });
+  }
+
+  private LedgerStatus awaitLedger(int group, CompletableFuture<LedgerStatus> future) {
+    try {
+      return future.join();
+    } catch (CompletionException exception) {
+      warnings.accept(
+          "group="
+              + group
+              + ": "
+              + Objects.requireNonNullElse(exception.getCause(), exception).getMessage());
+      return LedgerStatus.getDefaultInstance();
+    }
+  }
+
+  private void searchGroup(ReplicaProbe probe, int group) {
+    Map<Principal, CompletableFuture<Optional<ReplicaStatus>>> statuses = new LinkedHashMap<>();
+    listReplicas(group).forEach(replica -> statuses.put(replica, probe.readStatus(replica)));
+    Map<Principal, Long> heads = new LinkedHashMap<>();
+    statuses.forEach(
+        (replica, future) ->
+            future
+                .join()
+                .ifPresentOrElse(
+                    status -> heads.put(replica, addStatus(replica, status)),
+                    () -> warnings.accept(replica + " does not answer")));
+    Map<ByteString, CommitProof> distinctAnchors = new LinkedHashMap<>();
+    anchors
+        .getOrDefault(group, Map.of())
+        .values()
+        .forEach(proof -> distinctAnchors.put(proof.getReceipts(0), proof));
+    heads.forEach(
+        (replica, headSequence) -> {
+          for (CommitProof anchor : distinctAnchors.values()) {
+            if (!detector.isForked(group)
+                && getSequence(anchor) < headSequence
+                && !compareChain(probe, replica, anchor)) {
+              warnings.accept(
+                  replica + " does not serve its blocks from sequence=" + getSequence(anchor));
+              break;
+            }
+          }
+        });
+  }
+
+  /** Returns the sequence that the replica proves. */
+  private long addStatus(Principal replica, ReplicaStatus status) {
+    replicaCount++;
+    status.getEvidenceList().forEach(detector::observeEvidence);
+    return status.hasHead() && addProof(replica.toString(), status.getHead())
+        ? getSequence(status.getHead())
+        : 0;
+  }
+
+  /** Follows a replica's receipts from the anchor's block to a proof. Returns false if it fails. */
+  private boolean compareChain(ReplicaProbe probe, Principal replica, CommitProof anchor) {
+    List<ByteString> receipts = new ArrayList<>();
+    while (receipts.size() < MAX_ANCESTOR_COUNT) {
+      StreamPage page =
+          probe
+              .readPage(replica, getSequence(anchor) + receipts.size())
+              .join()
+              .orElse(StreamPage.getDefaultInstance());
+      if (page.getBlocksCount() == 0) {
+        return page.getRefusal().getCode() == ErrorCode.DATE_OUT_OF_RETENTION;
+      }
+      page.getBlocksList().forEach(block -> receipts.add(block.getReceipt()));
+      if (receipts.getFirst().equals(anchor.getReceipts(0))) {
+        return true;
+      }
+      if (page.hasProof()) {
+        return detector.observeEvidence(
+            EvidenceVerifier.createEvidence(
+                anchor, receipts.subList(0, receipts.size() - 1), page.getProof()));
+      }
+    }
+    return false;
+  }
+
+  private boolean addProof(String source, CommitProof proof) {
+    try {
+      Receipt receipt = verifier.verifyProof(proof);
+      detector.observeProof(proof, receipt);
+      anchors.computeIfAbsent(receipt.getGroup(), _ -> new LinkedHashMap<>()).put(source, proof);
+      proofCount++;
+      return true;
+    } catch (InvalidCertificateException exception) {
+      warnings.accept(source + " has an invalid proof: " + exception.getMessage());
+      return false;
+    }
+  }
+
+  private static long getSequence(CommitProof verifiedProof) {
+    try {
+      return Receipt.parseFrom(verifiedProof.getReceipts(0)).getSequence();
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IllegalStateException("a verified receipt is malformed", exception);
+    }
+  }
+
+  private static List<Principal> listReplicas(int group) {
+    return IntStream.range(0, Quorums.GROUP_SIZE)
+        .mapToObj(index -> Principal.ofReplica(group, index))
+        .toList();
+  }
+}
