@@ -172,7 +172,7 @@ public final class ConsensusNode implements Consensus {
     boolean hasFetched = message.hasPage() && fetcher.onPage(sender, message);
     inbox.onEnvelope(sender, message);
     if (hasFetched) {
-      epoch.monitor.restartTimers();
+      epoch.monitor.onCatchUpProgress();
       context.log.syncIfLarge();
     }
     if (message.hasStatus()) {
@@ -328,7 +328,7 @@ public final class ConsensusNode implements Consensus {
     context.chain.pruneForksBefore(proof.getEpoch() - FORK_LIFETIME_EPOCHS);
     inbox.clearDeferred();
     beginEpoch(0);
-    epoch.checkLeaderLag(recovery.getTargetSequence());
+
     if (isLeader()) {
       context.broadcast(context.createEnvelope());
     }

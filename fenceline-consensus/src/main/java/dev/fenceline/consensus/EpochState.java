@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 final class EpochState {
   private static final int REPORT_RESEND_TICKS = 2;
 
-  /** A leader this far behind a proven commit hands over instead of catching up first. */
-  private static final int MAX_LEADER_LAG = 64;
-
   /** The time that a leader's blocks in flight get to commit before it hands over. */
   private static final long DRAIN_TIMEOUT_NANOS = 20_000_000;
 
@@ -76,14 +73,6 @@ final class EpochState {
     }
   }
 
-  /** Abdicates if this replica is the leader but too far behind {@code provenSequence}. */
-  void checkLeaderLag(long provenSequence) {
-    if (context.isLeader()
-        && provenSequence - context.chain.getCommitted().getSequence() > MAX_LEADER_LAG) {
-      abdicate("it is catching up");
-    }
-  }
-
   /** Reports, votes and proposes as far as the chain allows. */
   void runStep() {
     sendReport();
@@ -125,6 +114,8 @@ final class EpochState {
   private @Nullable String findOwnFault() {
     if (isDraining && proposer.isDrained()) {
       abdicate("it handed over");
+    } else if (proposer.isFarBehind()) {
+      abdicate("it is catching up");
     } else if (proposer.isSuperseded()) {
       abdicate("it did not propose the epoch's blocks");
     }

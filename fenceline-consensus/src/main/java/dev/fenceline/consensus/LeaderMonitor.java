@@ -17,6 +17,7 @@ final class LeaderMonitor {
   private final long graceNanos;
   private final Deque<SeenBlock> uncommittedBlocks = new ArrayDeque<>();
   private long startNanos;
+  private long catchUpNanos;
   private int slowScore;
 
   /** Creates a monitor that waits {@code graceNanos} for a leader that it has never heard. */
@@ -35,6 +36,11 @@ final class LeaderMonitor {
   /** Restarts the commit timers, because this replica, not the leader, was behind. */
   void restartTimers() {
     startNanos = context.timeouts.getActiveNanos();
+  }
+
+  /** Signals that fetched blocks arrived, so the epoch's first block may still be ahead. */
+  void onCatchUpProgress() {
+    catchUpNanos = context.timeouts.getActiveNanos();
   }
 
   void onTick() {
@@ -62,7 +68,8 @@ final class LeaderMonitor {
     }
     long epochGap = context.getEpoch() - context.chain.getCommitted().rank.epoch();
     if (epochGap > 0) {
-      return epochAgeNanos > timeouts.getCommitTimeoutNanos(epochGap - 1)
+      long waitNanos = Math.min(epochAgeNanos, timeouts.getActiveNanos() - catchUpNanos);
+      return waitNanos > timeouts.getCommitTimeoutNanos(epochGap - 1)
           ? "the epoch's first block is not committed"
           : null;
     }

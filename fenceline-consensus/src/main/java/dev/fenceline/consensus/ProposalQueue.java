@@ -141,6 +141,10 @@ final class ProposalQueue {
       return true;
     }
     ChainBlock parent = context.chain.findBlock(block.getParentHash());
+    if (parent != null && block.getSequence() != parent.getSequence() + 1) {
+      throw new InvalidMessageException(
+          "the proposal at sequence=" + block.getSequence() + " has its parent at " + parent.rank);
+    }
     boolean isFirst = parent != null && parent.rank.epoch() < block.getEpoch();
     long distance = block.getSequence() - context.chain.getCommitted().getSequence();
     if (distance > MAX_UNCOMMITTED_BLOCKS && !isFirst) {
@@ -153,10 +157,7 @@ final class ProposalQueue {
     if (pending.content == null || parent == null || (isFirst && !parent.isCertified)) {
       return false;
     }
-    if (block.getSequence() != parent.getSequence() + 1) {
-      throw new InvalidMessageException(
-          "the proposal at sequence=" + block.getSequence() + " has its parent at " + parent.rank);
-    }
+
     if (isFirst) {
       context.signatures.verifyReports(block.getEpoch(), pending.reports, parent.rank);
     }

@@ -66,6 +66,14 @@ final class Proposer {
         && (tip == null || !context.chain.containsBlock(tip) || highest.rank.isAbove(tip.rank));
   }
 
+  /** Returns whether an honest report is more than one page of blocks above the own chain. */
+  boolean isFarBehind() {
+    long limit = context.chain.getHighest().getSequence() + BlockServer.MAX_PAGE_BLOCKS;
+    return tip == null
+        && reports.values().stream().filter(report -> report.getCertifiedSequence() > limit).count()
+            >= Quorums.WEAK_QUORUM;
+  }
+
   /** Proposes no more blocks in this epoch. Those in flight still commit. */
   void stopProposing() {
     isStopped = true;

@@ -50,11 +50,6 @@ final class Recovery {
     return hasForgottenVotes;
   }
 
-  /** Returns the highest commit that the peers' statuses proved. */
-  long getTargetSequence() {
-    return targetSequence;
-  }
-
   /** Returns the nonce that {@code peer} should repeat, or 0 if it has done so. */
   long getProbeNonce(Peer peer) {
     return (hasForgottenVotes ? intactPeers : freshPeers).get(peer.index) ? 0 : nonce;

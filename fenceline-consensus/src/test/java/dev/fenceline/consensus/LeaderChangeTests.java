@@ -27,6 +27,17 @@ final class LeaderChangeTests {
   }
 
   @Test
+  void skipsSuccessorThatIsFarBehind() {
+    group.links = (_, recipient) -> recipient.index != 1;
+    group.runLoad(2 * SECOND, MILLISECOND);
+    group.healNetwork();
+    group.filter = (_, _, message) -> message.hasPage() ? null : message;
+    group.getReplica(0).kill();
+    assertThat(group.commitRequest(SECOND)).isLessThan(15 * MILLISECOND);
+    assertThat(group.getHighestEpoch()).isEqualTo(2);
+  }
+
+  @Test
   void replacesPausedLeader() {
     group.getReplica(0).pause();
     assertThat(group.commitRequest(SECOND)).isLessThan(450 * MILLISECOND);
