@@ -1,6 +1,9 @@
 package dev.fenceline.cli;
 
 import dev.fenceline.cli.cluster.ClusterCommand;
+import dev.fenceline.cli.decision.DecisionCommand;
+import dev.fenceline.cli.decision.GroupCommand;
+import dev.fenceline.cli.decision.ResourceCommand;
 import dev.fenceline.cli.ledger.ExternalServiceCommand;
 import dev.fenceline.cli.ledger.LedgerCommand;
 import dev.fenceline.cli.replica.BackupCommand;
@@ -23,12 +26,16 @@ final class Subcommands {
 
     // Running a cluster.
     classes.add(ClusterCommand.class);
+    classes.add(GroupCommand.class);
 
     // Replicas and their data.
     classes.add(BackupCommand.class);
     classes.add(RestoreCommand.class);
 
     // Decisions and resources.
+    classes.add(DecisionCommand.class);
+    classes.add(ResourceCommand.class);
+    classes.add(GatewayCommand.class);
 
     // The external service and verification.
     classes.add(LedgerCommand.class);

@@ -27,7 +27,8 @@ final class TlsContext {
     X509Certificate authority = Pem.parseCertificate(directory.getConfig().certificateAuthority());
     context =
         ClusterDirectory.parseKeyFile(
-            directory.getTlsFile(principal), text -> createContext(text, authority, principal));
+            directory.getTlsFile(principal),
+            text -> createContext(checkIdentity(text, authority, principal), authority));
   }
 
   SSLEngine createEngine(boolean isClient) {
@@ -53,7 +54,7 @@ final class TlsContext {
     return subject.startsWith(SUBJECT_PREFIX) ? subject.substring(SUBJECT_PREFIX.length()) : "";
   }
 
-  private static SSLContext createContext(
+  private static String checkIdentity(
       String identity, X509Certificate authority, Principal principal) {
     X509Certificate certificate = Pem.parseCertificate(identity);
     if (!certificate.getSubjectX500Principal().getName().equals(SUBJECT_PREFIX + principal)
@@ -61,6 +62,11 @@ final class TlsContext {
       throw new IllegalArgumentException(
           "the certificate was not issued to " + principal + " of this cluster");
     }
+    return identity;
+  }
+
+  static SSLContext createContext(String identity, X509Certificate authority) {
+    X509Certificate certificate = Pem.parseCertificate(identity);
     try {
       // In memory only. PKCS12 would spend start-up time on password-based key derivation.
       KeyStore keys = KeyStore.getInstance("JKS");

@@ -65,7 +65,8 @@ final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--base-port",
       paramLabel = "P",
-      description = "The first port on each host. Default: ${DEFAULT-VALUE}.")
+      description =
+          "The first port on each host, or 0 for free loopback ports. Default: ${DEFAULT-VALUE}.")
   int basePort = 7000;
 
   @Option(
@@ -126,10 +127,12 @@ final class InitCommand implements Callable<Integer> {
             terminalCount,
             coordinatorCount,
             Objects.requireNonNullElse(consumerCount, Math.max(1, ledgerHostCount)));
+    int firstPort =
+        basePort == 0 && hosts == null ? FreePorts.findRange(size.getLocalPortCount()) : basePort;
     ClusterLayout layout =
         ClusterLayout.create(
             size,
-            basePort,
+            firstPort,
             hosts == null
                 ? principal -> ClusterLayout.LOOPBACK_HOST
                 : hosts.placeMembers(groupCount));

@@ -3,7 +3,6 @@ package dev.fenceline.cli.cluster;
 import dev.fenceline.cli.ProcessFile;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Principal.Role;
-import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ClusterGenerator;
@@ -71,7 +70,10 @@ public final class LocalCluster implements AutoCloseable {
       int coordinatorCount,
       Map<Setting, Long> settings)
       throws IOException {
-    int basePort = FreePorts.findRange(2 * (groupCount * Quorums.GROUP_SIZE + 1) + 1);
+    int basePort =
+        FreePorts.findRange(
+            new ClusterLayout.Size(groupCount, terminalCount, coordinatorCount, 1)
+                .getLocalPortCount());
     return initialize(
         root,
         ClusterLayout.createLocal(groupCount, terminalCount, coordinatorCount, 1, basePort),
@@ -102,7 +104,6 @@ public final class LocalCluster implements AutoCloseable {
     return Stream.of(Role.REPLICA, Role.CONSUMER, Role.COORDINATOR)
         .flatMap(role -> config.getPrincipals(role).stream())
         .filter(member -> config.getMember(member).port() != 0 && directory.hasKeys(member))
-        .filter(member -> member.role() != Role.COORDINATOR)
         .toList();
   }
 

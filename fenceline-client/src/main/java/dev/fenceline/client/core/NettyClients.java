@@ -26,8 +26,14 @@ public final class NettyClients {
   private NettyClients() {}
 
   public static FencelineClient openClient(Path root, Principal principal, ClientOptions options) {
+    return startClient(new NettyNode(ClusterDirectory.open(root), principal), root, options);
+  }
+
+  /**
+   * Runs a client on {@code node}, which is not started yet. Closing the client closes the node.
+   */
+  public static FencelineClient startClient(NettyNode node, Path root, ClientOptions options) {
     Path evidenceDirectory = root.resolve(EvidenceFiles.DIRECTORY_NAME);
-    NettyNode node = new NettyNode(ClusterDirectory.open(root), principal);
     try {
       List<Fork> forks = loadForks(evidenceDirectory, node.getEnvironment());
       ClientNode client =

@@ -34,9 +34,14 @@ public record ClusterLayout(
       checkRange("coordinators", coordinatorCount, 1, ClusterFileReader.MAX_INDEX + 1);
       checkRange("consumers", consumerCount, 0, groupCount);
     }
+
+    /** Returns the number of ports that the cluster needs on a single host. */
+    public int getLocalPortCount() {
+      return 2 * (groupCount * Quorums.GROUP_SIZE + consumerCount) + 1;
+    }
   }
 
-  /** Puts every member on loopback. It uses 14 ports a group, 2 a consumer and 1 for a gateway. */
+  /** Puts every member on loopback. */
   public static ClusterLayout createLocal(
       int groupCount, int terminalCount, int coordinatorCount, int consumerCount, int basePort) {
     return create(

@@ -1,0 +1,72 @@
+package dev.fenceline.cli;
+
+import dev.fenceline.cli.cluster.LocalCluster;
+import dev.fenceline.gateway.Gateway;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(name = "gateway", description = "Run a coordinator's HTTP/JSON gateway in the foreground.")
+final class GatewayCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+  @Mixin DirectoryOption directoryOption;
+
+  @Option(
+      names = "--coordinator",
+      paramLabel = "I",
+      description = "The coordinator whose keys, grants and token it uses. Default: 0.")
+  int coordinatorIndex;
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description = "Default: the coordinator's gateway_port in the cluster file.")
+  @Nullable Integer port;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "ADDRESS",
+      description =
+          "The address to listen on. Default: loopback. The gateway has no TLS, so put a TLS proxy in front of any other.")
+  @Nullable String listenHost;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterDirectory directory = directoryOption.open();
+    Principal coordinator = Principal.ofCoordinator(coordinatorIndex);
+    int configuredPort = directory.getConfig().getMember(coordinator).port();
+    if (port == null && configuredPort == 0) {
+      throw new ParameterException(
+          spec.commandLine(),
+          coordinator + " has no gateway_port in the cluster file; pass --port");
+    }
+    ProcessFile.acquire(directory, coordinator);
+    String host =
+        Objects.requireNonNullElse(
+            listenHost, LocalCluster.getGatewayHost(directory.getConfig(), coordinator));
+    var gateway =
+        new Gateway(
+            directory,
+            coordinator,
+            new InetSocketAddress(host, Objects.requireNonNullElse(port, configuredPort)));
+    Runtime.getRuntime().addShutdownHook(new Thread(gateway::close));
+    spec.commandLine()
+        .getErr()
+        .printf(
+            "Listening on http://%s:%d; the token is in %s%n",
+            host, gateway.getAddress().getPort(), directory.getGatewayTokenFile(coordinator));
+    new CountDownLatch(1).await();
+    return 0;
+  }
+}

@@ -1,0 +1,148 @@
+package dev.fenceline.cli.decision;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.Compensation;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.gateway.api.RequestJson;
+import dev.fenceline.gateway.api.ResultJson;
+import dev.fenceline.protocol.json.Json;
+import dev.fenceline.protocol.json.JsonFields;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that act on one decision. */
+@Command(
+    name = "decision",
+    description = "Commit, abort, look up, explain or compensate a decision.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      DecisionCommand.Commit.class,
+      DecisionCommand.Abort.class,
+      DecisionCommand.Show.class,
+      DecisionCommand.Explain.class,
+      DecisionCommand.Compensate.class
+    })
+public final class DecisionCommand {
+  abstract static class NamedDecisionCommand extends ClientCommand {
+    @Option(
+        names = "--home",
+        required = true,
+        paramLabel = "TERMINAL/ZONE",
+        description = "The zone that owns the decision.")
+    String home;
+
+    @Option(
+        names = "--name",
+        required = true,
+        paramLabel = "NAME",
+        description = "The decision's name.")
+    String name;
+
+    @Option(
+        names = "--date",
+        paramLabel = "DATE",
+        description = "A UTC day such as 2030-01-31, or Unix seconds. Default: today.")
+    @Nullable String date;
+
+    DecisionId getDecisionId(FencelineClient client) {
+      return date == null
+          ? client.createDecisionId(home, name)
+          : new DecisionId(home, TimeArguments.parseDate(date), name);
+    }
+  }
+
+  @Command(
+      name = "commit",
+      description = "Commit the first feasible branch. Exits with 0 if the outcome is COMMITTED.")
+  static final class Commit extends NamedDecisionCommand {
+    @Parameters(
+        paramLabel = "FILE",
+        description =
+            "JSON of the form {\"branches\": [{\"effects\": [...]}]}, or - for standard input.")
+    String file;
+
+    @Override
+    boolean isOperatorCommand() {
+      return false;
+    }
+
+    @Override
+    int runCommand(FencelineClient client) throws IOException {
+      JsonNode document =
+          Json.parseValue(
+              file.equals("-") ? System.in.readAllBytes() : Files.readAllBytes(Path.of(file)));
+      List<Branch> branches =
+          RequestJson.parseBranches(new JsonFields(document).checkNames(List.of("branches")));
+      Outcome outcome = client.commit(getDecisionId(client), branches).join();
+      return printResult(ResultJson.formatOutcome(outcome), outcome instanceof Outcome.Committed);
+    }
+  }
+
+  @Command(
+      name = "abort",
+      description = "Abort an undecided decision. Exits with 0 if the outcome is ABORTED.")
+  static final class Abort extends NamedDecisionCommand {
+    @Override
+    boolean isOperatorCommand() {
+      return false;
+    }
+
+    @Override
+    int runCommand(FencelineClient client) {
+      Outcome outcome = client.abort(getDecisionId(client)).join();
+      return printResult(ResultJson.formatOutcome(outcome), outcome instanceof Outcome.Aborted);
+    }
+  }
+
+  @Command(name = "show", description = "Print a decision's outcome and certificate.")
+  static final class Show extends NamedDecisionCommand {
+    @Override
+    int runCommand(FencelineClient client) {
+      DecisionId id = getDecisionId(client);
+      return printResult(ResultJson.formatOutcome(id, client.readOutcome(id).join()), true);
+    }
+  }
+
+  @Command(name = "explain", description = "Say why a decision waits or was rejected.")
+  static final class Explain extends NamedDecisionCommand {
+    @Override
+    int runCommand(FencelineClient client) {
+      client
+          .explainDecision(getDecisionId(client))
+          .join()
+          .reasons()
+          .forEach(spec.commandLine().getOut()::println);
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "compensate",
+      description =
+          "Reverse a committed decision's leases and ledger lines, at most once. Exits with 0 if none remains.")
+  static final class Compensate extends NamedDecisionCommand {
+    @Override
+    boolean isOperatorCommand() {
+      return false;
+    }
+
+    @Override
+    int runCommand(FencelineClient client) {
+      Compensation compensation = client.compensate(getDecisionId(client)).join();
+      Compensation.Status status = compensation.status();
+      return printResult(
+          ResultJson.formatCompensation(compensation),
+          status == Compensation.Status.REVERSED
+              || status == Compensation.Status.NOTHING_TO_REVERSE);
+    }
+  }
+}

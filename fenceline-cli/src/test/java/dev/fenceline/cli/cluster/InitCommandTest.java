@@ -1,0 +1,192 @@
+package dev.fenceline.cli.cluster;
+
+import static dev.fenceline.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.cli.CommandResult;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.server.storage.DataDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class InitCommandTest {
+  private static final String REPLICA_HOSTS =
+      IntStream.range(0, 8).mapToObj(index -> "host-" + index + "\n").collect(Collectors.joining());
+
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @CsvSource({"1,7", "5,7", "3,8", "20,95", "200,950", "200,33", "2,100"})
+  void spreadsReplicasAndLeaders(int groupCount, int hostCount) {
+    List<String> hosts = IntStream.range(0, hostCount).mapToObj(index -> "host-" + index).toList();
+    Function<Principal, String> placement =
+        new HostList(hosts, List.of(), List.of()).placeMembers(groupCount);
+    Map<String, Integer> replicaCounts = new HashMap<>();
+    Map<String, Integer> leaderCounts = new HashMap<>();
+    for (int group = 0; group < groupCount; group++) {
+      List<String> groupHosts = new ArrayList<>();
+      for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
+        groupHosts.add(placement.apply(Principal.ofReplica(group, index)));
+      }
+      assertThat(groupHosts).doesNotHaveDuplicates();
+      groupHosts.forEach(host -> replicaCounts.merge(host, 1, Integer::sum));
+      leaderCounts.merge(groupHosts.getFirst(), 1, Integer::sum);
+    }
+
+    assertThat(Collections.max(replicaCounts.values()))
+        .isEqualTo(Math.ceilDiv(7 * groupCount, hostCount));
+    assertThat(Collections.max(leaderCounts.values()))
+        .isEqualTo(Math.ceilDiv(groupCount, hostCount));
+    if (hostCount == 950) {
+      assertThat(leaderCounts.keySet()).allMatch(host -> replicaCounts.get(host) == 1);
+    }
+  }
+
+  @Test
+  void eachBundleHasOnlyItsOwnKeys() throws IOException {
+    initializeWithHosts(
+            "\uFEFF# Site A\r\n\r\n"
+                + REPLICA_HOSTS.replace("\n", " \r\n")
+                + "Planner,coordinator\nbooks\tledger # shard 0")
+        .getOutput();
+
+    ClusterConfig config = ClusterDirectory.open(root).getConfig();
+    assertThat(config.getMember(Principal.ofCoordinator(1)).host()).isEqualTo("planner");
+    assertThat(config.getMember(Principal.ofConsumer(0)).host()).isEqualTo("books");
+    Map<String, List<Principal>> hosts = ClusterInitializer.groupByHost(config);
+    assertThat(hosts).hasSize(10);
+    for (var host : hosts.entrySet()) {
+      try (Stream<Path> files =
+          Files.list(root.resolve("hosts").resolve(host.getKey()).resolve("keys"))) {
+        assertThat(
+                files.map(file -> file.getFileName().toString().replaceAll("\\..*", "")).distinct())
+            .containsExactlyInAnyOrderElementsOf(
+                host.getValue().stream().map(Principal::toString).toList());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "host-3|already on line 4",
+        "extra relpica|unknown role",
+        "extra:22|not a host name",
+        "../extra|not a host name"
+      })
+  void namesTheLineOfABadHost(String line, String expectedMessage) throws IOException {
+    CommandResult result = initializeWithHosts(REPLICA_HOSTS + line);
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.errors()).contains("hosts.txt, line 9", expectedMessage);
+    assertThat(root.resolve("keys")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--set=retention_seconds=0,outside the range",
+    "--set=speed=1,unknown setting",
+    "--grant=0=T09,unknown terminal",
+    "--base-port=65530,too few ports",
+    "--consumers=3,consumers=3"
+  })
+  void rejectsABadOption(String option, String expectedMessage) {
+    CommandResult result = initialize(option);
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.errors()).contains(expectedMessage);
+  }
+
+  @Test
+  void neverOverwritesACluster() {
+    initialize("--grant=1=T02").getOutput();
+    ClusterConfig config = ClusterDirectory.open(root).getConfig();
+
+    assertThat(initialize("--consumers=2").exitCode()).isEqualTo(1);
+    assertThat(ClusterDirectory.open(root).getConfig()).isEqualTo(config);
+    assertThat(config.getMember(Principal.ofCoordinator(1)).grantedTerminals())
+        .containsExactly("T02");
+  }
+
+  @Test
+  void replacementHostGetsKeysButNoData() throws IOException {
+    initializeWithHosts(REPLICA_HOSTS).getOutput();
+
+    runCommand("cluster", "replace-host", "--directory", root, "--old", "host-0", "--new", "spare")
+        .getOutput();
+
+    ClusterDirectory bundle = ClusterDirectory.open(root.resolve("hosts/spare"));
+    assertThat(bundle.loadKeyring(Principal.ofReplica(0, 0)).getPrincipal())
+        .isEqualTo(Principal.ofReplica(0, 0));
+    assertThat(bundle.getDataRoot()).doesNotExist();
+    assertThat(
+            ClusterDirectory.open(root.resolve("hosts/host-1"))
+                .getConfig()
+                .getMember(Principal.ofReplica(0, 0))
+                .host())
+        .isEqualTo("spare");
+  }
+
+  @Test
+  void movesOnlyUnusedData() throws IOException {
+    initialize("--consumers=1").getOutput();
+    ClusterDirectory original = ClusterDirectory.open(root);
+    ClusterDirectory moved = original.withDataRoot(root.resolve("disk"));
+    ByteString clusterId = original.getConfig().clusterId();
+    Principal unused = Principal.ofReplica(0, 0);
+    Principal used = Principal.ofReplica(0, 1);
+    try (DataDirectory data =
+        DataDirectory.open(original.getDataDirectory(used), clusterId, used)) {
+      data.markUsed();
+    }
+
+    assertThatThrownBy(() -> ClusterInitializer.moveUnusedData(moved, List.of(unused, used)))
+        .hasMessageContaining("replica-0-1 has been used");
+
+    assertThat(original.getDataDirectory(used)).isNotEmptyDirectory();
+    assertThat(original.getDataDirectory(unused)).doesNotExist();
+    try (DataDirectory data =
+        DataDirectory.open(moved.getDataDirectory(unused), clusterId, unused)) {
+      assertThat(data.isNew()).isTrue();
+    }
+  }
+
+  private CommandResult initializeWithHosts(String hosts) throws IOException {
+    return initialize("--hosts=" + Files.writeString(root.resolve("hosts.txt"), hosts));
+  }
+
+  private CommandResult initialize(String option) {
+    return runCommand(
+        "cluster",
+        "init",
+        "--directory",
+        root,
+        "--groups",
+        2,
+        "--terminals",
+        2,
+        "--coordinators",
+        2,
+        option);
+  }
+}

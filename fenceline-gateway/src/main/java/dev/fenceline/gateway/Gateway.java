@@ -1,0 +1,113 @@
+package dev.fenceline.gateway;
+
+import dev.fenceline.client.ClientOptions;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.core.NettyClients;
+import dev.fenceline.client.ledger.LedgerClient;
+import dev.fenceline.gateway.api.DecisionRoutes;
+import dev.fenceline.gateway.api.ResourceRoutes;
+import dev.fenceline.gateway.effects.EffectRoutes;
+import dev.fenceline.gateway.http.HttpServer;
+import dev.fenceline.gateway.http.Response;
+import dev.fenceline.gateway.http.Router;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.transport.NettyNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** The HTTP/JSON API of one coordinator. HTTP and the client share one thread. */
+public final class Gateway implements AutoCloseable {
+  private static final int MIN_TOKEN_LENGTH = 16;
+
+  /** In a larger cluster, a group is connected on first use. */
+  private static final int MAX_PRECONNECTED_GROUPS = 16;
+
+  private final FencelineClient client;
+  private final LedgerClient ledger;
+  private final EffectRoutes effectRoutes;
+  private final Router router;
+  private final HttpServer server;
+
+  /** Starts to serve on {@code address}. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public Gateway(ClusterDirectory directory, Principal coordinator, InetSocketAddress address)
+      throws IOException {
+    ClusterConfig config = directory.getConfig();
+    Set<String> terminals = config.getMember(coordinator).grantedTerminals();
+    router =
+        new Router(
+            ClusterDirectory.parseKeyFile(
+                directory.getGatewayTokenFile(coordinator), Gateway::parseToken));
+    var node = new NettyNode(directory, coordinator);
+    client = NettyClients.startClient(node, directory.getRoot(), ClientOptions.DEFAULTS);
+    ledger = new LedgerClient(directory, coordinator, ClientOptions.DEFAULTS.timeout());
+    effectRoutes = new EffectRoutes(directory, coordinator, client.getOperations()::reportEvidence);
+    new DecisionRoutes(client, ledger, node).addRoutes(router);
+    new ResourceRoutes(client).addRoutes(router);
+    effectRoutes.addRoutes(router);
+    addDocument("/livez", "text/plain", "ok\n".getBytes(StandardCharsets.UTF_8));
+    addDocument("/openapi.json", "application/json", readOpenApi());
+    if (config.groupCount() <= MAX_PRECONNECTED_GROUPS) {
+      client.connect(terminals);
+    }
+    try {
+      server = new HttpServer(node.getEventLoop(), address, router);
+    } catch (IOException exception) {
+      closeClients();
+      throw exception;
+    }
+  }
+
+  public InetSocketAddress getAddress() {
+    return server.getAddress();
+  }
+
+  List<String> listRoutes() {
+    return router.listRoutes();
+  }
+
+  /** Running commits are answered with {@code UNKNOWN}. */
+  @Override
+  public void close() {
+    server.close();
+    closeClients();
+  }
+
+  private void closeClients() {
+    effectRoutes.close();
+    ledger.close();
+    client.close();
+  }
+
+  private void addDocument(String path, String contentType, byte[] content) {
+    router.addPublicRoute(
+        path,
+        request -> CompletableFuture.completedFuture(Response.ofBytes(200, contentType, content)));
+  }
+
+  private static byte[] readOpenApi() throws IOException {
+    try (InputStream input =
+        Objects.requireNonNull(Gateway.class.getResourceAsStream("openapi.json"))) {
+      return input.readAllBytes();
+    }
+  }
+
+  private static String parseToken(String text) {
+    String token = text.strip();
+    if (token.length() < MIN_TOKEN_LENGTH || !token.matches("[!-~]+")) {
+      throw new IllegalArgumentException(
+          "the token must have at least "
+              + MIN_TOKEN_LENGTH
+              + " visible ASCII characters and no others");
+    }
+    return token;
+  }
+}

@@ -1,0 +1,216 @@
+package dev.fenceline.gateway.api;
+
+import static dev.fenceline.gateway.api.RequestJson.parseDecisionId;
+
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.BranchId;
+import dev.fenceline.client.Compensation;
+import dev.fenceline.client.Decision;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.client.ledger.LedgerClient;
+import dev.fenceline.gateway.http.Problem;
+import dev.fenceline.gateway.http.Request;
+import dev.fenceline.gateway.http.Response;
+import dev.fenceline.gateway.http.Router;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.json.JsonFields;
+import dev.fenceline.protocol.runtime.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** The routes under {@code /v1/decisions}. */
+@SuppressWarnings("FutureReturnValueIgnored")
+public final class DecisionRoutes {
+  private final FencelineClient client;
+  private final LedgerClient ledger;
+  private final LaunchRegistry launches;
+
+  /** {@code client} must complete its futures on the thread of {@code scheduler}. */
+  public DecisionRoutes(FencelineClient client, LedgerClient ledger, Scheduler scheduler) {
+    this.client = client;
+    this.ledger = ledger;
+    launches = new LaunchRegistry(scheduler);
+  }
+
+  public void addRoutes(Router router) {
+    router.addRoute("POST", "/v1/decisions/launch", this::launchDecision);
+    router.addRoute("POST", "/v1/decisions/commit", this::commitDecision);
+    router.addRoute("POST", "/v1/decisions/abort", this::abortDecision);
+    router.addRoute("POST", "/v1/decisions/add-branch", this::addBranch);
+    router.addRoute("POST", "/v1/decisions/withdraw-branch", this::withdrawBranch);
+    router.addRoute("POST", "/v1/decisions/compensate", this::compensateDecision);
+    router.addRoute("GET", "/v1/decisions", this::readOutcome);
+    router.addRoute(
+        "GET",
+        "/v1/decisions/branches",
+        request -> awaitSpeculations(getLaunch(parseQueryId(request), List.of())));
+    router.addRoute("GET", "/v1/decisions/explanation", this::explainDecision);
+    router.addRoute("GET", "/v1/decisions/commands", this::readCommands);
+  }
+
+  private CompletableFuture<Response> launchDecision(Request request) {
+    JsonFields body = request.parseBody();
+    Decision launch =
+        client.launch(parseDecisionId(body, "branches"), RequestJson.parseBranches(body));
+    launches.addLaunch(launch);
+    return awaitSpeculations(launch)
+        .whenComplete(
+            (response, failure) -> {
+              if (failure != null) {
+                launches.closeLaunch(launch);
+              }
+            });
+  }
+
+  private CompletableFuture<Response> addBranch(Request request) {
+    JsonFields body = request.parseBody();
+    DecisionId id = parseDecisionId(body, "branch");
+    Branch branch = RequestJson.parseBranch(body.getValue("branch"));
+    Decision launch = getLaunch(id, List.of());
+    BranchId branchId = launch.addBranch(branch);
+    return launch
+        .awaitSpeculations()
+        .thenApply(
+            speculations ->
+                Response.ofJson(
+                    200,
+                    ResultJson.formatSpeculations(id, speculations)
+                        .put("branch_id", branchId.toString())));
+  }
+
+  private CompletableFuture<Response> withdrawBranch(Request request) {
+    JsonFields body = request.parseBody();
+    DecisionId id = parseDecisionId(body, "branch_id");
+    BranchId branchId = RequestJson.parseBranchId(body.getValue("branch_id"));
+    Decision launch = getLaunch(id, List.of(branchId));
+    launch.withdrawBranch(branchId);
+    return awaitSpeculations(launch);
+  }
+
+  private CompletableFuture<Response> commitDecision(Request request) {
+    JsonFields body = request.parseBody();
+    DecisionId id = parseDecisionId(body, "branch_ids", "branches", "timeout_ms");
+    Duration timeout = RequestJson.parseTimeout(body);
+    if (body.hasField("branches") == body.hasField("branch_ids")) {
+      throw new IllegalArgumentException(
+          "expected exactly one of the fields branch_ids and branches");
+    }
+    CompletableFuture<? extends Outcome> outcome =
+        body.hasField("branches")
+            ? client.commit(id, RequestJson.parseBranches(body), timeout)
+            : commitLaunch(id, body.getList("branch_ids", RequestJson::parseBranchId), timeout);
+    return outcome.thenApply(this::finishDecision);
+  }
+
+  private CompletableFuture<Outcome> commitLaunch(
+      DecisionId id, List<BranchId> ranking, Duration timeout) {
+    if (ranking.isEmpty()) {
+      throw new IllegalArgumentException("branch_ids is empty");
+    }
+    return launches
+        .findLaunch(id, ranking)
+        .map(launch -> launch.commit(ranking, timeout))
+        .orElseGet(() -> readEarlierOutcome(id, timeout));
+  }
+
+  /** Answers the retry of a commit whose launch has ended. The first call may have succeeded. */
+  private CompletableFuture<Outcome> readEarlierOutcome(DecisionId id, Duration timeout) {
+    Outcome unknown = new Outcome.Unknown(id, "the home group did not answer", 0);
+    return client
+        .readOutcome(id)
+        .<Outcome>thenApply(
+            outcome -> outcome.orElseThrow(DecisionRoutes::createMissingLaunchProblem))
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof FencelineException cause && cause.isRetryable()
+                    ? CompletableFuture.completedFuture(unknown)
+                    : CompletableFuture.failedFuture(failure))
+        .completeOnTimeout(unknown, timeout.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private CompletableFuture<Response> abortDecision(Request request) {
+    return client.abort(parseDecisionId(request.parseBody())).thenApply(this::finishDecision);
+  }
+
+  private Response finishDecision(Outcome outcome) {
+    boolean isFinal = outcome instanceof Outcome.Certified;
+    if (isFinal) {
+      launches.closeLaunches(outcome.decision());
+    }
+    return Response.ofJson(isFinal ? 200 : 504, ResultJson.formatOutcome(outcome));
+  }
+
+  private CompletableFuture<Response> compensateDecision(Request request) {
+    return client
+        .compensate(parseDecisionId(request.parseBody()))
+        .thenApply(
+            compensation ->
+                Response.ofJson(
+                    compensation.status() == Compensation.Status.UNKNOWN ? 504 : 200,
+                    ResultJson.formatCompensation(compensation)));
+  }
+
+  private CompletableFuture<Response> readOutcome(Request request) {
+    DecisionId id = parseQueryId(request);
+    return client
+        .readOutcome(id)
+        .thenApply(outcome -> Response.ofJson(200, ResultJson.formatOutcome(id, outcome)));
+  }
+
+  private CompletableFuture<Response> explainDecision(Request request) {
+    return client
+        .explainDecision(parseQueryId(request))
+        .thenApply(explanation -> Response.ofJson(200, ResultJson.formatExplanation(explanation)));
+  }
+
+  private CompletableFuture<Response> readCommands(Request request) {
+    JsonFields query = request.parseQuery("date");
+    DecisionId id = parseDecisionId(query, "resource");
+    String resource = query.getText("resource");
+    Names.checkResource(resource);
+    return client
+        .readOutcome(id)
+        .thenCompose(
+            outcome -> {
+              if (outcome.orElse(null) instanceof Outcome.Committed committed) {
+                return ledger.readCommandState(resource, id.toKey(), committed.commitTimestamp());
+              }
+              throw new Problem(
+                  409,
+                  "NOT_COMMITTED",
+                  "the decision is not committed, so none of its commands has run");
+            })
+        .thenApply(answer -> Response.ofJson(200, ResultJson.formatCommandAnswer(answer)));
+  }
+
+  private Decision getLaunch(DecisionId id, List<BranchId> branchIds) {
+    return launches
+        .findLaunch(id, branchIds)
+        .orElseThrow(DecisionRoutes::createMissingLaunchProblem);
+  }
+
+  private static Problem createMissingLaunchProblem() {
+    return new Problem(
+        409,
+        "NOT_LAUNCHED",
+        "this gateway has no live launch of the decision with these branches; a launch ends with its outcome, after %d s without a request, or when the gateway restarts"
+            .formatted(LaunchRegistry.IDLE_TIMEOUT.toSeconds()));
+  }
+
+  private static CompletableFuture<Response> awaitSpeculations(Decision launch) {
+    return launch
+        .awaitSpeculations()
+        .thenApply(
+            speculations ->
+                Response.ofJson(200, ResultJson.formatSpeculations(launch.getId(), speculations)));
+  }
+
+  private static DecisionId parseQueryId(Request request) {
+    return parseDecisionId(request.parseQuery("date"));
+  }
+}

@@ -1,0 +1,85 @@
+package dev.fenceline.gateway.api;
+
+import dev.fenceline.client.BranchId;
+import dev.fenceline.client.Decision;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.protocol.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The launches that planners have not ended. Each launch of one decision is kept separately, so a
+ * retry or a standby planner does not disturb another's branches. Use it on the scheduler's thread.
+ */
+final class LaunchRegistry {
+  /** The client reruns a launch's branches until it is closed, so a forgotten one must expire. */
+  static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+
+  static final int MAX_LAUNCHES_PER_DECISION = 8;
+
+  private static final class Entry {
+    final ArrayDeque<Decision> launches = new ArrayDeque<>(1);
+    long lastUseNanos;
+  }
+
+  private final Scheduler scheduler;
+
+  /** Least recently used first. */
+  private final LinkedHashMap<DecisionId, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+
+  LaunchRegistry(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    scheduler.execute(this::expireIdleLaunches);
+  }
+
+  void addLaunch(Decision launch) {
+    Entry entry = entries.computeIfAbsent(launch.getId(), id -> new Entry());
+    entry.lastUseNanos = scheduler.getMonotonicNanos();
+    entry.launches.addFirst(launch);
+    if (entry.launches.size() > MAX_LAUNCHES_PER_DECISION) {
+      entry.launches.removeLast().close();
+    }
+  }
+
+  /** Returns the newest launch of {@code id} that has all of {@code branchIds}. */
+  Optional<Decision> findLaunch(DecisionId id, List<BranchId> branchIds) {
+    Entry entry = entries.get(id);
+    if (entry == null) {
+      return Optional.empty();
+    }
+    entry.lastUseNanos = scheduler.getMonotonicNanos();
+    return entry.launches.stream()
+        .filter(launch -> launch.getBranchIds().containsAll(branchIds))
+        .findFirst();
+  }
+
+  void closeLaunch(Decision launch) {
+    launch.close();
+    entries.computeIfPresent(
+        launch.getId(),
+        (id, entry) -> {
+          entry.launches.remove(launch);
+          return entry.launches.isEmpty() ? null : entry;
+        });
+  }
+
+  void closeLaunches(DecisionId id) {
+    Entry entry = entries.remove(id);
+    if (entry != null) {
+      entry.launches.forEach(Decision::close);
+    }
+  }
+
+  private void expireIdleLaunches() {
+    scheduler.schedule(TimeUnit.SECONDS.toNanos(1), this::expireIdleLaunches);
+    long oldestUseNanos = scheduler.getMonotonicNanos() - IDLE_TIMEOUT.toNanos();
+    while (!entries.isEmpty()
+        && entries.firstEntry().getValue().lastUseNanos - oldestUseNanos < 0) {
+      closeLaunches(entries.firstEntry().getKey());
+    }
+  }
+}

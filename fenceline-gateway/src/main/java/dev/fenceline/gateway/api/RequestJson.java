@@ -1,0 +1,91 @@
+package dev.fenceline.gateway.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.BranchId;
+import dev.fenceline.client.ClientOptions;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.TimeWindow;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.json.EffectJson;
+import dev.fenceline.protocol.json.JsonFields;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeParseException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Parses the fields of requests. Each method throws {@link IllegalArgumentException}. */
+public final class RequestJson {
+  private static final long MAX_TIMEOUT_MS = 600_000;
+
+  private RequestJson() {}
+
+  /**
+   * Parses the decision's fields, and rejects any other field that is not in {@code otherNames}.
+   */
+  public static DecisionId parseDecisionId(JsonFields fields, String... otherNames) {
+    fields.checkNames(
+        Stream.concat(Stream.of("home", "date", "name"), Stream.of(otherNames)).toList());
+    return new DecisionId(fields.getText("home"), parseDate(fields), fields.getText("name"));
+  }
+
+  /** Parses a UTC day ({@code 2030-01-31}), Unix seconds or an ISO 8601 time. */
+  public static long parseDate(JsonFields fields) {
+    JsonNode date = fields.getValue("date");
+    if (!date.isTextual() || date.textValue().contains("T")) {
+      return EffectJson.parseIsoTime(fields, "date");
+    }
+    try {
+      return LocalDate.parse(date.textValue()).atStartOfDay(ZoneOffset.UTC).toEpochSecond();
+    } catch (DateTimeParseException exception) {
+      throw new IllegalArgumentException(
+          "field date must be a day such as 2030-01-31, or Unix seconds; found "
+              + Names.quote(date.textValue()),
+          exception);
+    }
+  }
+
+  public static List<Branch> parseBranches(JsonFields fields) {
+    return fields.getList("branches", RequestJson::parseBranch);
+  }
+
+  public static Branch parseBranch(JsonNode value) {
+    return new Branch(EffectJson.parseBranch(value, EffectJson::parseEffectWithIsoTimes));
+  }
+
+  public static BranchId parseBranchId(JsonNode value) {
+    String text = value.isTextual() ? value.textValue() : "";
+    if (text.length() != 2 * Digests.SIZE || !text.chars().allMatch(HexFormat::isHexDigit)) {
+      throw new IllegalArgumentException(
+          "a branch id must be a string of " + 2 * Digests.SIZE + " hexadecimal digits");
+    }
+    return BranchId.parseHex(text);
+  }
+
+  public static Duration parseTimeout(JsonFields fields) {
+    return Duration.ofMillis(
+        parseBoundedLong(
+            fields, "timeout_ms", ClientOptions.DEFAULTS.timeout().toMillis(), 1, MAX_TIMEOUT_MS));
+  }
+
+  /** Parses {@code from} and {@code to}. An absent bound is unlimited. */
+  public static TimeWindow parseWindow(JsonFields fields) {
+    return new TimeWindow(
+        fields.hasField("from") ? EffectJson.parseIsoTime(fields, "from") : Long.MIN_VALUE,
+        fields.hasField("to") ? EffectJson.parseIsoTime(fields, "to") : Long.MAX_VALUE);
+  }
+
+  public static long parseBoundedLong(
+      JsonFields fields, String name, long defaultValue, long minimum, long maximum) {
+    long value = fields.getLong(name, defaultValue);
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          "%s=%d is outside the range %d to %d".formatted(name, value, minimum, maximum));
+    }
+    return value;
+  }
+}

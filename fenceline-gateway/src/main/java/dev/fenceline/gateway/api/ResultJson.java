@@ -1,0 +1,190 @@
+package dev.fenceline.gateway.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.fenceline.client.BranchId;
+import dev.fenceline.client.Compensation;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.Explanation;
+import dev.fenceline.client.HistoryPage;
+import dev.fenceline.client.Infeasibility;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.client.ResourceState;
+import dev.fenceline.client.Speculation;
+import dev.fenceline.client.TimeWindow;
+import dev.fenceline.protocol.certificate.CertificateJson;
+import dev.fenceline.protocol.json.EffectJson;
+import dev.fenceline.protocol.json.Json;
+import dev.fenceline.protocol.wire.CommandAnswer;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** The JSON forms of the client's results, for the gateway and the command line. */
+public final class ResultJson {
+  private ResultJson() {}
+
+  /** Formats the result of a lookup, in which a decision with no outcome is {@code UNDECIDED}. */
+  public static ObjectNode formatOutcome(DecisionId decision, Optional<? extends Outcome> outcome) {
+    return outcome
+        .map(ResultJson::formatOutcome)
+        .orElseGet(() -> startOutcome(decision, "UNDECIDED"));
+  }
+
+  public static ObjectNode formatOutcome(Outcome outcome) {
+    DecisionId decision = outcome.decision();
+    ObjectNode json =
+        switch (outcome) {
+          case Outcome.Committed committed ->
+              startOutcome(decision, "COMMITTED")
+                  .put("branch_id", committed.branchId().toString())
+                  .put("commit_timestamp", committed.commitTimestamp())
+                  .put(
+                      "branch_index",
+                      committed.branchIndex().isPresent()
+                          ? committed.branchIndex().getAsInt()
+                          : null)
+                  .put("epoch", committed.epoch());
+          case Outcome.Rejected rejected ->
+              startOutcome(decision, "REJECTED")
+                  .set("failures", formatList(rejected.failures(), ResultJson::formatFailure));
+          case Outcome.Aborted _ -> startOutcome(decision, "ABORTED");
+          case Outcome.Unknown unknown ->
+              startOutcome(decision, "UNKNOWN").put("reason", unknown.reason());
+        };
+    if (outcome instanceof Outcome.Certified certified) {
+      json.set("certificate", CertificateJson.formatCertificate(certified.certificate()));
+    }
+    return json;
+  }
+
+  public static ObjectNode formatSpeculations(DecisionId decision, List<Speculation> speculations) {
+    ObjectNode json = createObject().set("decision", formatDecisionId(decision));
+    return json.set("branches", formatList(speculations, ResultJson::formatSpeculation));
+  }
+
+  public static ObjectNode formatExplanation(Explanation explanation) {
+    ObjectNode json = formatOutcome(explanation.decision(), explanation.outcome());
+    explanation.reasons().forEach(json.putArray("reasons")::add);
+    return json;
+  }
+
+  public static ObjectNode formatCompensation(Compensation compensation) {
+    ObjectNode json = createObject().put("status", compensation.status().name());
+    json.set("reversing_effects", EffectJson.formatEffects(compensation.reversingEffects()));
+    json.set(
+        "irreversible_commands", EffectJson.formatEffects(compensation.irreversibleCommands()));
+    json.set("failure", compensation.failure().map(ResultJson::formatFailure).orElse(null));
+    return json.set(
+        "compensation", compensation.outcome().map(ResultJson::formatOutcome).orElse(null));
+  }
+
+  public static ObjectNode formatResource(ResourceState state) {
+    ObjectNode json =
+        createObject()
+            .put("resource", state.resource())
+            .put("version", state.version())
+            .put("balance", state.balance());
+    json.set(
+        "leases",
+        formatList(
+            state.leases(),
+            lease ->
+                createObject()
+                    .put("start", lease.start())
+                    .put("end", lease.end())
+                    .put("holder", lease.holder())));
+    return json.put("has_more_leases", state.hasMoreLeases());
+  }
+
+  public static ObjectNode formatHistory(HistoryPage page) {
+    ObjectNode json = createObject().put("resource", page.resource());
+    json.set(
+        "entries",
+        formatList(
+            page.entries(),
+            entry ->
+                formatBranch(entry.decision(), entry.branchId(), entry.commitTimestamp())
+                    .put("version", entry.version())
+                    .set("effects", EffectJson.formatEffects(entry.effects()))));
+    return json.put("has_more", page.hasMore())
+        .put(
+            "next_version",
+            page.hasMore() && !page.entries().isEmpty()
+                ? page.entries().getLast().version() + 1
+                : null);
+  }
+
+  public static ObjectNode formatWindows(String resource, List<TimeWindow> windows) {
+    return createObject()
+        .put("resource", resource)
+        .set(
+            "windows",
+            formatList(
+                windows,
+                window -> createObject().put("start", window.start()).put("end", window.end())));
+  }
+
+  static ObjectNode formatCommandAnswer(CommandAnswer answer) {
+    return createObject()
+        .put("state", answer.getState().name().replace("COMMAND_", ""))
+        .set(
+            "refusals",
+            formatList(
+                answer.getRefusalsList(),
+                refusal ->
+                    createObject()
+                        .put("command", refusal.getCommand())
+                        .put("reason", refusal.getReason())));
+  }
+
+  /** Returns the fields that name a committed branch. */
+  public static ObjectNode formatBranch(
+      DecisionId decision, BranchId branchId, long commitTimestamp) {
+    ObjectNode json = createObject().set("decision", formatDecisionId(decision));
+    return json.put("branch_id", branchId.toString()).put("commit_timestamp", commitTimestamp);
+  }
+
+  private static ObjectNode startOutcome(DecisionId decision, String outcome) {
+    ObjectNode json =
+        createObject().put("outcome", outcome).set("decision", formatDecisionId(decision));
+    return json.putNull("branch_id").putNull("commit_timestamp").putNull("certificate");
+  }
+
+  private static ObjectNode formatSpeculation(Speculation speculation) {
+    ObjectNode json = createObject().put("branch_id", speculation.branchId().toString());
+    ObjectNode epochs = json.putObject("epochs");
+    speculation.epochs().forEach((group, epoch) -> epochs.put(group.toString(), epoch));
+    return json.put("feasible", speculation.isFeasible())
+        .put("feasibility", speculation.feasibility().name())
+        .put("rival_hold_count", speculation.rivalHoldCount())
+        .set("failure", speculation.failure().map(ResultJson::formatFailure).orElse(null));
+  }
+
+  private static ObjectNode formatFailure(Infeasibility failure) {
+    return createObject()
+        .put("branch_id", failure.branchId().toString())
+        .put("effect_index", failure.effectIndex())
+        .put("resource", failure.effect().resource())
+        .put("reason", failure.reason().name());
+  }
+
+  private static ObjectNode formatDecisionId(DecisionId decision) {
+    return createObject()
+        .put("home", decision.home())
+        .put("date", decision.date())
+        .put("name", decision.name())
+        .put("is_compensation", decision.isCompensation());
+  }
+
+  private static <T> ArrayNode formatList(List<T> elements, Function<T, JsonNode> formatter) {
+    ArrayNode array = Json.MAPPER.createArrayNode();
+    elements.forEach(element -> array.add(formatter.apply(element)));
+    return array;
+  }
+
+  private static ObjectNode createObject() {
+    return Json.MAPPER.createObjectNode();
+  }
+}

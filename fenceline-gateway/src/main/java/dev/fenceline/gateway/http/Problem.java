@@ -1,0 +1,86 @@
+package dev.fenceline.gateway.http;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.json.Json;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An error that the gateway reports as {@code application/problem+json} (RFC 9457). */
+public final class Problem extends RuntimeException {
+  private static final long serialVersionUID = 1;
+  private static final Logger LOGGER = LoggerFactory.getLogger(Problem.class);
+
+  private final int status;
+  private final String code;
+
+  public Problem(int status, String code, String detail) {
+    super(detail, null, false, false);
+    this.status = status;
+    this.code = code;
+  }
+
+  public static Problem fromFailure(Throwable failure) {
+    String detail = String.valueOf(failure.getMessage());
+    return switch (failure) {
+      case CompletionException wrapper when wrapper.getCause() != null ->
+          fromFailure(Objects.requireNonNull(wrapper.getCause()));
+      case Problem problem -> problem;
+      case IllegalArgumentException _ -> new Problem(400, "INVALID_ARGUMENT", detail);
+      case FencelineException exception -> fromCode(exception.getCode().name(), detail);
+      case RefusalException exception -> fromCode(exception.getRefusal().getCode().name(), detail);
+      case IOException _ -> fromCode("UNAVAILABLE", detail);
+      default -> {
+        LOGGER.error("A request failed", failure);
+        yield new Problem(
+            500, "INTERNAL", "an internal error occurred; the gateway's log has the cause");
+      }
+    };
+  }
+
+  /** Maps the name of a client or protocol error code to its HTTP status. */
+  public static Problem fromCode(String code, String detail) {
+    int status =
+        switch (code) {
+          case "INVALID_ARGUMENT" -> 400;
+          case "PERMISSION_DENIED" -> 403;
+          case "CLOSED" -> 409;
+          case "DATE_OUT_OF_RETENTION" -> 410;
+          case "RESOURCE_EXHAUSTED" -> 429;
+          case "GROUP_DISTRUSTED" -> 502;
+          case "DISK_FULL" -> 507;
+          default -> 503;
+        };
+    return new Problem(
+        status,
+        code,
+        detail.startsWith(code + ": ") ? detail.substring(code.length() + 2) : detail);
+  }
+
+  public ObjectNode formatJson() {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("title", HttpResponseStatus.valueOf(status).reasonPhrase())
+        .put("status", status)
+        .put("code", code)
+        .put("detail", getMessage())
+        .put("retryable", isRetryable());
+  }
+
+  Response.Complete toResponse() {
+    Response.Complete response = Response.ofJson(status, "application/problem+json", formatJson());
+    if (status == 401) {
+      return response.withHeader("WWW-Authenticate", "Bearer");
+    }
+    return isRetryable() ? response.withHeader("Retry-After", "1") : response;
+  }
+
+  private boolean isRetryable() {
+    return status == 429 || status == 503 || status == 507;
+  }
+}

@@ -1,0 +1,84 @@
+package dev.fenceline.gateway.http;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.json.Json;
+import dev.fenceline.protocol.json.JsonFields;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** One HTTP request, with its body read. Malformed parts cause {@link IllegalArgumentException}. */
+public final class Request {
+  private static final int MAX_QUERY_PARAMETERS = 64;
+  private static final Pattern INTEGER = Pattern.compile("-?[0-9]{1,20}");
+
+  private final String method;
+  private final QueryStringDecoder target;
+  private final HttpHeaders headers;
+  private final byte[] body;
+
+  Request(FullHttpRequest request) {
+    if (!StandardCharsets.US_ASCII.newEncoder().canEncode(request.uri())) {
+      throw new IllegalArgumentException(
+          "the request target has non-ASCII bytes; percent-encode them");
+    }
+    method = request.method().name();
+    target =
+        new QueryStringDecoder(
+            request.uri(), StandardCharsets.UTF_8, true, MAX_QUERY_PARAMETERS, true);
+    headers = request.headers();
+    body = ByteBufUtil.getBytes(request.content());
+  }
+
+  public String getMethod() {
+    return method;
+  }
+
+  /** Returns the path, still percent-encoded. */
+  public String getRawPath() {
+    return target.rawPath();
+  }
+
+  /** Returns the decoded segments of the path from {@code start} to {@code end}, with slashes. */
+  public String getPathSegments(int start, int end) {
+    List<String> segments = List.of(getRawPath().split("/", -1)).subList(start + 1, end + 1);
+    return new QueryStringDecoder(String.join("/", segments)).path();
+  }
+
+  public @Nullable String getHeader(String name) {
+    return headers.get(name);
+  }
+
+  public JsonFields parseBody() {
+    return new JsonFields(Json.parseValue(body));
+  }
+
+  /** Returns the query as a JSON object, with numbers for the integers in {@code numericNames}. */
+  public JsonFields parseQuery(String... numericNames) {
+    ObjectNode query = Json.MAPPER.createObjectNode();
+    target
+        .parameters()
+        .forEach(
+            (name, values) -> {
+              if (values.size() > 1) {
+                throw new IllegalArgumentException(
+                    "the query repeats the parameter " + Names.quote(name));
+              }
+              String value = values.getFirst();
+              if (Arrays.asList(numericNames).contains(name) && INTEGER.matcher(value).matches()) {
+                query.put(name, new BigInteger(value));
+              } else {
+                query.put(name, value);
+              }
+            });
+    return new JsonFields(query);
+  }
+}

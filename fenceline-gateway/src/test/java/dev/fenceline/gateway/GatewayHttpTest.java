@@ -1,0 +1,232 @@
+package dev.fenceline.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.fenceline.gateway.http.HttpServer;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.ClusterGenerator;
+import dev.fenceline.protocol.config.ClusterLayout;
+import dev.fenceline.protocol.json.Json;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The behaviour that needs no replica. Every member's port is a socket that never answers. */
+class GatewayHttpTest {
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final String decision =
+      "\"home\":\"T01/quay-1\",\"date\":\""
+          + Instant.now().toString().substring(0, 10)
+          + "\",\"name\":\"call\"";
+  private static final String BRANCHES =
+      "\"branches\":[{\"effects\":[{\"op\":\"post_ledger_line\",\"resource\":\"T01/finance/a\",\"amount\":1}]}]";
+
+  private static final List<ServerSocket> SILENT_MEMBERS = new ArrayList<>();
+  private static Gateway gateway;
+  private static String token;
+
+  @BeforeAll
+  static void startGateway(@TempDir Path root) throws IOException {
+    Principal coordinator = Principal.ofCoordinator(0);
+    ClusterLayout layout =
+        ClusterLayout.createLocal(1, 2, 1, 1, 7000).withGrants(coordinator, List.of("T01"));
+    for (var entry : layout.members().entrySet()) {
+      var socket = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+      SILENT_MEMBERS.add(socket);
+      ClusterConfig.Member member = entry.getValue();
+      entry.setValue(
+          new ClusterConfig.Member(
+              member.publicKey(),
+              member.host(),
+              member.port() == 0 ? 0 : socket.getLocalPort(),
+              0,
+              member.grantedTerminals(),
+              member.consumedGroups()));
+    }
+    ClusterDirectory directory = new ClusterGenerator(layout, Map.of()).writeTo(root);
+    token = Files.readString(directory.getGatewayTokenFile(coordinator)).strip();
+    gateway =
+        new Gateway(
+            directory, coordinator, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+  }
+
+  @AfterAll
+  static void stopGateway() throws IOException {
+    gateway.close();
+    for (ServerSocket socket : SILENT_MEMBERS) {
+      socket.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "Bearer", "Bearer wrong", "Basic TOKEN", "Bearer TOKENx"})
+  void refusesARequestWithoutTheToken(String authorization) throws Exception {
+    var response =
+        sendRequest(
+            "/v1/decisions/abort", "{" + decision + "}", authorization.replace("TOKEN", token));
+
+    assertProblem(response, 401, "Authorization");
+    assertThat(response.headers().firstValue("WWW-Authenticate")).contains("Bearer");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      /v1/decisions/launch | {                                                  | 400 | malformed JSON
+      /v1/decisions/launch | []                                                 | 400 | expected a JSON object
+      /v1/decisions/launch | {ID}                                               | 400 | branches is missing
+      /v1/decisions/launch | {ID,"branches":[]}                                 | 400 | branch count=0
+      /v1/decisions/launch | {ID,BRANCHES,"priority":1}                         | 400 | unknown field "priority"
+      /v1/decisions/launch | {ID,"branches":[{"effects":[{"op":"fly"}]}]}       | 400 | branches[0]: effects[0]: unknown op
+      /v1/decisions/commit | {ID}                                               | 400 | exactly one of
+      /v1/decisions/commit | {ID,"branch_ids":["12"]}                           | 400 | 64 hexadecimal digits
+      /v1/decisions/commit | {ID,BRANCHES,"timeout_ms":0}                       | 400 | timeout_ms=0
+      /v1/decisions/abort  | {"home":"T01/a","date":"01/02/2030","name":"n"}    | 400 | field date
+      /v1/decisions/abort  | {"home":"T09/a","date":"2030-01-02","name":"n"}    | 400 | unknown terminal
+      /v1/decisions/abort  | {"home":"T02/a","date":"2030-01-02","name":"n"}    | 403 | T02
+      /v1/decisions/add-branch | {ID,"branch":{"effects":[{"op":"expect_version","resource":"T01/a/b","version":0}]}} | 409 | no live launch
+      /v1/decisions/launch |                                                    | 405 | POST
+      /v1/nothing          |                                                    | 404 | /v1/nothing
+      /v1/decisions?home=T01/a&home=T01/b               |                       | 400 | repeats
+      /v1/resources/T01/a/b?limit=1001                  |                       | 400 | limit=1001
+      /v1/resources/T01/a/b%2Fc                         |                       | 400 | terminal/zone/name
+      /v1/resources/T01/a/b/free-windows?from=5&to=5    |                       | 400 | window is empty
+      /v1/effects?terminal=T02                          |                       | 403 | no grant
+      /v1/effects?terminal=T01&cursor=3:1               |                       | 400 | the terminal has the groups [0]
+      """)
+  void reportsBadInputAsAProblem(
+      String path, String body, int expectedStatus, String expectedDetail) throws Exception {
+    String content =
+        body == null ? null : body.replace("ID", decision).replace("BRANCHES", BRANCHES);
+
+    assertProblem(sendRequest(path, content, "Bearer " + token), expectedStatus, expectedDetail);
+  }
+
+  @Test
+  void refusesAnOversizedBodyAndKeepsServing() throws Exception {
+    assertProblem(
+        sendRequest(
+            "/v1/decisions/launch", " ".repeat(HttpServer.MAX_BODY_BYTES + 1), "Bearer " + token),
+        413,
+        "exceeds the limit");
+    assertThat(sendRequest("/livez", null, "").statusCode()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        BRANCHES,
+        "\"branch_ids\":[\"0000000000000000000000000000000000000000000000000000000000000000\"]"
+      })
+  void reportsATimeoutAsUnknown(String candidates) throws Exception {
+    var response =
+        sendRequest(
+            "/v1/decisions/commit",
+            "{" + decision + "," + candidates + ",\"timeout_ms\":50}",
+            "Bearer " + token);
+
+    assertThat(response.statusCode()).isEqualTo(504);
+    assertThat(Json.parseValue(response.body()).get("outcome").asText()).isEqualTo("UNKNOWN");
+  }
+
+  @Test
+  void answersPipelinedRequestsInOrder() throws IOException {
+    String body = "{" + decision + "," + BRANCHES + ",\"timeout_ms\":100}";
+    String responses =
+        exchangeText(
+            "POST /v1/decisions/commit HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%sGET /livez HTTP/1.1\r\nConnection: close\r\n\r\n"
+                .formatted(token, body.length(), body));
+
+    assertThat(responses).containsSubsequence("HTTP/1.1 504", "HTTP/1.1 200");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "not http\r\n\r\n",
+        "GET /é HTTP/1.1\r\n\r\n",
+        "POST /livez HTTP/1.1\r\nContent-Length: x\r\n\r\n"
+      })
+  void closesTheConnectionAfterMalformedHttp(String request) throws IOException {
+    assertThat(exchangeText(request))
+        .startsWith("HTTP/1.1 400")
+        .contains("application/problem+json");
+  }
+
+  @Test
+  void openApiDocumentListsExactlyTheApiRoutes() throws Exception {
+    List<String> documented = new ArrayList<>();
+    for (var path :
+        Json.parseValue(sendRequest("/openapi.json", null, "").body()).get("paths").properties()) {
+      path.getValue()
+          .fieldNames()
+          .forEachRemaining(
+              method -> documented.add(method.toUpperCase(Locale.ROOT) + " " + path.getKey()));
+    }
+
+    assertThat(gateway.listRoutes())
+        .containsAll(documented)
+        .filteredOn(route -> route.contains(" /v1/"))
+        .isSubsetOf(documented);
+  }
+
+  private static void assertProblem(
+      HttpResponse<byte[]> response, int expectedStatus, String expectedDetail) {
+    JsonNode problem = Json.parseValue(response.body());
+    assertThat(problem.path("detail").asText()).contains(expectedDetail);
+    assertThat(response.statusCode())
+        .isEqualTo(expectedStatus)
+        .isEqualTo(problem.get("status").asInt());
+    assertThat(response.headers().firstValue("Content-Type")).contains("application/problem+json");
+  }
+
+  private static HttpResponse<byte[]> sendRequest(String path, String body, String authorization)
+      throws Exception {
+    var request =
+        HttpRequest.newBuilder(
+            URI.create("http://127.0.0.1:" + gateway.getAddress().getPort() + path));
+    if (!authorization.isEmpty()) {
+      request.header("Authorization", authorization);
+    }
+    if (body != null) {
+      request.POST(HttpRequest.BodyPublishers.ofString(body));
+    }
+    return HTTP.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+  }
+
+  private static String exchangeText(String request) throws IOException {
+    try (var socket =
+        new Socket(InetAddress.getLoopbackAddress(), gateway.getAddress().getPort())) {
+      socket.setSoTimeout(30_000);
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+}

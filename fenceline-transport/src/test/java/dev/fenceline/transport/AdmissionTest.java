@@ -1,0 +1,210 @@
+package dev.fenceline.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.crypto.Pem;
+import dev.fenceline.protocol.runtime.Connection;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AdmissionTest extends TransportFixture {
+  private static final int SOCKET_TIMEOUT_MS = 15_000;
+
+  @Test
+  void refusesACertificateFromAnotherAuthority() throws Exception {
+    TestNode server = startNode(REPLICA_0);
+    // The client trusts the server, so only the server's check can fail.
+    ClusterDirectory other = generateCluster("other");
+    String identity = Files.readString(other.getTlsFile(COORDINATOR));
+    var context =
+        TlsContext.createContext(
+            identity, Pem.parseCertificate(directory.getConfig().certificateAuthority()));
+
+    assertThatThrownBy(
+            () ->
+                exchangeGreetings(
+                    context
+                        .getSocketFactory()
+                        .createSocket(InetAddress.getLoopbackAddress(), getPort(REPLICA_0))))
+        .isInstanceOfAny(SSLException.class, SocketException.class);
+    assertThat(server.endpoint().connected).isEmpty();
+  }
+
+  @Test
+  void clientRefusesAnotherMemberAtTheExpectedAddress() throws Exception {
+    TestNode otherMember = startNode(REPLICA_1);
+    int port = getPort(REPLICA_1);
+    ClusterDirectory swapped =
+        changePort(changePort(directory, REPLICA_1, findFreePort()), REPLICA_0, port);
+    TestNode client = startNode(swapped, COORDINATOR);
+
+    client.getConnection(REPLICA_0);
+
+    waitUntil(() -> client.endpoint().disconnectCount.get() >= 2);
+    assertThat(client.endpoint().connected).isEmpty();
+    assertThat(otherMember.endpoint().connected).isEmpty();
+  }
+
+  @Test
+  void disconnectsAndRefusesAMemberThatIsRemovedFromTheClusterFile() throws Exception {
+    TestNode server = startNode(REPLICA_0);
+    Socket socket = openAuthenticatedSocket();
+
+    Files.writeString(
+        directory.getClusterFile(),
+        Files.readString(directory.getClusterFile()).replaceAll(".*gateway_port.*\n", ""));
+
+    assertClosed(socket);
+    assertThatThrownBy(this::openAuthenticatedSocket).isInstanceOf(IOException.class);
+    assertThat(server.endpoint().connected).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ffffffff", "00400001", "00000002ffff", "000000020a05"})
+  void malformedFrameClosesOnlyItsConnection(String hex) throws Exception {
+    TestNode server = startNode(REPLICA_0);
+    TestNode client = startNode(COORDINATOR);
+    Connection connection = client.connectTo(REPLICA_0);
+    Socket socket = openAuthenticatedSocket();
+
+    socket.getOutputStream().write(HexFormat.of().parseHex(hex));
+
+    assertClosed(socket);
+    client.sendFrame(connection, createFrame(5));
+    assertThat(server.endpoint().takeFrame()).isEqualTo(createFrame(5));
+    assertThat(client.endpoint().connected).hasSize(1);
+  }
+
+  @Test
+  void refusesAnotherWireVersion() throws Exception {
+    TestNode server = startNode(REPLICA_0);
+    Socket socket = openTlsSocket();
+
+    socket.getOutputStream().write(HexFormat.of().parseHex("464e434c00000002"));
+
+    assertClosed(socket);
+    assertThat(server.endpoint().connected).isEmpty();
+  }
+
+  @Test
+  void refusesTls12() throws Exception {
+    startNode(REPLICA_0);
+    SSLSocket socket = openTlsSocket();
+    socket.setEnabledProtocols(new String[] {"TLSv1.2"});
+
+    assertThatThrownBy(socket::startHandshake)
+        .isInstanceOfAny(SSLException.class, SocketException.class);
+  }
+
+  @Test
+  void limitsTheConnectionsOfOnePrincipal() throws Exception {
+    TestNode server = startNode(REPLICA_0);
+    Socket first = openAuthenticatedSocket();
+    for (int count = 1; count < Acceptor.MAX_CONNECTIONS_PER_PRINCIPAL; count++) {
+      openAuthenticatedSocket();
+    }
+
+    assertThatThrownBy(this::openAuthenticatedSocket).isInstanceOf(IOException.class);
+    startNode(Principal.ofCoordinator(1)).connectTo(REPLICA_0);
+    first.close();
+    waitUntil(() -> server.endpoint().disconnectCount.get() == 1);
+    openAuthenticatedSocket();
+  }
+
+  @Test
+  void silentSocketsDisplaceEachOtherButNotAMember() throws Exception {
+    startNode(REPLICA_0);
+    List<Socket> sockets = new ArrayList<>();
+    for (int count = 0; count <= Acceptor.MAX_UNAUTHENTICATED; count++) {
+      sockets.add(new Socket(InetAddress.getLoopbackAddress(), getPort(REPLICA_0)));
+    }
+    resources.addAll(sockets);
+
+    assertClosed(sockets.get(0));
+    startNode(COORDINATOR).connectTo(REPLICA_0);
+  }
+
+  @Test
+  void sendsAKeepaliveOnAnIdleConnection() throws Exception {
+    startNode(REPLICA_0);
+
+    assertThat(openAuthenticatedSocket().getInputStream().readNBytes(4))
+        .containsExactly(0, 0, 0, 0);
+  }
+
+  @Test
+  void failingHandlerClosesOnlyItsConnection() throws Exception {
+    TestNode server = startNode(REPLICA_0);
+    var failure = new CompletableFuture<Throwable>();
+    server.node().setFailureHandler(failure::complete);
+    server.endpoint().frameHandler =
+        (connection, frame) -> {
+          throw new IllegalStateException("planted");
+        };
+    Socket socket = openAuthenticatedSocket();
+
+    socket.getOutputStream().write(FrameCodec.encodeFrame(createFrame(1)));
+
+    assertClosed(socket);
+    assertThat(failure.get(30, TimeUnit.SECONDS)).hasMessage("planted");
+    openAuthenticatedSocket();
+  }
+
+  private SSLSocket openTlsSocket() throws IOException {
+    var context =
+        TlsContext.createContext(
+            Files.readString(directory.getTlsFile(COORDINATOR)),
+            Pem.parseCertificate(directory.getConfig().certificateAuthority()));
+    var socket =
+        (SSLSocket)
+            context
+                .getSocketFactory()
+                .createSocket(InetAddress.getLoopbackAddress(), getPort(REPLICA_0));
+    resources.add(socket);
+    return socket;
+  }
+
+  private Socket openAuthenticatedSocket() throws IOException {
+    return exchangeGreetings(openTlsSocket());
+  }
+
+  private static Socket exchangeGreetings(Socket socket) throws IOException {
+    socket.setSoTimeout(SOCKET_TIMEOUT_MS);
+    socket.getOutputStream().write(FrameCodec.encodeGreeting());
+    if (!Arrays.equals(
+        socket.getInputStream().readNBytes(FrameCodec.GREETING_BYTES),
+        FrameCodec.encodeGreeting())) {
+      throw new SocketException("the server closed the connection without a greeting");
+    }
+    return socket;
+  }
+
+  /** Fails with a timeout if the server neither closes nor resets the connection. */
+  private static void assertClosed(Socket socket) throws IOException {
+    socket.setSoTimeout(SOCKET_TIMEOUT_MS);
+    int nextByte;
+    try {
+      nextByte = socket.getInputStream().read();
+    } catch (SocketException | SSLException exception) {
+      nextByte = -1;
+    }
+    assertThat(nextByte).isEqualTo(-1);
+  }
+}
