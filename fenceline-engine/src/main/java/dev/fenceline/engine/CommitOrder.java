@@ -27,16 +27,22 @@ final class CommitOrder {
   private final ResourceTable resources;
   private final DecisionIndex decisions;
   private final Quotas quotas;
+  private final ResourceRedoLog redoLog;
   private final ResidentRows rows = new ResidentRows(KeySpace.QUEUED_COMMIT);
   private final Set<RowKey> queuedDecisionIds = new HashSet<>();
+
+  /** The commits of the current block, in execution order. */
+  private final List<Commit> addedCommits = new ArrayList<>();
 
   /** The commits that got a version in the current block. */
   private final List<Commit> visibleCommits = new ArrayList<>();
 
-  CommitOrder(ResourceTable resources, DecisionIndex decisions, Quotas quotas) {
+  CommitOrder(
+      ResourceTable resources, DecisionIndex decisions, Quotas quotas, ResourceRedoLog redoLog) {
     this.resources = resources;
     this.decisions = decisions;
     this.quotas = quotas;
+    this.redoLog = redoLog;
   }
 
   void restoreCommits(StateReader reader) {
@@ -56,6 +62,7 @@ final class CommitOrder {
    * Commits an admitted part. The caller then drains each resource from which it removed a hold.
    */
   void addCommit(Commit commit) {
+    addedCommits.add(commit);
     for (ResolvedEffect effect : commit.part.effects) {
       resources.commitEffect(effect);
       if (effect.isChainStart() && effect.hasWriteInChain()) {
@@ -72,6 +79,9 @@ final class CommitOrder {
     if (!commit.queuedChains.isEmpty()) {
       trackCommit(commit);
       rows.putRow(commit.timestamp, commit);
+    } else if (commit.versions == null) {
+      // A part without writes has a result too, so that every group's stream shows the commit.
+      startResult(commit);
     }
   }
 
@@ -90,6 +100,10 @@ final class CommitOrder {
 
   /** Ends a block: appends its {@link Applied} results in timestamp order, and indexes them. */
   void appendApplied(long sequence, long prunedSequence, List<ByteString> results) {
+    if (visibleCommits.isEmpty() && addedCommits.isEmpty()) {
+      return;
+    }
+    int firstAppliedIndex = results.size();
     visibleCommits.sort(BY_TIMESTAMP);
     for (Commit commit : visibleCommits) {
       long[] versions = Objects.requireNonNull(commit.versions);
@@ -108,6 +122,8 @@ final class CommitOrder {
         rows.putRow(commit.timestamp, commit);
       }
     }
+    redoLog.recordBlock(sequence, firstAppliedIndex, addedCommits);
+    addedCommits.clear();
     visibleCommits.clear();
   }
 
@@ -128,16 +144,17 @@ final class CommitOrder {
   }
 
   private void applyChain(Commit commit, ResolvedEffect chain) {
-    long[] versions = commit.versions;
-    if (versions == null) {
-      versions = new long[commit.part.effects.size()];
-      commit.versions = versions;
-      visibleCommits.add(commit);
-    }
+    long[] versions = commit.versions == null ? startResult(commit) : commit.versions;
     long version = resources.incrementVersion(chain.resource);
     for (ResolvedEffect effect = chain; effect != null; effect = effect.next) {
       versions[effect.index] = effect.isWrite() ? version : 0;
     }
+  }
+
+  private long[] startResult(Commit commit) {
+    commit.versions = new long[commit.part.effects.size()];
+    visibleCommits.add(commit);
+    return commit.versions;
   }
 
   private void trackCommit(Commit commit) {

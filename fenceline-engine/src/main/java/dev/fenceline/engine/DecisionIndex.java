@@ -1,7 +1,9 @@
 package dev.fenceline.engine;
 
+import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.engine.state.WriteBuffer;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.crypto.Digests;
@@ -24,10 +26,12 @@ final class DecisionIndex {
           .toByteArray();
 
   private final WriteBuffer rows;
+  private final DecisionFilter filter;
   private final Retention retention;
 
-  DecisionIndex(WriteBuffer rows, Retention retention) {
-    this.rows = rows;
+  DecisionIndex(StateReader reader, Retention retention) {
+    this.rows = new WriteBuffer(reader);
+    this.filter = new DecisionFilter(reader);
     this.retention = retention;
   }
 
@@ -51,7 +55,10 @@ final class DecisionIndex {
 
   /** Returns the default instance if the decision has no row or is pruned. */
   DecisionRow getRow(DecisionKey decision, RowKey decisionId) {
-    byte[] value = retention.isPruned(decision.getDate()) ? null : rows.getRow(decisionId);
+    byte[] value =
+        retention.isPruned(decision.getDate()) || !filter.mayContain(decision.getDate(), decisionId)
+            ? null
+            : rows.getRow(decisionId);
     return value == null
         ? DecisionRow.getDefaultInstance()
         : KeySpace.parseRow(DecisionRow.parser(), value);
@@ -65,12 +72,12 @@ final class DecisionIndex {
 
   /** Requires an undecided decision that is not pruned. */
   void recordRelease(ParsedAttempt attempt, RowKey decisionId, Release release) {
-    rows.putRow(decisionId, UNDECIDED_ROW);
+    putRow(decisionId, UNDECIDED_ROW);
     rows.putRow(createReleaseKey(attempt), release.toByteArray());
   }
 
   void recordOutcome(RowKey decisionId, DecisionOutcome outcome) {
-    rows.putRow(decisionId, DecisionRow.newBuilder().setOutcome(outcome).build().toByteArray());
+    putRow(decisionId, DecisionRow.newBuilder().setOutcome(outcome).build().toByteArray());
   }
 
   void recordApplied(Commit commit) {
@@ -81,12 +88,27 @@ final class DecisionIndex {
     commit.appliedLocations.forEach((long location) -> applied.addAppliedLocations(location));
     byte[] suffix = applied.build().toByteArray();
     byte[] prefix = commit.isHome ? rows.getRow(commit.decisionId) : null;
-    // Concatenating two protobuf encodings merges their fields.
-    rows.putRow(
-        commit.decisionId,
-        prefix == null
-            ? suffix
-            : ByteBuffer.allocate(prefix.length + suffix.length).put(prefix).put(suffix).array());
+    if (prefix == null) {
+      putRow(commit.decisionId, suffix);
+    } else {
+      // Concatenating two protobuf encodings merges their fields.
+      rows.putRow(
+          commit.decisionId,
+          ByteBuffer.allocate(prefix.length + suffix.length).put(prefix).put(suffix).array());
+    }
+  }
+
+  void captureChanges(Checkpoint checkpoint) {
+    rows.captureChanges(checkpoint);
+  }
+
+  void onCheckpointStored(long sequence) {
+    rows.onCheckpointStored(sequence);
+  }
+
+  private void putRow(RowKey decisionId, byte[] value) {
+    filter.addDecision(KeySpace.getNumber(decisionId.getBytes()), decisionId);
+    rows.putRow(decisionId, value);
   }
 
   private static RowKey createReleaseKey(ParsedAttempt attempt) {

@@ -172,7 +172,8 @@ public final class Engine implements StateMachine {
   private @Nullable Checkpoint captureCheckpointIfDue() {
     if (state.clock.getNowMs() - checkpointClockMs < checkpointIntervalMs
         && resultBytesSinceCheckpoint < CHECKPOINT_RESULT_BYTES
-        && state.sequence - checkpointSequence < CHECKPOINT_BLOCK_COUNT) {
+        && state.sequence - checkpointSequence < CHECKPOINT_BLOCK_COUNT
+        && !state.redoLog.isFull()) {
       return null;
     }
     checkpointClockMs = state.clock.getNowMs();

@@ -6,7 +6,6 @@ import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.Outbox;
 import dev.fenceline.engine.state.RowCache;
 import dev.fenceline.engine.state.StateReader;
-import dev.fenceline.engine.state.WriteBuffer;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -35,6 +34,7 @@ final class GroupState {
   final Admission admission;
   final CommitOrder commitOrder;
   final Outbox outbox;
+  final ResourceRedoLog redoLog;
 
   /** Votes by attempt id, and tombstones by attempt or decision id. */
   final ExpiringRecords recentRecords;
@@ -51,8 +51,6 @@ final class GroupState {
 
   int staleEpochCount;
 
-  private final WriteBuffer rows;
-
   GroupState(ClusterConfig config, int group, CertificateVerifier verifier, StateReader reader) {
     this.config = config;
     this.group = group;
@@ -62,17 +60,19 @@ final class GroupState {
     authorizer = new Authorizer(config, group);
     clock = new GroupClock(config, group, row.getClock());
     retention = new Retention(config, authorizer, row.getRetention());
-    rows = new WriteBuffer(reader);
+
     cache = new RowCache(config.getSetting(Setting.ENGINE_CACHE_BYTES));
-    resources = new ResourceTable(authorizer, reader, rows, cache);
-    decisions = new DecisionIndex(rows, retention);
+    resources = new ResourceTable(authorizer, reader, cache);
+    redoLog = new ResourceRedoLog(config, resources, cache, row.getFlushedAtMs());
+    decisions = new DecisionIndex(reader, retention);
     quotas = new Quotas(config);
     reservations = new Reservations(quotas);
     claims = new Claims(config, verifier, clock, quotas);
     admission = new Admission(config, group, reservations, claims);
-    commitOrder = new CommitOrder(resources, decisions, quotas);
+    commitOrder = new CommitOrder(resources, decisions, quotas, redoLog);
     outbox = new Outbox(reader, lastReceipt.getSequence());
     recentRecords = new ExpiringRecords(reader, clock.getNowMs());
+    redoLog.replayRows(reader, outbox, retention.getPrunedSequence());
     reservations.restoreReservations(config, reader, resources);
     claims.restoreClaims(reader, resources);
     commitOrder.restoreCommits(reader);
@@ -105,18 +105,21 @@ final class GroupState {
 
   Checkpoint captureCheckpoint() {
     Checkpoint checkpoint = new Checkpoint(sequence);
-    cache.captureChanges(checkpoint);
-    rows.captureChanges(checkpoint);
+    decisions.captureChanges(checkpoint);
     reservations.captureChanges(checkpoint);
     claims.captureChanges(checkpoint);
     commitOrder.captureChanges(checkpoint);
     recentRecords.captureChanges(checkpoint, clock.getNowMs());
     outbox.captureChanges(checkpoint);
-    retention.pruneRows(checkpoint);
+    if (redoLog.captureChanges(checkpoint, clock.getNowMs())) {
+      // Only now does the redo log need no block.
+      retention.pruneRows(checkpoint);
+    }
     EngineRow row =
         EngineRow.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
             .setLastReceipt(lastReceipt)
+            .setFlushedAtMs(redoLog.getFlushedAtMs())
             .setClock(clock.captureState())
             .setRetention(retention.captureState())
             .build();
@@ -125,8 +128,8 @@ final class GroupState {
   }
 
   void onCheckpointStored(long storedSequence) {
-    cache.onCheckpointStored(storedSequence);
-    rows.onCheckpointStored(storedSequence);
+    resources.onCheckpointStored(storedSequence);
+    decisions.onCheckpointStored(storedSequence);
     outbox.onCheckpointStored(storedSequence);
   }
 

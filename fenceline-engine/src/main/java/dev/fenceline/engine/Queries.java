@@ -133,7 +133,7 @@ final class Queries {
     byte[] part = applied.getPart().toByteArray();
     ByteString.Output effects = ByteString.newOutput();
     for (EffectCursor cursor = new EffectCursor(part); cursor.advance(); ) {
-      if (resource.isNamedBy(cursor)) {
+      if (resource.hasName(part, cursor.getResourceOffset(), cursor.getResourceLength())) {
         effects.write(part, cursor.getOffset(), cursor.getEndOffset() - cursor.getOffset());
       }
     }

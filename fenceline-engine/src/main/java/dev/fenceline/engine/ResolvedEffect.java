@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * resource form a chain, which its first effect stands for.
  */
 final class ResolvedEffect {
-  final Resource resource;
+
   final int index;
   final int operation;
   final long first;
@@ -19,14 +19,21 @@ final class ResolvedEffect {
   final byte[] part;
   final int textOffset;
   final int textLength;
-  final @Nullable ResolvedEffect previous;
+  final long nameHash;
+  private final int nameOffset;
+  private final int nameLength;
+
+  /** Set by {@link ResourceTable} before the effect is used. */
+  @SuppressWarnings("NullAway.Init")
+  Resource resource;
+
+  @Nullable ResolvedEffect previous;
   @Nullable ResolvedEffect next;
 
   /** Set when a release commits. */
   long releasedLeaseEnd;
 
-  ResolvedEffect(EffectCursor cursor, Resource resource, @Nullable ResolvedEffect previous) {
-    this.resource = resource;
+  ResolvedEffect(EffectCursor cursor) {
     this.index = cursor.getIndex();
     this.operation = cursor.getOperation();
     this.first = cursor.getFirstOperand();
@@ -34,10 +41,17 @@ final class ResolvedEffect {
     this.part = cursor.getPart();
     this.textOffset = cursor.getTextOffset();
     this.textLength = cursor.getTextLength();
-    this.previous = previous;
-    if (previous != null) {
-      previous.next = this;
-    }
+    this.nameHash = cursor.getResourceHash();
+    this.nameOffset = cursor.getResourceOffset();
+    this.nameLength = cursor.getResourceLength();
+  }
+
+  String getResourceName() {
+    return new String(part, nameOffset, nameLength, StandardCharsets.UTF_8);
+  }
+
+  boolean namesResource(Resource candidate) {
+    return candidate.hasName(part, nameOffset, nameLength);
   }
 
   boolean isChainStart() {

@@ -4,7 +4,6 @@ import dev.fenceline.engine.calendar.Calendar;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.RowCache;
-import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.ResourceRow;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -51,10 +50,8 @@ final class Resource extends RowCache.Entry {
     return new String(name, StandardCharsets.UTF_8);
   }
 
-  boolean isNamedBy(EffectCursor cursor) {
-    int offset = cursor.getResourceOffset();
-    return Arrays.equals(
-        name, 0, name.length, cursor.getPart(), offset, offset + cursor.getResourceLength());
+  boolean hasName(byte[] part, int offset, int length) {
+    return Arrays.equals(name, 0, name.length, part, offset, offset + length);
   }
 
   /** Returns the version that the resource has once its queued commits are applied. */
@@ -75,8 +72,8 @@ final class Resource extends RowCache.Entry {
     }
   }
 
-  @Override
-  protected Consumer<Checkpoint.Writer> captureRow() {
+  /** Returns a change that writes the current state, and may run on another thread. */
+  Consumer<Checkpoint.Writer> captureRow() {
     long capturedVersion = version;
     long capturedBalance = balance;
     boolean hasCalendar = calendar != null;

@@ -1,6 +1,8 @@
 package dev.fenceline.engine;
 
 import dev.fenceline.engine.calendar.Calendar;
+import dev.fenceline.engine.calendar.LeasePrefetcher;
+import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.RowCache;
 import dev.fenceline.engine.state.StateReader;
@@ -31,16 +33,18 @@ final class ResourceTable {
 
   private final Authorizer authorizer;
   private final StateReader reader;
-  private final WriteBuffer rows;
+  private final WriteBuffer historyRows;
   private final RowCache cache;
   private final Map<String, Resource> resources = new HashMap<>();
+  private final List<Resource> dirtyResources = new ArrayList<>();
+  private final LeasePrefetcher prefetcher = new LeasePrefetcher();
   private @Nullable Resource[] slots = new Resource[256];
   private long partNumber;
 
-  ResourceTable(Authorizer authorizer, StateReader reader, WriteBuffer rows, RowCache cache) {
+  ResourceTable(Authorizer authorizer, StateReader reader, RowCache cache) {
     this.authorizer = authorizer;
     this.reader = reader;
-    this.rows = rows;
+    this.historyRows = new WriteBuffer(reader);
     this.cache = cache;
   }
 
@@ -65,13 +69,25 @@ final class ResourceTable {
     partNumber++;
     List<ResolvedEffect> effects = new ArrayList<>(20);
     for (EffectCursor cursor = new EffectCursor(bytes); cursor.advance(); ) {
-      Resource resource = findResource(cursor);
-      ResolvedEffect previous =
-          resource.lastPartNumber == partNumber ? effects.get(resource.lastEffectIndex) : null;
-      resource.lastPartNumber = partNumber;
-      resource.lastEffectIndex = cursor.getIndex();
-      effects.add(new ResolvedEffect(cursor, resource, previous));
+      effects.add(new ResolvedEffect(cursor));
     }
+    // A loop of its own has few mispredicted branches, so the cache misses of its lookups overlap.
+    for (ResolvedEffect effect : effects) {
+      effect.resource = findResource(effect);
+    }
+    for (ResolvedEffect effect : effects) {
+      Resource resource = effect.resource;
+      if (resource.lastPartNumber == partNumber) {
+        effect.previous = effects.get(resource.lastEffectIndex);
+        effect.previous.next = effect;
+      }
+      resource.lastPartNumber = partNumber;
+      resource.lastEffectIndex = effect.index;
+      if (resource.calendar != null) {
+        prefetcher.addLookup(resource.calendar, effect.first);
+      }
+    }
+    prefetcher.prefetchLookups();
     return new ResolvedPart(bytes, effects);
   }
 
@@ -116,13 +132,30 @@ final class ResourceTable {
         return;
       }
     }
-    cache.markDirty(resource);
+    markDirty(resource);
   }
 
   /** Gives the resource its next version, and returns it. */
   long incrementVersion(Resource resource) {
-    cache.markDirty(resource);
+    markDirty(resource);
     return ++resource.version;
+  }
+
+  int getDirtyResourceCount() {
+    return dirtyResources.size();
+  }
+
+  /** Adds every dirty resource, lease page and history chunk to the checkpoint. */
+  void flushResources(Checkpoint checkpoint) {
+    dirtyResources.forEach(resource -> checkpoint.addChange(resource.captureRow()));
+    dirtyResources.clear();
+    cache.flushChanges(checkpoint);
+    historyRows.captureChanges(checkpoint);
+  }
+
+  void onCheckpointStored(long sequence) {
+    cache.onCheckpointStored(sequence);
+    historyRows.onCheckpointStored(sequence);
   }
 
   void forgetResource(Resource resource) {
@@ -135,24 +168,31 @@ final class ResourceTable {
     }
   }
 
-  private Resource findResource(EffectCursor cursor) {
-    long hash = cursor.getResourceHash();
+  private void markDirty(Resource resource) {
+    if (!cache.isDirty(resource)) {
+      cache.markDirty(resource);
+      dirtyResources.add(resource);
+    }
+  }
+
+  private Resource findResource(ResolvedEffect effect) {
+    long hash = effect.nameHash;
     for (int probe = 0; probe < PROBE_LENGTH; probe++) {
       Resource resource = slots[getSlot(hash, probe)];
-      if (resource != null && resource.nameHash == hash && resource.isNamedBy(cursor)) {
+      if (resource != null && resource.nameHash == hash && effect.namesResource(resource)) {
         resource.markReferenced();
         return resource;
       }
     }
-    return indexResource(cursor, hash);
+    return indexResource(effect, hash);
   }
 
-  private Resource indexResource(EffectCursor cursor, long hash) {
-    Resource resource = getResource(cursor.getResource());
+  private Resource indexResource(ResolvedEffect effect, long hash) {
+    Resource resource = getResource(effect.getResourceName());
     // Decoding replaces malformed bytes, which would give one resource several encodings.
-    if (!resource.isNamedBy(cursor)) {
+    if (!effect.namesResource(resource)) {
       throw new IllegalArgumentException(
-          "effect at index " + cursor.getIndex() + " has a resource name that is not UTF-8");
+          "effect at index " + effect.index + " has a resource name that is not UTF-8");
     }
     resource.nameHash = hash;
     int probe = 0;
@@ -176,7 +216,8 @@ final class ResourceTable {
             ? ResourceRow.getDefaultInstance()
             : KeySpace.parseRow(ResourceRow.parser(), value);
     Resource resource =
-        new Resource(this, nameBytes, terminalIndex, new ResourceHistory(nameBytes, rows, row));
+        new Resource(
+            this, nameBytes, terminalIndex, new ResourceHistory(nameBytes, historyRows, row));
     resource.version = row.getVersion();
     resource.balance = row.getBalance();
     resource.calendar = row.getHasCalendar() ? new Calendar(nameBytes, reader, cache) : null;

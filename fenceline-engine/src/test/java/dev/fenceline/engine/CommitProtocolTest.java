@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.engine.TestGroup.Reply;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.Certificate;
@@ -239,6 +241,15 @@ class CommitProtocolTest {
     assertThat(participant.engine.getReservationCount()).isZero();
     assertThat(cluster.reserveAttempt(0, attempt).getErrorCode())
         .isEqualTo(ErrorCode.INVALID_ARGUMENT);
+  }
+
+  @Test
+  void streamsPartWithoutWrites() {
+    cluster.commitRemotely(new Effect.ExpectVersion(BERTH, 0));
+    assertThat(participant.appliedResults)
+        .extracting(Applied::getVersionsList)
+        .containsExactly(List.of(0L));
+    assertThat(participant.readResource(BERTH).getVersion()).isZero();
   }
 
   @Test

@@ -54,7 +54,14 @@ final class RandomWorkload {
   RandomWorkload(long seed) {
     random = new SplittableRandom(seed);
     usesExtremeAmounts = random.nextInt(3) == 0;
-    cluster = new TestCluster(Map.of(Setting.CHECKPOINT_INTERVAL_MS, random.nextLong(1, 60)), seed);
+    cluster =
+        new TestCluster(
+            Map.of(
+                Setting.CHECKPOINT_INTERVAL_MS,
+                random.nextLong(1, 60),
+                Setting.RESOURCE_FLUSH_INTERVAL_MS,
+                random.nextLong(200)),
+            seed);
     cluster.groups.forEach(group -> oracles.add(new AdmissionOracle(cluster, group.group)));
   }
 

@@ -218,6 +218,8 @@ class ReadTest {
       assertThat(answer.getHasMoreLeases()).isEqualTo(starts.tailSet(from).size() > 200);
     }
     starts.forEach(start -> cluster.commitEffects(releaseLease(HOME_BERTH, start)));
+    cluster.timeMs += 1000;
+    home.executeBlock(List.of());
     assertThat(home.store.countRows(KeySpace.LEASE_PAGE)).isEqualTo(1);
   }
 

@@ -31,7 +31,14 @@ class RetentionTest {
 
   private final TestCluster cluster =
       new TestCluster(
-          Map.of(Setting.RETENTION_SECONDS, 60L, Setting.CLOCK_JUMP_THRESHOLD_SECONDS, 600L), 1);
+          Map.of(
+              Setting.RESOURCE_FLUSH_INTERVAL_MS,
+              0L,
+              Setting.RETENTION_SECONDS,
+              60L,
+              Setting.CLOCK_JUMP_THRESHOLD_SECONDS,
+              600L),
+          1);
   private final TestGroup home = cluster.getGroup(0);
   private final TestGroup participant = cluster.getGroup(1);
 

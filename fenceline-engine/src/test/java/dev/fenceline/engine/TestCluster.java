@@ -53,6 +53,7 @@ final class TestCluster {
     Map<Setting, Long> settings = new EnumMap<>(Setting.class);
     settings.put(Setting.CHECKPOINT_INTERVAL_MS, 1L);
     settings.put(Setting.DATE_GRANULARITY_SECONDS, 1L);
+    settings.put(Setting.RESOURCE_FLUSH_INTERVAL_MS, 3L);
     settings.putAll(overrides);
     config = createConfig(settings);
     settings.put(Setting.ENGINE_CACHE_BYTES, 0L);

@@ -4,11 +4,8 @@ import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.RowCache;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Names;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * The disjoint leases of one resource, in pages that are loaded on demand, with one cursor.
@@ -23,9 +20,10 @@ public final class Calendar {
   private final RowCache cache;
 
   /** The cached pages in ascending order, and the highest end of each. */
-  private final List<LeasePage> pages = new ArrayList<>(1);
+  private LeasePage[] pages = new LeasePage[1];
 
-  private final LongArrayList highestEnds = new LongArrayList(1);
+  private long[] highestEnds = new long[1];
+  private int pageCount;
   private int cursorPageIndex;
   private int cursorLeaseIndex;
 
@@ -36,71 +34,73 @@ public final class Calendar {
     this.cache = cache;
   }
 
+  /** The caller inserts a lease at once, which writes the first page. */
   public static Calendar createEmpty(byte[] resourceName, StateReader reader, RowCache cache) {
     Calendar calendar = new Calendar(resourceName, reader, cache);
-    LeasePage page = new LeasePage(calendar, Long.MIN_VALUE, Long.MAX_VALUE, new LeaseList(0, 0));
-    calendar.addPage(0, page);
-    cache.markDirty(page);
+    calendar.addPage(0, Long.MAX_VALUE, new LeaseList(Long.MIN_VALUE, 0, 0));
     return calendar;
   }
 
   public boolean hasCachedPages() {
-    return !pages.isEmpty();
+    return pageCount > 0;
   }
 
   /** Moves the cursor to the first lease that ends after {@code time}; false if there is none. */
   public boolean seekLease(long time) {
-    if (time == Long.MAX_VALUE) {
-      return false;
+    for (long after = time; after != Long.MAX_VALUE; after = highestEnds[cursorPageIndex]) {
+      cursorPageIndex = findPage(after + 1);
+      LeaseList leases = pages[cursorPageIndex].leases;
+      cursorLeaseIndex = leases.findLease(after);
+      if (cursorLeaseIndex < leases.getLeaseCount()) {
+        return true;
+      }
     }
-    cursorPageIndex = findPage(time + 1);
-    LeasePage page = pages.get(cursorPageIndex);
-    cursorLeaseIndex = page.leases.findLease(time);
-    return cursorLeaseIndex < page.leases.getLeaseCount() || seekLease(page.highestEnd);
+    return false;
   }
 
   public long getStart() {
-    return pages.get(cursorPageIndex).leases.getStart(cursorLeaseIndex);
+    return pages[cursorPageIndex].leases.getStart(cursorLeaseIndex);
   }
 
   public long getEnd() {
-    return pages.get(cursorPageIndex).leases.getEnd(cursorLeaseIndex);
+    return pages[cursorPageIndex].leases.getEnd(cursorLeaseIndex);
   }
 
   public String getHolder() {
-    return pages.get(cursorPageIndex).leases.getHolder(cursorLeaseIndex);
+    return pages[cursorPageIndex].leases.getHolder(cursorLeaseIndex);
   }
 
   public boolean hasHolder(byte[] text, int offset, int length) {
-    return pages.get(cursorPageIndex).leases.hasHolder(cursorLeaseIndex, text, offset, length);
+    return pages[cursorPageIndex].leases.hasHolder(cursorLeaseIndex, text, offset, length);
   }
 
   /** Requires that no lease overlaps {@code [start, end)}. Invalidates the cursor. */
   public void insertLease(long start, long end, byte[] text, int offset, int length) {
     int pageIndex = findPage(end);
-    LeasePage page = pages.get(pageIndex);
-    int leaseIndex = page.leases.findLease(start);
-    if (page.leases.getLeaseCount() == LeasePage.CAPACITY) {
-      // Leases that arrive in ascending order leave nearly full pages behind.
-      splitPage(
-          pageIndex, leaseIndex == LeasePage.CAPACITY ? leaseIndex - 1 : LeasePage.CAPACITY / 2);
-      insertLease(start, end, text, offset, length);
+    LeasePage page = pages[pageIndex];
+    LeaseList leases = page.startChange(cache);
+    int leaseIndex = leases.findLease(start);
+    if (leases.getLeaseCount() < LeaseList.CAPACITY) {
+      leases.insertLease(leaseIndex, start, end, text, offset, length);
     } else {
-      page.leases.insertLease(leaseIndex, start, end, text, offset, length);
-      markChanged(page);
+      // Leases that arrive in ascending order leave nearly full pages behind.
+      int lowerCount = leaseIndex == LeaseList.CAPACITY ? leaseIndex - 1 : LeaseList.CAPACITY / 2;
+      LeaseList lower = leases.splitList(lowerCount);
+      addPage(pageIndex, lower.getEnd(lowerCount - 1), lower).startChange(cache);
+      insertLease(start, end, text, offset, length);
     }
+    cache.resizeEntry(page, page.getByteCount());
   }
 
   /** Removes the lease at the cursor, and invalidates the cursor. */
   public void removeLease() {
-    LeasePage page = pages.get(cursorPageIndex);
-    page.leases.removeLease(cursorLeaseIndex);
-    markChanged(page);
-    if (page.leases.getLeaseCount() == 0 && page.highestEnd != Long.MAX_VALUE) {
-      LeasePage successor = pages.get(findPage(page.highestEnd + 1));
-      successor.lowestEnd = page.lowestEnd;
-      markChanged(successor);
-      page.isDeleted = true;
+    LeasePage page = pages[cursorPageIndex];
+    LeaseList leases = page.startChange(cache);
+    leases.removeLeases(cursorLeaseIndex, 1);
+    if (leases.getLeaseCount() == 0 && page.highestEnd != Long.MAX_VALUE) {
+      int successorIndex = findPage(page.highestEnd + 1);
+      pages[successorIndex].startChange(cache).lowestEnd = leases.lowestEnd;
+      leases.isDeleted = true;
       forgetPage(page);
     }
   }
@@ -111,65 +111,82 @@ public final class Calendar {
 
   void forgetPage(LeasePage page) {
     int index = findCachedPage(page.highestEnd);
-    pages.remove(index);
-    highestEnds.removeLong(index);
+    pageCount--;
+    System.arraycopy(pages, index + 1, pages, index, pageCount - index);
+    System.arraycopy(highestEnds, index + 1, highestEnds, index, pageCount - index);
+    Arrays.fill(pages, pageCount, pageCount + 1, null);
+    if (pageCount * 4 < pages.length - 4) {
+      resizeDirectory();
+    }
   }
 
-  private void splitPage(int pageIndex, int lowerLeaseCount) {
-    LeasePage upper = pages.get(pageIndex);
-    LeaseList lowerLeases = upper.leases.copyRange(0, lowerLeaseCount);
-    LeasePage lower =
-        new LeasePage(this, upper.lowestEnd, lowerLeases.getEnd(lowerLeaseCount - 1), lowerLeases);
-    upper.lowestEnd = lower.highestEnd + 1;
-    upper.leases = upper.leases.copyRange(lowerLeaseCount, LeasePage.CAPACITY);
-    addPage(pageIndex, lower);
-    markChanged(lower);
-    markChanged(upper);
+  /** Returns the index of the first cached page whose highest end is at least {@code end}. */
+  int findCachedPage(long end) {
+    // Without a branch on the comparison, consecutive searches overlap in the processor.
+    int index = 0;
+    for (int length = pageCount + 1; length > 1; ) {
+      int half = length >>> 1;
+      index += half & -isLess(highestEnds[index + half - 1], end);
+      length -= half;
+    }
+    return index;
+  }
+
+  /** Requires a cached page. */
+  LeaseList getNearestLeases(int pageIndex) {
+    return pages[Math.min(pageIndex, pageCount - 1)].leases;
+  }
+
+  /** Returns 1 if {@code left < right}, and otherwise 0. */
+  private static int isLess(long left, long right) {
+    long difference = left - right;
+    return (int) ((difference ^ ((left ^ right) & (difference ^ left))) >>> 63);
   }
 
   /** Returns the index of the page that covers {@code end}, loading it if necessary. */
   private int findPage(long end) {
     int index = findCachedPage(end);
-    if (index < pages.size() && pages.get(index).lowestEnd <= end) {
-      pages.get(index).markReferenced();
+    if (index < pageCount && pages[index].leases.lowestEnd <= end) {
+      pages[index].markReferenced();
     } else {
-      addPage(index, loadPage(end));
+      loadPage(index, end);
     }
     return index;
   }
 
-  /** Returns the index of the first cached page whose highest end is at least {@code end}. */
-  private int findCachedPage(long end) {
-    int index = Arrays.binarySearch(highestEnds.elements(), 0, highestEnds.size(), end);
-    return index >= 0 ? index : -index - 1;
-  }
-
-  private LeasePage loadPage(long end) {
+  private void loadPage(int index, long end) {
     byte[] lastKey = createPageKey(Long.MAX_VALUE);
-    List<LeasePage> found = new ArrayList<>(1);
+    int expectedPageCount = pageCount + 1;
     reader.scan(
         createPageKey(end),
         Arrays.copyOf(lastKey, lastKey.length + 1),
         (key, row) -> {
-          found.add(LeasePage.decodePage(this, key, row));
+          addPage(index, KeySpace.getSignedNumber(key), LeaseList.decodeRow(row));
           return false;
         });
-    if (found.isEmpty() || found.getFirst().lowestEnd > end) {
+    if (pageCount != expectedPageCount || pages[index].leases.lowestEnd > end) {
       throw new IllegalStateException(
           "resource %s has no lease page for end=%d"
               .formatted(Names.quote(new String(resourceName, StandardCharsets.UTF_8)), end));
     }
-    return found.getFirst();
   }
 
-  private void addPage(int index, LeasePage page) {
-    pages.add(index, page);
-    highestEnds.add(index, page.highestEnd);
+  private LeasePage addPage(int index, long highestEnd, LeaseList leases) {
+    if (pageCount == pages.length) {
+      resizeDirectory();
+    }
+    System.arraycopy(pages, index, pages, index + 1, pageCount - index);
+    System.arraycopy(highestEnds, index, highestEnds, index + 1, pageCount - index);
+    LeasePage page = new LeasePage(this, highestEnd, leases);
+    pages[index] = page;
+    highestEnds[index] = highestEnd;
+    pageCount++;
     cache.addEntry(page, page.getByteCount());
+    return page;
   }
 
-  private void markChanged(LeasePage page) {
-    cache.markDirty(page);
-    cache.resizeEntry(page, page.getByteCount());
+  private void resizeDirectory() {
+    pages = Arrays.copyOf(pages, pageCount * 2 + 1);
+    highestEnds = Arrays.copyOf(highestEnds, pages.length);
   }
 }

@@ -3,32 +3,41 @@ package dev.fenceline.engine.calendar;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
-/** Disjoint leases in ascending order, in two flat arrays that copies share until a write. */
+/** The content of one page: disjoint leases in ascending order, in two flat arrays. */
 final class LeaseList {
+  static final int CAPACITY = 64;
+
   /** Each lease is its end, its start, and its holder's offset and length. */
   private static final int STRIDE = 3;
 
   private static final int LENGTH_BITS = 8;
 
+  /** The page covers the leases that end from here to its highest end. */
+  long lowestEnd;
+
+  boolean isDeleted;
+
   private long[] slots;
 
-  /** Only appended to, so that a copy stays valid. */
+  /** Only appended to, so that a copy can share it. */
   private byte[] holders;
 
   private int holdersLength;
   private int leaseCount;
-  private boolean areSlotsShared;
 
-  LeaseList(int leaseCapacity, int holdersCapacity) {
-    this(new long[leaseCapacity * STRIDE], new byte[holdersCapacity]);
-  }
+  /** The first lease's end, and the leases per second after it, from which a search starts. */
+  private long firstEnd;
 
-  private LeaseList(long[] slots, byte[] holders) {
-    this.slots = slots;
-    this.holders = holders;
+  private float leaseDensity;
+
+  LeaseList(long lowestEnd, int leaseCapacity, int holdersCapacity) {
+    this.lowestEnd = lowestEnd;
+    this.slots = new long[leaseCapacity * STRIDE];
+    this.holders = new byte[holdersCapacity];
   }
 
   int getLeaseCount() {
@@ -65,16 +74,25 @@ final class LeaseList {
 
   /** Returns the index of the first lease that ends after {@code time}, or the lease count. */
   int findLease(long time) {
-    if (leaseCount == 0 || getEnd(leaseCount - 1) <= time) {
-      return leaseCount;
+    int index = estimateIndex(time);
+    while (index > 0 && getEnd(index - 1) > time) {
+      index--;
     }
-    int index = 0;
-    for (int length = leaseCount; length > 1; ) {
-      int half = length >>> 1;
-      index += getEnd(index + half - 1) <= time ? half : 0;
-      length -= half;
+    while (index < leaseCount && getEnd(index) <= time) {
+      index++;
     }
     return index;
+  }
+
+  /** Reads the memory that {@link #findLease} will most likely read, and returns a sum of it. */
+  long touchLeases(long time) {
+    if (leaseCount == 0) {
+      return 0;
+    }
+    int index = estimateIndex(time);
+    return getEnd(Math.max(index - 3, 0))
+        + getEnd(Math.min(index, leaseCount - 1))
+        + getEnd(Math.min(index + 3, leaseCount - 1));
   }
 
   void insertLease(int index, long start, long end, byte[] text, int offset, int length) {
@@ -82,10 +100,8 @@ final class LeaseList {
       compactHolders(length);
     }
     if (leaseCount * STRIDE == slots.length) {
-      slots = Arrays.copyOf(slots, Math.min(leaseCount * 2 + 2, LeasePage.CAPACITY) * STRIDE);
-      areSlotsShared = false;
+      slots = Arrays.copyOf(slots, Math.min(leaseCount * 2 + 2, CAPACITY) * STRIDE);
     }
-    unshareSlots();
     int slot = index * STRIDE;
     System.arraycopy(slots, slot, slots, slot + STRIDE, (leaseCount - index) * STRIDE);
     slots[slot] = end;
@@ -93,73 +109,100 @@ final class LeaseList {
     slots[slot + 2] = (long) holdersLength << LENGTH_BITS | length;
     System.arraycopy(text, offset, holders, holdersLength, length);
     holdersLength += length;
-    leaseCount++;
+    setLeaseCount(leaseCount + 1);
   }
 
-  void removeLease(int index) {
-    unshareSlots();
-    leaseCount--;
-    int slot = index * STRIDE;
-    System.arraycopy(slots, slot + STRIDE, slots, slot, (leaseCount - index) * STRIDE);
+  void removeLeases(int index, int count) {
+    int keptCount = leaseCount - index - count;
+    System.arraycopy(slots, (index + count) * STRIDE, slots, index * STRIDE, keptCount * STRIDE);
+    setLeaseCount(leaseCount - count);
   }
 
-  /** Returns a new list of the leases at {@code [fromIndex, toIndex)}. */
-  LeaseList copyRange(int fromIndex, int toIndex) {
-    LeaseList copy = new LeaseList(new long[slots.length], holders);
-    copy.leaseCount = toIndex - fromIndex;
-    System.arraycopy(slots, fromIndex * STRIDE, copy.slots, 0, copy.leaseCount * STRIDE);
-    copy.compactHolders(0);
+  /** Moves the first {@code count} leases, and the range of ends that they cover, to a new list. */
+  LeaseList splitList(int count) {
+    LeaseList lower = copyList();
+    lower.setLeaseCount(count);
+    lower.compactHolders(0);
+    lowestEnd = getEnd(count - 1) + 1;
+    removeLeases(0, count);
+    compactHolders(0);
+    return lower;
+  }
+
+  /** Afterward only one of the two lists may append to the holders without compacting them. */
+  LeaseList copyList() {
+    LeaseList copy = new LeaseList(lowestEnd, 0, 0);
+    copy.slots = slots.clone();
+    copy.holders = holders;
+    copy.holdersLength = holdersLength;
+    copy.setLeaseCount(leaseCount);
     return copy;
   }
 
-  /** Returns a read-only copy in constant time. Any thread may read it. */
-  LeaseList createSnapshot() {
-    LeaseList snapshot = new LeaseList(slots, holders);
-    snapshot.leaseCount = leaseCount;
-    snapshot.holdersLength = holdersLength;
-    areSlotsShared = true;
-    return snapshot;
-  }
-
   /**
-   * Encodes varints: the lease count, the total length of the holders, and for each lease its
-   * distance from the previous end, its duration and its holder's length, followed by the holder.
+   * Encodes varints: the lowest end, the lease count, the total length of the holders, and for each
+   * lease its distance from the previous end, its duration and its holder's length, then the
+   * holder.
    */
-  void writeLeases(CodedOutputStream output) throws IOException {
-    output.writeUInt32NoTag(leaseCount);
-    output.writeUInt32NoTag(sumHolderLengths());
-    long previousEnd = 0;
-    for (int index = 0; index < leaseCount; index++) {
-      output.writeUInt64NoTag(getStart(index) - previousEnd);
-      previousEnd = getEnd(index);
-      output.writeUInt64NoTag(previousEnd - getStart(index));
-      output.writeUInt32NoTag(getHolderLength(index));
-      output.writeRawBytes(holders, getHolderOffset(index), getHolderLength(index));
+  byte[] encodeRow() {
+    byte[] buffer = new byte[20 + leaseCount * 22 + holdersLength];
+    CodedOutputStream output = CodedOutputStream.newInstance(buffer);
+    try {
+      output.writeSInt64NoTag(lowestEnd);
+      output.writeUInt32NoTag(leaseCount);
+      output.writeUInt32NoTag(sumHolderLengths());
+      long previousEnd = 0;
+      for (int index = 0; index < leaseCount; index++) {
+        output.writeUInt64NoTag(getStart(index) - previousEnd);
+        previousEnd = getEnd(index);
+        output.writeUInt64NoTag(previousEnd - getStart(index));
+        output.writeUInt32NoTag(getHolderLength(index));
+        output.writeRawBytes(holders, getHolderOffset(index), getHolderLength(index));
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return Arrays.copyOf(buffer, output.getTotalBytesWritten());
+  }
+
+  static LeaseList decodeRow(byte[] row) {
+    CodedInputStream input = CodedInputStream.newInstance(row);
+    try {
+      long lowestEnd = input.readSInt64();
+      int leaseCount = input.readUInt32();
+      LeaseList leases = new LeaseList(lowestEnd, leaseCount, input.readUInt32());
+      long end = 0;
+      for (int index = 0; index < leaseCount; index++) {
+        long start = end + input.readUInt64();
+        end = start + input.readUInt64();
+        int holderLength = input.readUInt32();
+        leases.insertLease(index, start, end, row, input.getTotalBytesRead(), holderLength);
+        input.skipRawBytes(holderLength);
+      }
+      return leases;
+    } catch (IOException exception) {
+      throw new UncheckedIOException("a lease page of the replicated state is corrupt", exception);
     }
   }
 
-  int getMaximumEncodedLength() {
-    return 10 + leaseCount * 22 + holdersLength;
+  /** Interpolates. The estimate affects only the speed of a search, so it may overflow. */
+  private int estimateIndex(long time) {
+    return Math.min(Math.max((int) ((float) (time - firstEnd) * leaseDensity), 0), leaseCount);
   }
 
-  /** Reverses {@link #writeLeases}. {@code input} reads all of {@code row}. */
-  static LeaseList readLeases(CodedInputStream input, byte[] row) throws IOException {
-    int leaseCount = input.readUInt32();
-    LeaseList leases = new LeaseList(leaseCount, input.readUInt32());
-    long end = 0;
-    for (int index = 0; index < leaseCount; index++) {
-      long start = end + input.readUInt64();
-      end = start + input.readUInt64();
-      int holderLength = input.readUInt32();
-      leases.insertLease(index, start, end, row, input.getTotalBytesRead(), holderLength);
-      input.skipRawBytes(holderLength);
+  private void setLeaseCount(int count) {
+    leaseCount = count;
+    if (count > 1) {
+      firstEnd = getEnd(0);
+      leaseDensity = count / (float) (getEnd(count - 1) - firstEnd);
     }
-    return leases;
   }
 
   private void compactHolders(int additionalLength) {
-    unshareSlots();
-    byte[] compacted = new byte[(sumHolderLengths() + additionalLength) * 2];
+    // Room for twice the holders, but not for many more than a full page has.
+    int requiredLength = sumHolderLengths() + additionalLength;
+    int fullLength = requiredLength * (CAPACITY + CAPACITY / 8) / (leaseCount + 1);
+    byte[] compacted = new byte[Math.min(requiredLength * 9 / 4, fullLength)];
     holdersLength = 0;
     for (int index = 0; index < leaseCount; index++) {
       int length = getHolderLength(index);
@@ -168,13 +211,6 @@ final class LeaseList {
       holdersLength += length;
     }
     holders = compacted;
-  }
-
-  private void unshareSlots() {
-    if (areSlotsShared) {
-      slots = slots.clone();
-      areSlotsShared = false;
-    }
   }
 
   private int sumHolderLengths() {

@@ -29,7 +29,9 @@ public enum KeySpace {
   /** By creation timestamp. */
   CLAIM(9),
   /** By checkpoint sequence. */
-  EXPIRING_RECORDS(10);
+  EXPIRING_RECORDS(10),
+  /** By checkpoint sequence. */
+  REDO(11);
 
   private final byte prefix;
 
@@ -52,6 +54,16 @@ public enum KeySpace {
         .array();
   }
 
+  /** Returns the number in a key of {@link #startKey}. */
+  public static long getNumber(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(1);
+  }
+
+  /** Returns the number in a key of {@link #createKey(byte[], long)}. */
+  public static long getSignedNumber(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES) ^ Long.MIN_VALUE;
+  }
+
   /** Returns a buffer that holds the key for {@code number}, with room for a suffix. */
   public ByteBuffer startKey(long number, int suffixLength) {
     return ByteBuffer.allocate(9 + suffixLength).put(prefix).putLong(number);
@@ -64,7 +76,7 @@ public enum KeySpace {
         createKey(0),
         createKey(Long.MAX_VALUE),
         (key, value) -> {
-          rows.put(ByteBuffer.wrap(key).getLong(1), parseRow(parser, value));
+          rows.put(getNumber(key), parseRow(parser, value));
           return true;
         });
     return rows;

@@ -6,23 +6,20 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * The accounting of a write-back cache of decoded rows, with second-chance eviction. An entry stays
- * until the store has its last change, so the content of the cache never affects a result.
+ * The accounting of a write-back cache of decoded rows, with second-chance eviction. The changes
+ * between two flushes form a generation. An entry stays until the store has the generation of its
+ * last change, so the content of the cache never affects a result.
  */
 public final class RowCache {
   /** One decoded row. */
   public abstract static class Entry {
-    private boolean isDirty;
     private boolean isReferenced;
-    private long capturedSequence;
+    private int changedGeneration;
     private int byteCount;
 
     public final void markReferenced() {
       isReferenced = true;
     }
-
-    /** Returns a change that writes the row's current value, and may run on another thread. */
-    protected abstract Consumer<Checkpoint.Writer> captureRow();
 
     /** Removes this entry from its owner, or returns false if it is in use. */
     protected abstract boolean tryEvict();
@@ -32,9 +29,13 @@ public final class RowCache {
 
   private final long capacityBytes;
   private final ArrayDeque<Entry> evictionQueue = new ArrayDeque<>();
-  private final List<Entry> dirtyEntries = new ArrayList<>();
+
+  /** The checkpoint of each flushed generation that the store does not have yet. */
+  private final ArrayDeque<Long> unstoredSequences = new ArrayDeque<>();
+
+  private List<Consumer<Checkpoint.Writer>> changes = new ArrayList<>();
+  private int generation = 1;
   private long byteCount;
-  private long storedSequence;
   private int growthCount;
 
   public RowCache(long capacityBytes) {
@@ -43,6 +44,10 @@ public final class RowCache {
 
   public long getByteCount() {
     return byteCount;
+  }
+
+  public int getChangeCount() {
+    return changes.size();
   }
 
   public void addEntry(Entry entry, int entryByteCount) {
@@ -58,11 +63,25 @@ public final class RowCache {
     entry.byteCount = entryByteCount;
   }
 
+  /** Returns whether the entry has changed since the last flush. */
+  public boolean isDirty(Entry entry) {
+    return entry.changedGeneration == generation;
+  }
+
+  /** Returns whether the store has every change of the entry. */
+  public boolean isStored(Entry entry) {
+    return entry.changedGeneration < generation - unstoredSequences.size();
+  }
+
   public void markDirty(Entry entry) {
-    if (!entry.isDirty) {
-      entry.isDirty = true;
-      dirtyEntries.add(entry);
-    }
+    entry.changedGeneration = generation;
+  }
+
+  /**
+   * Adds a change to the next flush. What it reads must not change from then until it is stored.
+   */
+  public void addChange(Consumer<Checkpoint.Writer> change) {
+    changes.add(change);
   }
 
   /**
@@ -74,8 +93,7 @@ public final class RowCache {
     growthCount = 0;
     for (; stepCount > 0 && byteCount > capacityBytes; stepCount--) {
       Entry entry = evictionQueue.remove();
-      boolean isStored = !entry.isDirty && entry.capturedSequence <= storedSequence;
-      if (isStored && !entry.isReferenced && entry.tryEvict()) {
+      if (isStored(entry) && !entry.isReferenced && entry.tryEvict()) {
         byteCount -= entry.byteCount;
       } else {
         entry.isReferenced = false;
@@ -84,17 +102,16 @@ public final class RowCache {
     }
   }
 
-  /** Adds the dirty rows in the order in which they became dirty. */
-  public void captureChanges(Checkpoint checkpoint) {
-    for (Entry entry : dirtyEntries) {
-      entry.isDirty = false;
-      entry.capturedSequence = checkpoint.getSequence();
-      checkpoint.addChange(entry.captureRow());
-    }
-    dirtyEntries.clear();
+  /** Ends the generation, in constant time. */
+  public void flushChanges(Checkpoint checkpoint) {
+    List<Consumer<Checkpoint.Writer>> flushed = changes;
+    checkpoint.addChange(writer -> flushed.forEach(change -> change.accept(writer)));
+    changes = new ArrayList<>();
+    generation++;
+    unstoredSequences.add(checkpoint.getSequence());
   }
 
   public void onCheckpointStored(long sequence) {
-    storedSequence = Math.max(storedSequence, sequence);
+    unstoredSequences.removeIf(unstored -> unstored <= sequence);
   }
 }

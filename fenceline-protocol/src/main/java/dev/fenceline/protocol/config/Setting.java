@@ -12,6 +12,7 @@ public enum Setting {
   CLOCK_TOLERANCE_MS(2_000, 10, 600_000),
   CLOCK_JUMP_THRESHOLD_SECONDS(86_400, 10, 3650L * 86_400),
   CHECKPOINT_INTERVAL_MS(1_000, 1, 60_000),
+  RESOURCE_FLUSH_INTERVAL_MS(10_000, 0, 600_000),
   RESERVATION_QUOTA_BYTES(2 << 20, 1 << 10, 8 << 20),
   CLAIM_LIFETIME_MS(250, 1, 60_000),
   // 1 lets one decision at a time reserve a resource. That saves the conflict checks, and is off

@@ -1,0 +1,115 @@
+package dev.fenceline.engine;
+
+import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.engine.state.StateReader;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers most lookups of new decisions without reading the store. It has Bloom filters for the
+ * latest dates, provided that the store had no decision of that date when this instance first saw
+ * it.
+ */
+final class DecisionFilter {
+  private static final int MAX_DATE_COUNT = 3;
+
+  /** The filters of one date grow eightfold, from 4 KiB to 16 MiB. The last one then saturates. */
+  private static final int FIRST_WORD_COUNT = 1 << 9;
+
+  private static final int LAST_WORD_COUNT = 1 << 21;
+  private static final int GROWTH_FACTOR = 8;
+  private static final int KEYS_PER_WORD = 4;
+
+  private static final class DateFilter {
+    /** Empty if the date cannot be filtered. */
+    final List<long[]> levels = new ArrayList<>();
+
+    long lastLevelKeyCount;
+  }
+
+  private final StateReader reader;
+  private final TreeMap<Long, DateFilter> filters = new TreeMap<>();
+  private long lowestDate;
+
+  DecisionFilter(StateReader reader) {
+    this.reader = reader;
+  }
+
+  /** Returns false only if the decision has no row. */
+  boolean mayContain(long date, RowKey decisionId) {
+    DateFilter filter = findFilter(date);
+    if (filter == null) {
+      return true;
+    }
+    long hash = computeHash(decisionId);
+    long mask = computeMask(hash);
+    boolean isPresent = false;
+    for (long[] words : filter.levels) {
+      isPresent |= (words[(int) hash & (words.length - 1)] & mask) == mask;
+    }
+    return isPresent;
+  }
+
+  /** Must precede every write of the decision's row. */
+  void addDecision(long date, RowKey decisionId) {
+    DateFilter filter = findFilter(date);
+    if (filter == null) {
+      return;
+    }
+    long[] words = filter.levels.getLast();
+    if (++filter.lastLevelKeyCount > (long) words.length * KEYS_PER_WORD
+        && words.length < LAST_WORD_COUNT) {
+      words = new long[words.length * GROWTH_FACTOR];
+      filter.levels.add(words);
+      filter.lastLevelKeyCount = 1;
+    }
+    long hash = computeHash(decisionId);
+    words[(int) hash & (words.length - 1)] |= computeMask(hash);
+  }
+
+  private @Nullable DateFilter findFilter(long date) {
+    DateFilter filter = filters.get(date);
+    if (filter == null && date >= lowestDate) {
+      filter = createFilter(date);
+      filters.put(date, filter);
+      if (filters.size() > MAX_DATE_COUNT) {
+        lowestDate = filters.pollFirstEntry().getKey() + 1;
+      }
+    }
+    return filter == null || filter.levels.isEmpty() ? null : filter;
+  }
+
+  private DateFilter createFilter(long date) {
+    DateFilter filter = new DateFilter();
+    filter.levels.add(new long[FIRST_WORD_COUNT]);
+    reader.scan(
+        KeySpace.DECISION.createKey(date),
+        KeySpace.DECISION.createKey(date + 1),
+        (key, value) -> {
+          filter.levels.clear();
+          return false;
+        });
+    return filter;
+  }
+
+  private static long computeHash(RowKey decisionId) {
+    long hash = 0;
+    for (byte value : decisionId.getBytes()) {
+      hash = hash * 0x100000001b3L + value;
+    }
+    return HashCommon.murmurHash3(hash);
+  }
+
+  /** Selects 5 bits of a word with the hash's high bits; a shift uses 6 bits of its distance. */
+  private static long computeMask(long hash) {
+    long mask = 0;
+    for (int shift = 34; shift < Long.SIZE; shift += 6) {
+      mask |= 1L << (hash >>> shift);
+    }
+    return mask;
+  }
+}

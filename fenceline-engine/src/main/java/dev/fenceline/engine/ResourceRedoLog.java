@@ -1,0 +1,133 @@
+package dev.fenceline.engine;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.engine.state.Outbox;
+import dev.fenceline.engine.state.RowCache;
+import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.BlockResults;
+import dev.fenceline.protocol.wire.RedoBlock;
+import dev.fenceline.protocol.wire.RedoRow;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * Lets the rows of resources lag behind the checkpoint. Between two flushes a checkpoint stores
+ * only the order in which commits changed the resources; the parts are already in the outbox. A
+ * restored engine repeats those changes, which recreates the same dirty rows.
+ */
+final class ResourceRedoLog {
+  /** These limits bound the work of a restart, and the memory that cannot be evicted. */
+  private static final int MAX_PART_BYTES = 128 << 20;
+
+  private static final int MAX_DIRTY_PAGES = 80_000;
+  private static final int MAX_DIRTY_RESOURCES = 16_000;
+
+  /** Pruning advances only at a flush, so a short retention needs frequent ones. */
+  private static final int MIN_FLUSHES_PER_RETENTION = 16;
+
+  private final long flushIntervalMs;
+  private final ResourceTable resources;
+  private final RowCache cache;
+  private final List<Long> rowSequences = new ArrayList<>();
+  private RedoRow.Builder pendingRow = RedoRow.newBuilder();
+  private long partByteCount;
+  private long flushedAtMs;
+
+  ResourceRedoLog(ClusterConfig config, ResourceTable resources, RowCache cache, long flushedAtMs) {
+    this.flushIntervalMs =
+        Math.min(
+            config.getSetting(Setting.RESOURCE_FLUSH_INTERVAL_MS),
+            config.getSetting(Setting.RETENTION_SECONDS) * 1000 / MIN_FLUSHES_PER_RETENTION);
+    this.resources = resources;
+    this.cache = cache;
+    this.flushedAtMs = flushedAtMs;
+  }
+
+  void replayRows(StateReader reader, Outbox outbox, long prunedSequence) {
+    for (var row : KeySpace.REDO.loadRows(reader, RedoRow.parser()).entrySet()) {
+      rowSequences.add(row.getKey());
+      for (RedoBlock block : row.getValue().getBlocksList()) {
+        replayBlock(block, outbox.getBlock(block.getSequence()), prunedSequence);
+      }
+    }
+  }
+
+  /** Records a block's commits in execution order, after their results have locations. */
+  void recordBlock(long sequence, int firstAppliedIndex, List<Commit> commits) {
+    RedoBlock.Builder block =
+        RedoBlock.newBuilder().setSequence(sequence).setFirstAppliedIndex(firstAppliedIndex);
+    long firstLocation = Outbox.createLocation(sequence, firstAppliedIndex);
+    for (Commit commit : commits) {
+      partByteCount += commit.part.bytes.length;
+      if (commit.appliedLocations.isEmpty()) {
+        block.addCommits(0).addQueuedParts(commit.part.toByteString());
+      } else {
+        block.addCommits((int) (commit.appliedLocations.getLong(0) - firstLocation) + 1);
+      }
+    }
+    pendingRow.addBlocks(block);
+  }
+
+  boolean isFull() {
+    return partByteCount >= MAX_PART_BYTES
+        || cache.getChangeCount() >= MAX_DIRTY_PAGES
+        || resources.getDirtyResourceCount() >= MAX_DIRTY_RESOURCES;
+  }
+
+  long getFlushedAtMs() {
+    return flushedAtMs;
+  }
+
+  /** Adds either the log's new row or all dirty rows, and returns true in the latter case. */
+  boolean captureChanges(Checkpoint checkpoint, long nowMs) {
+    RedoRow row = pendingRow.build();
+    pendingRow = RedoRow.newBuilder();
+    if (isFull() || nowMs - flushedAtMs >= flushIntervalMs) {
+      resources.flushResources(checkpoint);
+      for (long sequence : rowSequences) {
+        checkpoint.addChange(writer -> writer.delete(KeySpace.REDO.createKey(sequence)));
+      }
+      rowSequences.clear();
+      partByteCount = 0;
+      flushedAtMs = nowMs;
+      return true;
+    }
+    if (row.getBlocksCount() > 0) {
+      byte[] key = KeySpace.REDO.createKey(checkpoint.getSequence());
+      rowSequences.add(checkpoint.getSequence());
+      checkpoint.addChange(writer -> writer.put(key, row.toByteArray()));
+    }
+    return false;
+  }
+
+  private void replayBlock(RedoBlock block, BlockResults results, long prunedSequence) {
+    List<ResolvedPart> appliedParts = new ArrayList<>();
+    for (int index = block.getFirstAppliedIndex(); index < results.getResultsCount(); index++) {
+      long location = Outbox.createLocation(block.getSequence(), index);
+      Applied applied = Outbox.parseApplied(results, location);
+      ResolvedPart part = resources.resolveTrustedPart(applied.getPart().toByteArray());
+      appliedParts.add(part);
+      for (ResolvedEffect effect : part.effects) {
+        if (applied.getVersions(effect.index) > effect.resource.version) {
+          resources.incrementVersion(effect.resource);
+          effect.resource.history.appendLocation(location, prunedSequence);
+        }
+      }
+    }
+    Iterator<ByteString> queuedParts = block.getQueuedPartsList().iterator();
+    for (int commit : block.getCommitsList()) {
+      ResolvedPart part =
+          commit == 0
+              ? resources.resolveTrustedPart(queuedParts.next().toByteArray())
+              : appliedParts.get(commit - 1);
+      partByteCount += part.bytes.length;
+      part.effects.forEach(resources::commitEffect);
+    }
+  }
+}
