@@ -1,5 +1,8 @@
 package dev.fenceline.cli;
 
+import dev.fenceline.cli.bench.BenchCommand;
+import dev.fenceline.cli.bench.BenchmarkCommand;
+import dev.fenceline.cli.bench.DemoCommand;
 import dev.fenceline.cli.cluster.ClusterCommand;
 import dev.fenceline.cli.decision.DecisionCommand;
 import dev.fenceline.cli.decision.GroupCommand;
@@ -23,6 +26,9 @@ final class Subcommands {
   private static List<Class<?>> listClasses() {
     List<Class<?>> classes = new ArrayList<>();
     // Demonstration and load.
+    classes.add(DemoCommand.class);
+    classes.add(BenchmarkCommand.class);
+    classes.add(BenchCommand.class);
 
     // Running a cluster.
     classes.add(ClusterCommand.class);

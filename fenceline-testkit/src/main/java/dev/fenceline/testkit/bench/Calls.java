@@ -1,0 +1,105 @@
+package dev.fenceline.testkit.bench;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.BranchId;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.HistoryPage;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.client.ResourceState;
+import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.wire.HistoryAnswer;
+import dev.fenceline.protocol.wire.HistoryRecord;
+import dev.fenceline.protocol.wire.LeaseRecord;
+import dev.fenceline.protocol.wire.ResourceAnswer;
+import dev.fenceline.testkit.history.Call;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the client's results to history records. */
+final class Calls {
+  private Calls() {}
+
+  /** Returns a future that also fails if {@code call} throws a refusal. */
+  static <T> CompletableFuture<T> startCall(Supplier<CompletableFuture<T>> call) {
+    try {
+      return call.get();
+    } catch (FencelineException refusal) {
+      return CompletableFuture.failedFuture(refusal);
+    }
+  }
+
+  /** Returns the client's error. Any other failure is a defect, which it rethrows. */
+  static FencelineException unwrapFailure(@Nullable Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (cause instanceof FencelineException exception) {
+      return exception;
+    }
+    throw new IllegalStateException("a client call failed unexpectedly: " + cause, cause);
+  }
+
+  static String formatError(@Nullable Throwable failure) {
+    return failure == null ? "" : String.valueOf(unwrapFailure(failure).getMessage());
+  }
+
+  static List<Call.Branch> convertBranches(List<BranchId> ids, List<Branch> branches) {
+    List<Call.Branch> converted = new ArrayList<>(ids.size());
+    for (int index = 0; index < ids.size(); index++) {
+      converted.add(new Call.Branch(ids.get(index).bytes(), branches.get(index).effects()));
+    }
+    return converted;
+  }
+
+  static Call.Outcome convertOutcome(Outcome outcome) {
+    return switch (outcome) {
+      case Outcome.Committed committed ->
+          new Call.Outcome(
+              Call.Status.COMMITTED,
+              committed.branchId().bytes(),
+              committed.commitTimestamp(),
+              committed.certificate(),
+              "");
+      case Outcome.Rejected rejected ->
+          new Call.Outcome(Call.Status.REJECTED, ByteString.EMPTY, 0, rejected.certificate(), "");
+      case Outcome.Aborted aborted ->
+          new Call.Outcome(Call.Status.ABORTED, ByteString.EMPTY, 0, aborted.certificate(), "");
+      case Outcome.Unknown unknown ->
+          Call.Outcome.createFailure(Call.Status.UNKNOWN, unknown.reason());
+    };
+  }
+
+  static ResourceAnswer convertState(ResourceState state) {
+    ResourceAnswer.Builder answer =
+        ResourceAnswer.newBuilder()
+            .setVersion(state.version())
+            .setBalance(state.balance())
+            .setHasMoreLeases(state.hasMoreLeases());
+    for (ResourceState.Lease lease : state.leases()) {
+      answer.addLeases(
+          LeaseRecord.newBuilder()
+              .setStart(lease.start())
+              .setEnd(lease.end())
+              .setHolder(lease.holder()));
+    }
+    return answer.build();
+  }
+
+  static HistoryAnswer convertPage(HistoryPage page) {
+    HistoryAnswer.Builder answer = HistoryAnswer.newBuilder().setHasMore(page.hasMore());
+    for (HistoryPage.Entry entry : page.entries()) {
+      answer.addRecords(
+          HistoryRecord.newBuilder()
+              .setVersion(entry.version())
+              .setDecision(entry.decision().toKey())
+              .setBranchId(entry.branchId().bytes())
+              .setCommitTimestamp(entry.commitTimestamp())
+              .setEffects(UnsafeByteOperations.unsafeWrap(PartCodec.encodePart(entry.effects()))));
+    }
+    return answer.build();
+  }
+}

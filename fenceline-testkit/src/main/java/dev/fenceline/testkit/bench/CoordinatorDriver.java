@@ -1,0 +1,119 @@
+package dev.fenceline.testkit.bench;
+
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.testkit.workload.DecisionSource;
+import dev.fenceline.testkit.workload.PlannedDecision;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plays one coordinator's decisions, open loop. It runs on the client's own thread, so a call costs
+ * no hand-off, and time that the client spends elsewhere shows as latency.
+ */
+final class CoordinatorDriver {
+  private static final int DECISIONS_PER_READ = 10;
+  private static final int MAX_EVENTS_PER_TURN = 128;
+
+  /** A launch may wait this long, so that it shares a wake-up with a choice or another launch. */
+  private static final long MAX_LAUNCH_DELAY_NANOS = 4_000_000;
+
+  private record Thinking(long choiceNanos, DecisionDriver driver, boolean isReadAfterwards) {}
+
+  private final FencelineClient client;
+  private final Scheduler scheduler;
+  private final RunContext run;
+  private final DecisionSource source;
+  private final boolean isSpeculationEnabled;
+  private final ReadDriver reads;
+  private final PriorityQueue<Thinking> thinking =
+      new PriorityQueue<>(Comparator.comparingLong(Thinking::choiceNanos));
+  private final CompletableFuture<Void> completion = new CompletableFuture<>();
+  private @Nullable PlannedDecision next;
+  private long launchCount;
+
+  /** The calls in flight, plus 1 until the last choice is made. */
+  private int pendingCount = 1;
+
+  CoordinatorDriver(
+      FencelineClient client,
+      Scheduler scheduler,
+      RunContext run,
+      DecisionSource source,
+      boolean isSpeculationEnabled) {
+    this.client = client;
+    this.scheduler = scheduler;
+    this.run = run;
+    this.source = source;
+    this.isSpeculationEnabled = isSpeculationEnabled;
+    reads = new ReadDriver(client, run);
+    next = source.readDecision();
+  }
+
+  /** Returns a future that completes once every call has ended. */
+  CompletableFuture<Void> start() {
+    scheduler.execute(this::runDueEvents);
+    return completion;
+  }
+
+  private void runDueEvents() {
+    for (int count = 0; count < MAX_EVENTS_PER_TURN; count++) {
+      long nowNanos = run.clock().getNanos();
+      long choiceNanos = thinking.isEmpty() ? Long.MAX_VALUE : thinking.element().choiceNanos();
+      PlannedDecision plan = next;
+      if (choiceNanos <= nowNanos) {
+        makeChoice(thinking.remove());
+      } else if (plan != null && plan.launchNanos() <= nowNanos) {
+        launchDecision(plan);
+        next = source.readDecision();
+      } else if (plan == null && thinking.isEmpty()) {
+        endCall(null);
+        return;
+      } else {
+        long wakeNanos = Math.min(choiceNanos, plan == null ? Long.MAX_VALUE : getDeadline(plan));
+        scheduler.schedule(wakeNanos - nowNanos, this::runDueEvents);
+        return;
+      }
+    }
+    // A timer, unlike execute, lets the event loop read its sockets first.
+    scheduler.schedule(1, this::runDueEvents);
+  }
+
+  private void launchDecision(PlannedDecision plan) {
+    long readPhase = launchCount++ % (2 * DECISIONS_PER_READ);
+    DecisionDriver driver = new DecisionDriver(client, run, plan);
+    CompletableFuture<?> launch = driver.startLaunch(getDeadline(plan), isSpeculationEnabled);
+    trackCall(
+        readPhase == DECISIONS_PER_READ
+            ? launch.thenCompose(_ -> driver.startRead(reads))
+            : launch);
+    thinking.add(new Thinking(plan.getChoiceNanos(), driver, readPhase == 0));
+  }
+
+  private void makeChoice(Thinking entry) {
+    CompletableFuture<?> choice = entry.driver().startChoice();
+    trackCall(
+        entry.isReadAfterwards()
+            ? choice.thenCompose(_ -> entry.driver().startRead(reads))
+            : choice);
+  }
+
+  private void trackCall(CompletableFuture<?> call) {
+    pendingCount++;
+    var _ = call.whenComplete((_, failure) -> endCall(failure));
+  }
+
+  private void endCall(@Nullable Throwable failure) {
+    if (failure != null) {
+      completion.completeExceptionally(failure);
+    } else if (--pendingCount == 0) {
+      completion.complete(null);
+    }
+  }
+
+  private static long getDeadline(PlannedDecision plan) {
+    return plan.launchNanos() + Math.min(MAX_LAUNCH_DELAY_NANOS, plan.thinkNanos() / 64);
+  }
+}

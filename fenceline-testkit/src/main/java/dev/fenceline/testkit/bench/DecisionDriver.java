@@ -1,0 +1,194 @@
+package dev.fenceline.testkit.bench;
+
+import dev.fenceline.client.BranchId;
+import dev.fenceline.client.Decision;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.DecisionListener;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.testkit.bench.Figures.Counter;
+import dev.fenceline.testkit.bench.Figures.Series;
+import dev.fenceline.testkit.history.Call;
+import dev.fenceline.testkit.workload.PlannedDecision;
+import dev.fenceline.testkit.workload.PlannedDecision.Action;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Takes one planned decision through the client, and records each call. */
+final class DecisionDriver implements DecisionListener {
+  private final FencelineClient client;
+  private final RunContext run;
+  private final PlannedDecision plan;
+  private final DecisionId id;
+  private @Nullable Decision decision;
+  private @Nullable FencelineException launchRefusal;
+  private List<BranchId> branchIds = List.of();
+  private long launchStartNanos;
+  private boolean hasChosen;
+  private int winnerIndex;
+
+  DecisionDriver(FencelineClient client, RunContext run, PlannedDecision plan) {
+    this.client = client;
+    this.run = run;
+    this.plan = plan;
+    long granularity = client.getConfig().getSetting(Setting.DATE_GRANULARITY_SECONDS);
+    long unixSeconds = run.clock().convertToUnixMicros(plan.firstLaunchNanos()) / 1_000_000;
+    id = new DecisionId(plan.home(), unixSeconds - unixSeconds % granularity, plan.name());
+  }
+
+  CompletableFuture<?> startRead(ReadDriver reads) {
+    return reads.startRead(plan, id, winnerIndex);
+  }
+
+  /** Launch latency counts from {@code deadlineNanos} if the call starts later than that. */
+  CompletableFuture<?> startLaunch(long deadlineNanos, boolean isSpeculationEnabled) {
+    launchStartNanos = run.clock().getNanos();
+    long scheduledNanos = Math.min(launchStartNanos, deadlineNanos);
+    if (plan.branches().isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    try {
+      Decision launched = client.launch(id, plan.branches(), this);
+      decision = launched;
+      branchIds = launched.getBranchIds();
+      return isSpeculationEnabled
+          ? launched.awaitSpeculations().handle((_, failure) -> endLaunch(scheduledNanos, failure))
+          : CompletableFuture.completedFuture(null);
+    } catch (FencelineException refusal) {
+      launchRefusal = refusal;
+      return CompletableFuture.completedFuture(endLaunch(scheduledNanos, refusal));
+    }
+  }
+
+  CompletableFuture<?> startChoice() {
+    hasChosen = true;
+    Decision launched = decision;
+    if (plan.action() == Action.ABANDON) {
+      if (launched != null) {
+        launched.abandon();
+      }
+      run.fates().recordLine(plan, Counter.ABANDONED, 0);
+      return CompletableFuture.completedFuture(null);
+    }
+    long startNanos = run.clock().getNanos();
+    if (plan.action() == Action.COMMIT) {
+      run.measurements().recordChoice(plan, getHomeGroup(), startNanos);
+    }
+    return Calls.startCall(() -> sendChoice(launched))
+        .handle((outcome, failure) -> endChoice(startNanos, outcome, failure));
+  }
+
+  @Override
+  public void onRerun(Rerun rerun) {
+    Counter counter =
+        rerun.cause() == RerunCause.EPOCH_CHANGED ? Counter.FENCED_RERUNS : Counter.EXPIRED_RERUNS;
+    run.measurements().recordEvent(plan, counter, run.clock().getNanos());
+  }
+
+  private CompletableFuture<Outcome> sendChoice(@Nullable Decision launched) {
+    if (plan.action() == Action.ABORT) {
+      return launched == null ? client.abort(id) : launched.abort();
+    }
+    return launched == null
+        ? CompletableFuture.failedFuture(Objects.requireNonNull(launchRefusal))
+        : launched.commit(branchIds);
+  }
+
+  private Call.Span endLaunch(long scheduledNanos, @Nullable Throwable failure) {
+    Call.Span span = new Call.Span(plan.coordinator(), launchStartNanos, run.clock().getNanos());
+    long nanos = span.endNanos() - scheduledNanos;
+    FencelineException.Code code = failure == null ? null : Calls.unwrapFailure(failure).getCode();
+    if (code == null) {
+      run.measurements().recordLatency(plan, Series.LAUNCH, nanos);
+    } else if (!hasChosen || code != FencelineException.Code.CLOSED) {
+      run.measurements().recordLatency(plan, Series.LAUNCH, LatencyHistogram.INFINITE);
+      run.measurements().recordError(plan, "launch " + code);
+    }
+    run.writeCall(
+        () -> new Call.Launch(span, id.toKey(), convertBranches(), Calls.formatError(failure)));
+    return span;
+  }
+
+  private Call.Span endChoice(
+      long startNanos, @Nullable Outcome outcome, @Nullable Throwable failure) {
+    Call.Span span = new Call.Span(plan.coordinator(), startNanos, run.clock().getNanos());
+    int winningRank = 0;
+    if (outcome instanceof Outcome.Committed committed && committed.branchIndex().isPresent()) {
+      winnerIndex = committed.branchIndex().getAsInt();
+      winningRank = winnerIndex + 1;
+    }
+    Call.Outcome result =
+        outcome == null
+            ? Call.Outcome.createFailure(Call.Status.REFUSED, Calls.formatError(failure))
+            : Calls.convertOutcome(outcome);
+    if (outcome == null) {
+      run.measurements()
+          .recordLatency(plan, Series.REFUSAL, span.endNanos() - plan.getChoiceNanos());
+      run.measurements().recordError(plan, "choice " + Calls.unwrapFailure(failure).getCode());
+    }
+    if (plan.action() == Action.COMMIT) {
+      recordCommitCall(outcome, span.endNanos());
+      run.writeCall(
+          () -> new Call.Commit(span, id.toKey(), launchStartNanos, convertBranches(), result));
+    } else {
+      run.writeCall(() -> new Call.Abort(span, id.toKey(), result));
+    }
+    run.fates().recordLine(plan, getFate(result.status()), winningRank);
+    if (decision != null && !(outcome instanceof Outcome.Certified)) {
+      decision.close();
+    }
+    return span;
+  }
+
+  private void recordCommitCall(@Nullable Outcome outcome, long endNanos) {
+    int homeGroup = getHomeGroup();
+    List<Integer> groups =
+        outcome instanceof Outcome.Committed committed ? committed.groups() : listGroups(false);
+    boolean isMultiGroup = groups.size() > 1 || groups.getFirst() != homeGroup;
+    run.measurements().recordCommitCall(plan, homeGroup, isMultiGroup, outcome, endNanos);
+    if (outcome instanceof Outcome.Committed committed && committed.branchIndex().isPresent()) {
+      boolean hasExpectation =
+          getWinnerEffects().stream().anyMatch(Effect.ExpectVersion.class::isInstance);
+      run.deliveries()
+          .addCommit(plan, committed.branchId(), hasExpectation ? listGroups(true) : groups);
+    } else if (!(outcome instanceof Outcome.Certified)) {
+      run.deliveries().addFailure(plan);
+    }
+  }
+
+  private List<Integer> listGroups(boolean omitsExpectations) {
+    return getWinnerEffects().stream()
+        .filter(effect -> !(omitsExpectations && effect instanceof Effect.ExpectVersion))
+        .map(effect -> client.getConfig().getGroup(effect.resource()))
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the first choice's effects if there is no winner. */
+  private List<Effect> getWinnerEffects() {
+    return plan.branches().get(winnerIndex).effects();
+  }
+
+  private int getHomeGroup() {
+    return client.getConfig().getGroup(plan.home());
+  }
+
+  private List<Call.Branch> convertBranches() {
+    return Calls.convertBranches(branchIds, plan.branches());
+  }
+
+  private static Counter getFate(Call.Status status) {
+    return switch (status) {
+      case COMMITTED -> Counter.COMMITTED;
+      case REJECTED -> Counter.INFEASIBLE;
+      case ABORTED -> Counter.ABORTED;
+      case UNKNOWN, UNDECIDED -> Counter.UNKNOWN;
+      case REFUSED -> Counter.REFUSED;
+    };
+  }
+}

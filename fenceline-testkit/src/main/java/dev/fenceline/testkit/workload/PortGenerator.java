@@ -1,0 +1,147 @@
+package dev.fenceline.testkit.workload;
+
+import dev.fenceline.client.Branch;
+import dev.fenceline.protocol.effect.Effect;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code port} mix. docs/benchmarking.md lists its parameters. */
+final class PortGenerator extends Generator {
+  static final double ABANDONED_SHARE = 0.01;
+
+  private static final double LEASE_SHARE = 0.6;
+  private static final double RELEASING_SHARE = 0.3;
+  private static final double MULTI_ZONE_SHARE = 0.5;
+  private static final double TWO_TERMINAL_SHARE = 0.02;
+
+  /** The leading branches of a revision release the old leases; the others only add a booking. */
+  private static final int RELEASING_BRANCH_COUNT = 2;
+
+  /** The time after its choice from which a planner may revise a booking. */
+  private static final long REVISION_DELAY_NANOS = 500_000_000;
+
+  private static final long BOOKING_MEMORY_NANOS = 3_000_000_000L;
+  private static final int MIN_REMEMBERED_BOOKINGS = 16;
+
+  /** The first choice of an earlier decision. It has usually, but not always, committed. */
+  private record Booking(
+      long revisableAtNanos, List<Zone> zones, List<Effect.AcquireLease> leases) {}
+
+  private final ProfileOptions.@Nullable MillisRange thinkTime;
+  private final double abandonedShare;
+  private final BookingHorizon horizon;
+  private final PriorityQueue<Booking> bookings =
+      new PriorityQueue<>(Comparator.comparingLong(Booking::revisableAtNanos));
+
+  PortGenerator(
+      Context context, ProfileOptions.@Nullable MillisRange thinkTime, double abandonedShare) {
+    super(context);
+    this.thinkTime = thinkTime;
+    this.abandonedShare = abandonedShare;
+    horizon = new BookingHorizon(context);
+  }
+
+  @Override
+  PlannedDecision generateDecision(String name) {
+    long thinkNanos = thinkTime == null ? sampleThinkNanos() : thinkTime.sampleNanos(random);
+    boolean isAbandoned = random.nextDouble() < abandonedShare;
+    Booking revised = random.nextDouble() < RELEASING_SHARE ? takeBooking() : null;
+    Zone home = revised == null ? sampleHomeZone() : revised.zones().getFirst();
+    boolean hasTwoTerminals =
+        context.topology().getTerminalCount() > 1 && random.nextDouble() < TWO_TERMINAL_SHARE;
+    Branch[] branches = new Branch[sampleBranchCount()];
+    for (int rank = 0; rank < branches.length; rank++) {
+      List<Effect.AcquireLease> acquired = new ArrayList<>();
+      if (revised != null && rank < RELEASING_BRANCH_COUNT) {
+        branches[rank] = createBranch(name, revised.zones(), revised.leases(), acquired);
+        continue;
+      }
+      List<Zone> zones = sampleZones(home, hasTwoTerminals);
+      branches[rank] = createBranch(name, zones, List.of(), acquired);
+      if (rank == 0 && !isAbandoned && !acquired.isEmpty()) {
+        long revisableAtNanos = getNowNanos() + thinkNanos + REVISION_DELAY_NANOS;
+        rememberBooking(new Booking(revisableAtNanos, zones, acquired));
+      }
+    }
+    return createDecision(name, home, thinkNanos, isAbandoned, List.of(branches));
+  }
+
+  private @Nullable Booking takeBooking() {
+    Booking oldest = bookings.peek();
+    return oldest != null && oldest.revisableAtNanos() <= getNowNanos() ? bookings.poll() : null;
+  }
+
+  private void rememberBooking(Booking booking) {
+    bookings.add(booking);
+    while (bookings.size() > MIN_REMEMBERED_BOOKINGS
+        && bookings.element().revisableAtNanos() < getNowNanos() - BOOKING_MEMORY_NANOS) {
+      bookings.remove();
+    }
+  }
+
+  private List<Zone> sampleZones(Zone home, boolean hasTwoTerminals) {
+    Topology topology = context.topology();
+    if (hasTwoTerminals) {
+      return List.of(home, topology.getTransferZone(home.terminalIndex));
+    }
+    if (random.nextDouble() >= MULTI_ZONE_SHARE) {
+      return List.of(home);
+    }
+    int otherCount = Zone.COUNT_PER_TERMINAL - 1;
+    int secondOffset = random.nextInt(otherCount);
+    Zone second = topology.getZone(home.terminalIndex, home.index + 1 + secondOffset);
+    if (random.nextBoolean()) {
+      return List.of(home, second);
+    }
+    int thirdOffset = (secondOffset + random.nextInt(1, otherCount)) % otherCount;
+    return List.of(
+        home, second, topology.getZone(home.terminalIndex, home.index + 1 + thirdOffset));
+  }
+
+  /** Its lease effects release {@code oldLeases} first, and then add to {@code acquired}. */
+  private Branch createBranch(
+      String holder,
+      List<Zone> zones,
+      List<Effect.AcquireLease> oldLeases,
+      List<Effect.AcquireLease> acquired) {
+    Effect[] effects = new Effect[sampleEffectCount()];
+    int releaseCount = 0;
+    for (int index = 0; index < effects.length; index++) {
+      Zone zone = zones.get(index % zones.size());
+      if (random.nextDouble() >= LEASE_SHARE) {
+        effects[index] = zone.createNonLeaseEffect(random);
+      } else if (releaseCount < oldLeases.size()) {
+        Effect.AcquireLease lease = oldLeases.get(releaseCount++);
+        effects[index] = new Effect.ReleaseLease(lease.resource(), lease.start(), lease.holder());
+      } else {
+        acquired.add(createDisjointLease(zone, holder, acquired));
+        effects[index] = acquired.getLast();
+      }
+    }
+    return Branch.of(effects);
+  }
+
+  private Effect.AcquireLease createDisjointLease(
+      Zone zone, String holder, List<Effect.AcquireLease> others) {
+    double progress = horizon.getProgress(zone, getNowSeconds());
+    Effect.AcquireLease lease;
+    do {
+      lease = horizon.createLease(zone, progress, holder, random);
+    } while (overlapsAny(lease, others));
+    return lease;
+  }
+
+  private static boolean overlapsAny(Effect.AcquireLease lease, List<Effect.AcquireLease> others) {
+    for (Effect.AcquireLease other : others) {
+      if (other.start() < lease.end()
+          && lease.start() < other.end()
+          && other.resource().equals(lease.resource())) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
