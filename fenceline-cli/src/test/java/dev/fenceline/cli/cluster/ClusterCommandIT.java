@@ -1,0 +1,137 @@
+package dev.fenceline.cli.cluster;
+
+import static dev.fenceline.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.fenceline.cli.CommandResult;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterCommandIT {
+  @TempDir Path root;
+  private final List<Path> startedDirectories = new ArrayList<>();
+
+  @AfterEach
+  void stopClusters() {
+    startedDirectories.forEach(
+        directory -> runClusterCommand("stop", directory, "--force").getOutput());
+  }
+
+  @Test
+  void startsOnlyWhatIsNotRunning() {
+    initializeCluster("--base-port=0");
+    JsonNode started = startCluster(root, "--json").parseOutput();
+    assertThat(started.get("replicas").findValuesAsText("state")).hasSize(7).containsOnly("ACTIVE");
+
+    runClusterCommand("stop", root, "--force", "--only=replica-0-3").getOutput();
+    JsonNode degraded = runClusterCommand("status", root, "--json").parseOutput();
+    assertThat(degraded.at("/replicas/3/state").asText()).isEqualTo("DOWN");
+    assertThat(degraded.at("/replicas/3/pid").isNull()).isTrue();
+
+    JsonNode restarted = startCluster(root, "--json").parseOutput();
+    assertThat(restarted.at("/replicas/3/state").asText()).isEqualTo("ACTIVE");
+    assertThat(restarted.at("/replicas/2/pid")).isEqualTo(started.at("/replicas/2/pid"));
+    assertThat(runClusterCommand("stop", root).getOutput()).contains("Stopped 9 processes");
+    assertThat(runClusterCommand("status", root, "--json").parseOutput().findValuesAsText("state"))
+        .containsOnly("DOWN");
+  }
+
+  @Test
+  void startsEachHostFromItsBundle() throws IOException {
+    List<String> hosts =
+        List.of(
+            "127.0.0.11",
+            "127.0.0.12",
+            "127.0.0.13",
+            "127.0.0.14",
+            "127.0.0.15",
+            "127.0.0.16",
+            "127.0.0.17");
+    initializeCluster(
+        "--base-port=" + FreePorts.findRange(5),
+        "--hosts=" + Files.write(root.resolve("hosts.txt"), hosts));
+    assertThat(runClusterCommand("start", root).exitCode()).isEqualTo(2);
+
+    for (String host : hosts) {
+      assertThat(
+              startCluster(root.resolve("hosts").resolve(host), "--json")
+                  .parseOutput()
+                  .get("replicas"))
+          .hasSize(1);
+    }
+    for (Path bundle : List.copyOf(startedDirectories)) {
+      runClusterCommand("start", bundle, "--wait-active").getOutput();
+    }
+
+    assertThat(runClusterCommand("status", root, "--json").parseOutput().findValuesAsText("state"))
+        .hasSize(7)
+        .containsOnly("ACTIVE");
+    assertThat(
+            runCommand(
+                    "decision",
+                    "abort",
+                    "--directory",
+                    startedDirectories.getFirst(),
+                    "--home=T01/quay-1",
+                    "--name=call")
+                .getOutput())
+        .contains("ABORTED");
+  }
+
+  @Test
+  void reportsAPortThatIsInUse() throws IOException {
+    initializeCluster("--base-port=0");
+    int port = ClusterDirectory.open(root).getConfig().getMember(Principal.ofReplica(0, 1)).port();
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      CommandResult result = startCluster(root, "--only=replica-0-1");
+
+      assertThat(result.exitCode()).isEqualTo(1);
+      assertThat(result.errors()).contains("replica-0-1 is not running", "cannot listen on");
+    }
+  }
+
+  @Test
+  void neverSignalsARecycledPid() throws IOException {
+    initializeCluster("--base-port=0");
+    Process unrelated = new ProcessBuilder("cat").start();
+    try {
+      Files.writeString(root.resolve("data/replica-0-0.pid"), unrelated.pid() + "\n");
+
+      assertThat(runClusterCommand("stop", root, "--force").getOutput())
+          .contains("Stopped 0 processes");
+      assertThat(unrelated.isAlive()).isTrue();
+    } finally {
+      unrelated.destroy();
+    }
+  }
+
+  private void initializeCluster(String... options) {
+    List<String> arguments =
+        new ArrayList<>(List.of("--groups=1", "--terminals=1", "--coordinators=1"));
+    arguments.addAll(List.of(options));
+    runClusterCommand("init", root, arguments.toArray(String[]::new)).getOutput();
+  }
+
+  private CommandResult startCluster(Path directory, String option) {
+    startedDirectories.add(directory);
+    return runClusterCommand("start", directory, option);
+  }
+
+  private static CommandResult runClusterCommand(
+      String command, Path directory, String... options) {
+    List<Object> arguments = new ArrayList<>(List.of("cluster", command, "--directory", directory));
+    arguments.addAll(List.of(options));
+    return runCommand(arguments.toArray());
+  }
+}

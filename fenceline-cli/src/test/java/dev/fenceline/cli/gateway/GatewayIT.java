@@ -1,0 +1,349 @@
+package dev.fenceline.cli.gateway;
+
+import static dev.fenceline.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.fenceline.cli.CommandResult;
+import dev.fenceline.cli.cluster.LocalCluster;
+import dev.fenceline.protocol.json.Json;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The gateway, the client commands and the Python example, on 2 groups of real processes. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class GatewayIT {
+  private record Event(String type, String id, JsonNode data) {}
+
+  private final String today = Instant.now().toString().substring(0, 10);
+  private Path root;
+  private LocalCluster cluster;
+  private JsonNode status;
+  private GatewayCaller gateway;
+
+  @BeforeAll
+  void startCluster(@TempDir Path directory) throws Exception {
+    root = directory;
+    cluster = LocalCluster.initialize(root, 2, 4, 1, Map.of());
+    cluster.start();
+    status = runCommand("cluster", "status", "--directory", root, "--json").parseOutput();
+    gateway = GatewayCaller.fromStatus(status);
+  }
+
+  @AfterAll
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void commitsTheFirstFeasibleBranchAndRepeatsTheOutcome() throws Exception {
+    commitBranch("earlier", createLease("T01/quay-1/berth-a", 100, 200));
+    ObjectNode launch = createDecision("rivals");
+    addBranch(launch, createLease("T01/quay-1/berth-a", 150, 250));
+    addBranch(
+        launch,
+        createLease("T01/quay-1/berth-a", 200, 300),
+        createLease("T01/quay-2/crane-a", 200, 300));
+
+    JsonNode branches = gateway.postJson("/v1/decisions/launch", launch, 200).get("branches");
+    assertThat(branches.at("/0/failure/reason").asText()).isEqualTo("LEASE_OVERLAP");
+    assertThat(branches.at("/1/feasible").asBoolean()).isTrue();
+    assertThat(branches.at("/1/epochs")).hasSize(2);
+    assertThat(gateway.getJson("/v1/resources/T01/quay-2/crane-a").get("leases")).isEmpty();
+    assertThat(gateway.getJson("/v1/decisions" + formatQuery("rivals")).get("outcome").asText())
+        .isEqualTo("UNDECIDED");
+
+    ObjectNode commit = createDecision("rivals");
+    commit.putArray("branch_ids").add(branches.at("/0/branch_id")).add(branches.at("/1/branch_id"));
+    JsonNode outcome = gateway.postJson("/v1/decisions/commit", commit, 200);
+    assertThat(outcome.get("branch_id")).isEqualTo(branches.at("/1/branch_id"));
+    assertThat(gateway.postJson("/v1/decisions/commit", commit, 200).get("commit_timestamp"))
+        .isEqualTo(outcome.get("commit_timestamp"));
+    assertThat(
+            gateway
+                .postJson("/v1/decisions/abort", createDecision("rivals"), 200)
+                .get("outcome")
+                .asText())
+        .isEqualTo("COMMITTED");
+    Path certificate =
+        Files.writeString(root.resolve("certificate.json"), outcome.get("certificate").toString());
+    runCommand("certificate", "verify", "--directory", root, certificate).getOutput();
+
+    assertThat(gateway.getJson("/v1/resources/T01/quay-2/crane-a").get("version").asLong())
+        .isEqualTo(1);
+    assertThat(
+            gateway
+                .getJson(
+                    "/v1/resources/T01/quay-1/berth-a/free-windows?from=0&to=1970-01-01T00:10:00Z")
+                .get("windows")
+                .toString())
+        .isEqualTo("[{\"start\":0,\"end\":100},{\"start\":300,\"end\":600}]");
+    JsonNode firstPage = gateway.getJson("/v1/resources/T01/quay-1/berth-a/history?limit=1");
+    JsonNode secondPage =
+        gateway.getJson(
+            "/v1/resources/T01/quay-1/berth-a/history?from_version="
+                + firstPage.get("next_version"));
+    assertThat(firstPage.get("entries").findValuesAsText("name")).containsExactly("earlier");
+    assertThat(secondPage.get("entries").findValuesAsText("name")).containsExactly("rivals");
+  }
+
+  @Test
+  void addsAndWithdrawsBranches() throws Exception {
+    ObjectNode launch =
+        addBranch(createDecision("revised"), createLease("T01/quay-1/berth-b", 0, 10));
+    JsonNode firstId =
+        gateway.postJson("/v1/decisions/launch", launch, 200).at("/branches/0/branch_id");
+    ObjectNode addition = createDecision("revised");
+    addition.putObject("branch").putArray("effects").add(createLease("T01/quay-2/berth-b", 0, 10));
+    JsonNode secondId =
+        gateway.postJson("/v1/decisions/add-branch", addition, 200).get("branch_id");
+
+    JsonNode remaining =
+        gateway.postJson(
+            "/v1/decisions/withdraw-branch",
+            createDecision("revised").set("branch_id", firstId),
+            200);
+
+    assertThat(remaining.get("branches").findValues("branch_id")).containsExactly(secondId);
+    ObjectNode commit = createDecision("revised");
+    commit.putArray("branch_ids").add(firstId);
+    assertThat(gateway.postJson("/v1/decisions/commit", commit, 409).get("code").asText())
+        .isEqualTo("NOT_LAUNCHED");
+    commit.putArray("branch_ids").add(secondId);
+    assertThat(gateway.postJson("/v1/decisions/commit", commit, 200).get("branch_id"))
+        .isEqualTo(secondId);
+  }
+
+  @Test
+  void explainsARejection() throws Exception {
+    ObjectNode expectation =
+        Json.MAPPER
+            .createObjectNode()
+            .put("op", "expect_version")
+            .put("resource", "T01/quay-1/a b+é")
+            .put("version", 3);
+
+    JsonNode outcome =
+        gateway.postJson(
+            "/v1/decisions/commit", addBranch(createDecision("stale"), expectation), 200);
+
+    assertThat(outcome.get("outcome").asText()).isEqualTo("REJECTED");
+    assertThat(
+            gateway
+                .getJson("/v1/decisions/explanation" + formatQuery("stale"))
+                .get("reasons")
+                .toString())
+        .contains("VERSION_MISMATCH");
+    assertThat(gateway.getJson("/v1/resources/T01/quay-1/a%20b+%C3%A9").get("resource").asText())
+        .isEqualTo("T01/quay-1/a b+é");
+  }
+
+  @Test
+  void resumesTheEffectStreamWithoutLossOrRepetition() throws Exception {
+    commitBranch("before", createLease("T02/quay-1/berth", 0, 1));
+    Event first;
+    try (Stream<String> lines = gateway.openStream("/v1/effects?terminal=T02&cursor=start")) {
+      first = readEvent(lines.iterator(), "effects");
+    }
+    assertThat(first.data().at("/branches/0/decision/name").asText()).isEqualTo("before");
+    commitBranch("other-terminal", createLease("T01/quay-1/berth-c", 0, 1));
+    commitBranch(
+        "while-away",
+        createLease("T02/quay-1/berth", 1, 2),
+        createLease("T01/quay-1/berth-c", 1, 2));
+
+    try (Stream<String> lines =
+        gateway.openStream("/v1/effects?terminal=T02&cursor=" + first.id())) {
+      JsonNode branch = readEvent(lines.iterator(), "effects").data().at("/branches/0");
+      assertThat(branch.get("effects"))
+          .containsExactly(createLease("T02/quay-1/berth", 1, 2).put("version", 2));
+    }
+    try (Stream<String> lines = gateway.openStream("/v1/effects?terminal=T02")) {
+      Iterator<String> iterator = lines.iterator();
+      readEvent(iterator, "position");
+      commitBranch("live", createLease("T02/quay-2/berth", 0, 1));
+      assertThat(readEvent(iterator, "effects").data().at("/branches/0/decision/name").asText())
+          .isEqualTo("live");
+    }
+  }
+
+  @Test
+  void pythonPlannerBooksABerthAndCompensatesARefusedCommand() throws Exception {
+    assertThat(runPlanner("aurora", 0)).contains("COMMITTED", "T03/quay-1/berth-1", "EXECUTED");
+    runCommand(
+            "external",
+            "set-down",
+            "--directory",
+            root,
+            "T03/quay-2/crane-2",
+            "--reason",
+            "hydraulics")
+        .getOutput();
+
+    assertThat(runPlanner("borealis", 1))
+        .contains("T03/quay-2/berth-2", "REFUSED", "hydraulics", "REVERSED");
+
+    assertThat(gateway.getJson("/v1/resources/T03/quay-2/berth-2").get("leases")).isEmpty();
+    assertThat(gateway.getJson("/v1/resources/T03/finance/carrier-1").get("balance").asLong())
+        .isEqualTo(-125_000);
+  }
+
+  @Test
+  void commandLineCommitsReadsAndCompensates() throws Exception {
+    Path file =
+        Files.writeString(
+            root.resolve("branches.json"),
+            addBranch(Json.MAPPER.createObjectNode(), createLease("T04/quay-2/berth", 0, 10))
+                .toString());
+
+    assertThat(runDecisionCommand("commit", "first", file).parseOutput().get("outcome").asText())
+        .isEqualTo("COMMITTED");
+    assertThat(runDecisionCommand("commit", "second", file).exitCode()).isEqualTo(1);
+    assertThat(runDecisionCommand("explain", "second").getOutput()).contains("LEASE_OVERLAP");
+    runDecisionCommand("abort", "third").getOutput();
+    assertThat(runDecisionCommand("show", "third").parseOutput().get("outcome").asText())
+        .isEqualTo("ABORTED");
+    assertThat(runDecisionCommand("compensate", "first").parseOutput().get("status").asText())
+        .isEqualTo("REVERSED");
+    assertThat(
+            runCommand("resource", "read", "--directory", root, "T04/quay-2/berth")
+                .parseOutput()
+                .get("leases"))
+        .isEmpty();
+    assertThat(
+            runCommand("resource", "history", "--directory", root, "T04/quay-2/berth")
+                .parseOutput()
+                .findValuesAsText("op"))
+        .containsExactly("acquire_lease", "release_lease");
+    assertThat(runCommand("group", "resume-pruning", "--directory", root, "--group", 0).getOutput())
+        .contains("not paused");
+  }
+
+  @Test
+  void launchSurvivesAHandover() throws Exception {
+    JsonNode branch =
+        gateway
+            .postJson(
+                "/v1/decisions/launch",
+                addBranch(createDecision("fenced"), createLease("T01/quay-1/berth-d", 0, 1)),
+                200)
+            .at("/branches/0");
+    Map.Entry<String, JsonNode> launchEpoch = branch.get("epochs").properties().iterator().next();
+
+    runCommand("group", "handover", "--directory", root, "--group", launchEpoch.getKey())
+        .getOutput();
+
+    ObjectNode commit = createDecision("fenced");
+    commit.putArray("branch_ids").add(branch.get("branch_id"));
+    assertThat(gateway.postJson("/v1/decisions/commit", commit, 200).path("epoch").asLong())
+        .isGreaterThan(launchEpoch.getValue().asLong());
+  }
+
+  private CommandResult runDecisionCommand(String command, String name, Object... arguments) {
+    return runCommand(
+        Stream.concat(
+                Stream.of(
+                    "decision",
+                    command,
+                    "--directory",
+                    root,
+                    "--home",
+                    "T04/quay-1",
+                    "--date",
+                    today,
+                    "--name",
+                    name),
+                Stream.of(arguments))
+            .toArray());
+  }
+
+  private String runPlanner(String vessel, int expectedExitCode) throws Exception {
+    Process process =
+        new ProcessBuilder(
+                "python3",
+                "../examples/python/berth_planner.py",
+                "--url",
+                gateway.url(),
+                "--token-file",
+                status.get("gateway_token_file").asText(),
+                "--terminal",
+                "T03",
+                "--arrival",
+                "2030-01-31T08:00:00Z",
+                vessel)
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(process.waitFor()).as(output).isEqualTo(expectedExitCode);
+    return output;
+  }
+
+  private static Event readEvent(Iterator<String> lines, String expectedType) {
+    Map<String, String> fields = new HashMap<>();
+    for (String line = lines.next(); !line.isEmpty(); line = lines.next()) {
+      String[] field = line.split(": ", 2);
+      assertThat(field).as(line).hasSize(2);
+      fields.put(field[0], field[1]);
+    }
+    var event =
+        new Event(
+            fields.get("event"),
+            fields.get("id"),
+            Json.parseValue(fields.get("data").getBytes(StandardCharsets.UTF_8)));
+    assertThat(event.type()).as(event.toString()).isNotEqualTo("error");
+    return event.type().equals(expectedType) ? event : readEvent(lines, expectedType);
+  }
+
+  private void commitBranch(String name, ObjectNode... effects) throws Exception {
+    assertThat(
+            gateway
+                .postJson("/v1/decisions/commit", addBranch(createDecision(name), effects), 200)
+                .get("outcome")
+                .asText())
+        .isEqualTo("COMMITTED");
+  }
+
+  private ObjectNode createDecision(String name) {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("home", "T01/quay-1")
+        .put("date", today)
+        .put("name", name);
+  }
+
+  private String formatQuery(String name) {
+    return "?home=T01/quay-1&date=" + today + "&name=" + name;
+  }
+
+  private static ObjectNode addBranch(ObjectNode request, ObjectNode... effects) {
+    ArrayNode branches = request.withArrayProperty("branches");
+    branches.addObject().putArray("effects").addAll(List.of(effects));
+    return request;
+  }
+
+  private static ObjectNode createLease(String resource, int start, int end) {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("op", "acquire_lease")
+        .put("resource", resource)
+        .put("start", start)
+        .put("end", end)
+        .put("holder", "vessel");
+  }
+}
