@@ -49,7 +49,11 @@ public final class DemoCommand implements Callable<Integer> {
       try (LocalCluster cluster =
           LocalCluster.initialize(
               scratch.getPath(), GROUP_COUNT, TERMINAL_COUNT, COORDINATOR_COUNT, Map.of())) {
-        getProgress().println("Starting 2 groups of 7 replicas and the external service.");
+        getProgress()
+            .println(
+                "Starting 2 groups of 7 replicas and the external service in "
+                    + scratch.getPath()
+                    + ".");
         cluster.startWithoutGateway();
         isPassed = runDemo(cluster);
       }

@@ -1,0 +1,88 @@
+package dev.fenceline.cli.bench;
+
+import static dev.fenceline.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.fenceline.cli.CommandResult;
+import dev.fenceline.cli.cluster.LocalCluster;
+import dev.fenceline.protocol.json.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BenchIT {
+  private static final String TRACE = "../examples/traces/berth-calls.jsonl";
+
+  @TempDir Path root;
+
+  @Test
+  void benchmarkSurvivesTheLossOfEveryReplica() throws IOException {
+    runSuccessfully(
+        "benchmark --profile port --rate 30 --seconds 10 --think-ms 0:500 --timeout-ms 60000"
+            + " --fault kill_all --fault-at 5 --repair-after 0 --report ROOT/report.json");
+    JsonNode report = readReport("report.json");
+    assertThat(report.path("is_check_passed").asBoolean()).isTrue();
+    assertThat(report.path("faults")).hasSize(1);
+    assertThat(report.path("commit_share").asDouble()).isGreaterThan(0.95);
+    assertThat(report.at("/cluster/replica/cpu_us_per_commit").isMissingNode()).isFalse();
+  }
+
+  @Test
+  void replaysATraceAndMergesADistributedRun() throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.initialize(root.resolve("cluster"), 1, 2, 2, Map.of())) {
+      cluster.startWithoutGateway();
+      // The distributed run comes first, so that the trace's timing meets compiled code.
+      runTwoShares();
+      runSuccessfully("bench merge --directory ROOT/cluster --report ROOT/merged ROOT/r0 ROOT/r1");
+      JsonNode merged = readReport("merged");
+      assertThat(merged.path("decision_count")).isEqualTo(merged.at("/reference/decision_count"));
+      assertThat(merged.at("/delivery_latency_ms/p50").isNumber()).isTrue();
+      assertThat(merged.at("/hot/committed").asLong()).isPositive();
+      runSuccessfully("check --directory ROOT/cluster --history ROOT/h0.gz --history ROOT/h1.gz");
+
+      runSuccessfully(
+          "bench --directory ROOT/cluster --report ROOT/r --history ROOT/h --trace " + TRACE);
+      JsonNode report = readReport("r");
+      assertThat(report.path("decision_count").asInt()).isEqualTo(8);
+      for (String field :
+          List.of("committed", "infeasible", "aborted", "abandoned", "winning_rank_histogram")) {
+        assertThat(report.path(field)).as(field).isEqualTo(report.path("reference").path(field));
+      }
+      runSuccessfully("check --directory ROOT/cluster --history ROOT/h");
+    }
+  }
+
+  private void runTwoShares() {
+    String share =
+        "bench --directory ROOT/cluster --profile hot-berth --hot-berth-rate 50 --rate 30 --seconds 5"
+            + " --warmup-seconds 3 --run-id run1 --compact-history --start-at "
+            + (Instant.now().getEpochSecond() + 5)
+            + " --coordinator INDEX --history ROOT/hINDEX.gz --report ROOT/rINDEX";
+    CompletableFuture<Void> second =
+        CompletableFuture.runAsync(() -> runSuccessfully(share.replace("INDEX", "1")));
+    runSuccessfully(share.replace("INDEX", "0"));
+    second.join();
+  }
+
+  private void runSuccessfully(String commandLine) {
+    CommandResult result =
+        runCommand(
+            Arrays.stream(commandLine.split(" ", -1))
+                .map(word -> word.replace("ROOT", root.toString()))
+                .toArray());
+    assertThat(result.exitCode()).as(result.toString()).isZero();
+  }
+
+  private JsonNode readReport(String name) throws IOException {
+    return Json.parseValue(Files.readAllBytes(root.resolve(name)));
+  }
+}
