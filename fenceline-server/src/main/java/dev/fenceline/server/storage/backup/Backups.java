@@ -1,5 +1,8 @@
 package dev.fenceline.server.storage.backup;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.crypto.Digests;
@@ -13,6 +16,7 @@ import dev.fenceline.server.storage.log.LogReader;
 import dev.fenceline.server.storage.rocks.StateFiles;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
@@ -45,7 +49,18 @@ public final class Backups {
     if (!DurableFiles.listFiles(output).isEmpty()) {
       throw new IOException("the backup directory " + output + " is not empty");
     }
-    Path staging = Files.createTempDirectory(dataPath, STAGING_DIRECTORY);
+    try (FileChannel lock = FileChannel.open(dataPath.resolve("backup.lock"), CREATE, WRITE)) {
+      if (lock.tryLock() == null) {
+        throw new IOException("another backup of " + dataPath + " is running");
+      }
+      return writeBackup(dataPath, clusterId, replica, output);
+    }
+  }
+
+  /** The staging directory has a fixed name, so that a backup removes what a killed one left. */
+  private static BackupManifest writeBackup(
+      Path dataPath, ByteString clusterId, Principal replica, Path output) throws IOException {
+    Path staging = dataPath.resolve(STAGING_DIRECTORY);
     try {
       captureReplica(dataPath, staging);
       LogSummary log = LogSummary.readSummary(staging.resolve(DataDirectory.LOG_DIRECTORY));
