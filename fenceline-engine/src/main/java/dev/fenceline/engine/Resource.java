@@ -91,7 +91,7 @@ final class Resource extends RowCache.Entry {
 
   @Override
   protected boolean tryEvict() {
-    if (contention != null || (calendar != null && calendar.hasCachedPages())) {
+    if (contention != null || (calendar != null && calendar.getCachedPageCount() > 0)) {
       return false;
     }
     table.forgetResource(this);

@@ -41,6 +41,10 @@ final class ResourceTable {
   private @Nullable Resource[] slots = new Resource[256];
   private long partNumber;
 
+  /** Keeps the compiler from removing the reads of {@link #prefetchResources}. */
+  @SuppressWarnings("unused")
+  private long checksum;
+
   ResourceTable(Authorizer authorizer, StateReader reader, RowCache cache) {
     this.authorizer = authorizer;
     this.reader = reader;
@@ -71,7 +75,7 @@ final class ResourceTable {
     for (EffectCursor cursor = new EffectCursor(bytes); cursor.advance(); ) {
       effects.add(new ResolvedEffect(cursor));
     }
-    // A loop of its own has few mispredicted branches, so the cache misses of its lookups overlap.
+    prefetchResources(effects);
     for (ResolvedEffect effect : effects) {
       effect.resource = findResource(effect);
     }
@@ -172,6 +176,18 @@ final class ResourceTable {
     if (!cache.isDirty(resource)) {
       cache.markDirty(resource);
       dirtyResources.add(resource);
+    }
+  }
+
+  /** Reads each effect's most likely resource in a short loop, so that the cache misses overlap. */
+  private void prefetchResources(List<ResolvedEffect> effects) {
+    for (ResolvedEffect effect : effects) {
+      Resource resource = slots[getSlot(effect.nameHash, 0)];
+      if (resource != null) {
+        checksum +=
+            resource.name.length
+                + (resource.calendar == null ? 0 : resource.calendar.getCachedPageCount());
+      }
     }
   }
 

@@ -41,8 +41,8 @@ public final class Calendar {
     return calendar;
   }
 
-  public boolean hasCachedPages() {
-    return pageCount > 0;
+  public int getCachedPageCount() {
+    return pageCount;
   }
 
   /** Moves the cursor to the first lease that ends after {@code time}; false if there is none. */
@@ -121,37 +121,36 @@ public final class Calendar {
   }
 
   /** Returns the index of the first cached page whose highest end is at least {@code end}. */
-  int findCachedPage(long end) {
-    // Without a branch on the comparison, consecutive searches overlap in the processor.
-    int index = 0;
-    for (int length = pageCount + 1; length > 1; ) {
-      int half = length >>> 1;
-      index += half & -isLess(highestEnds[index + half - 1], end);
-      length -= half;
-    }
-    return index;
+  private int findCachedPage(long end) {
+    int index = Arrays.binarySearch(highestEnds, 0, pageCount, end);
+    return index >= 0 ? index : -index - 1;
   }
 
-  /** Requires a cached page. */
-  LeaseList getNearestLeases(int pageIndex) {
-    return pages[Math.min(pageIndex, pageCount - 1)].leases;
+  long getHighestEnd(int pageIndex) {
+    return highestEnds[pageIndex];
   }
 
-  /** Returns 1 if {@code left < right}, and otherwise 0. */
-  private static int isLess(long left, long right) {
-    long difference = left - right;
-    return (int) ((difference ^ ((left ^ right) & (difference ^ left))) >>> 63);
+  /** Returns a cached page, and makes it the first that the next lookup tries. */
+  LeasePage selectPage(int pageIndex) {
+    cursorPageIndex = pageIndex;
+    return pages[pageIndex];
   }
 
   /** Returns the index of the page that covers {@code end}, loading it if necessary. */
   private int findPage(long end) {
-    int index = findCachedPage(end);
-    if (index < pageCount && pages[index].leases.lowestEnd <= end) {
+    int index = isCovering(cursorPageIndex, end) ? cursorPageIndex : findCachedPage(end);
+    if (isCovering(index, end)) {
       pages[index].markReferenced();
     } else {
       loadPage(index, end);
     }
     return index;
+  }
+
+  private boolean isCovering(int pageIndex, long end) {
+    return pageIndex < pageCount
+        && end <= highestEnds[pageIndex]
+        && end >= pages[pageIndex].leases.lowestEnd;
   }
 
   private void loadPage(int index, long end) {

@@ -84,15 +84,19 @@ final class LeaseList {
     return index;
   }
 
+  /** Reads the length of the slots, which every access to them checks. */
+  int touchHeader() {
+    return slots.length;
+  }
+
   /** Reads the memory that {@link #findLease} will most likely read, and returns a sum of it. */
   long touchLeases(long time) {
-    if (leaseCount == 0) {
-      return 0;
-    }
     int index = estimateIndex(time);
-    return getEnd(Math.max(index - 3, 0))
-        + getEnd(Math.min(index, leaseCount - 1))
-        + getEnd(Math.min(index + 3, leaseCount - 1));
+    long sum = 0;
+    for (int distance = -5; distance <= 5 && leaseCount > 0; distance += 2) {
+      sum += getEnd(Math.min(Math.max(index + distance, 0), leaseCount - 1));
+    }
+    return sum;
   }
 
   void insertLease(int index, long start, long end, byte[] text, int offset, int length) {
