@@ -1,0 +1,252 @@
+package dev.fenceline.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.ledger.state.GroupState;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.CommandAnswer;
+import dev.fenceline.protocol.wire.CommandQuery;
+import dev.fenceline.protocol.wire.CommandState;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.LeaseRecord;
+import dev.fenceline.protocol.wire.LedgerEntry;
+import dev.fenceline.protocol.wire.LedgerRecordPage;
+import dev.fenceline.protocol.wire.LedgerRecordQuery;
+import dev.fenceline.protocol.wire.Outage;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.ResourceAnswer;
+import dev.fenceline.protocol.wire.ResourceQuery;
+import dev.fenceline.protocol.wire.Result;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class GroupLedgerTest {
+  private static final String BERTH = "T01/quay/berth";
+  private static final String CRANE = "T01/quay/crane";
+  private static final GroupLedger.Options ONE_SEGMENT =
+      new GroupLedger.Options(Duration.ofDays(1));
+  private static final GroupLedger.Options SMALL_SEGMENTS =
+      new GroupLedger.Options(Duration.ofDays(1), 2_000);
+
+  @TempDir Path directory;
+
+  @Test
+  void recoversFromSnapshotsAndKeepsTheWholeRecord() throws IOException {
+    for (int restartCount = 0; restartCount < 10; restartCount++) {
+      try (GroupLedger ledger = openLedger(SMALL_SEGMENTS)) {
+        applyThrough(ledger, 700L * (restartCount + 1));
+      }
+    }
+    assertThat(directory.resolve("snapshot")).exists();
+    try (GroupLedger ledger = openLedger(SMALL_SEGMENTS)) {
+      assertAppliedOnce(ledger, 7_000);
+    }
+  }
+
+  /** A power loss can keep any prefix of the unsynced bytes. */
+  @Test
+  void appliesEachEffectOnceAfterTheTailIsCutAtAnyOffset() throws IOException {
+    try (GroupLedger ledger = openLedger(ONE_SEGMENT)) {
+      applyThrough(ledger, 3);
+    }
+    Path segment = listSegments().getFirst();
+    for (long size = Files.size(segment) - 1; size >= 0; size -= 7) {
+      try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+        channel.truncate(size);
+      }
+      try (GroupLedger ledger = openLedger(ONE_SEGMENT)) {
+        assertThat(ledger.getDurableState().getPosition().sequence()).isLessThan(3);
+        applyThrough(ledger, 3);
+        assertAppliedOnce(ledger, 3);
+      }
+    }
+  }
+
+  @Test
+  void refusesToStartOnADamagedSnapshot() throws IOException {
+    try (GroupLedger ledger = openLedger(SMALL_SEGMENTS)) {
+      applyThrough(ledger, 100);
+    }
+    byte[] bytes = Files.readAllBytes(directory.resolve("snapshot"));
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(directory.resolve("snapshot"), bytes);
+    assertThatThrownBy(() -> openLedger(SMALL_SEGMENTS))
+        .hasMessageContaining("snapshot fails its checksum");
+  }
+
+  @Test
+  void refusesToStartWithoutASegment() throws IOException {
+    try (GroupLedger ledger = openLedger(SMALL_SEGMENTS)) {
+      applyThrough(ledger, 100);
+    }
+    Files.delete(directory.resolve("snapshot"));
+    Files.delete(listSegments().get(1));
+    assertThatThrownBy(() -> openLedger(SMALL_SEGMENTS))
+        .hasMessageContaining(".journal is missing");
+  }
+
+  @Test
+  void boundsItsDiskUseUnderShortRetention() throws IOException {
+    GroupLedger.Options options = new GroupLedger.Options(Duration.ofSeconds(-1), 2_000);
+    try (GroupLedger ledger = openLedger(options)) {
+      for (long sequence = 1; sequence <= 1_000; sequence++) {
+        applyBlock(ledger, sequence, sequence, new Effect.PostLedgerLine(BERTH, 1, 0, ""));
+        assertThat(listSegments()).hasSizeLessThanOrEqualTo(2);
+      }
+    }
+    try (GroupLedger ledger = openLedger(options)) {
+      assertThat(readBerth(ledger).getBalance()).isEqualTo(1_000);
+      assertThat(ledger.createRecordView(1).firstRetainedSequence()).isGreaterThan(900);
+    }
+  }
+
+  @Test
+  void refusesCommandsOnlyDuringAnOutageAndRemembersThat() throws IOException {
+    Effect command = new Effect.ExternalCommand(CRANE, "move");
+    Outage outage =
+        Outage.newBuilder().setResource(CRANE).setIsDown(true).setReason("broken hoist").build();
+    GroupLedger.Options options = new GroupLedger.Options(Duration.ofDays(1), 1);
+    try (GroupLedger ledger = openLedger(options)) {
+      applyBlock(ledger, 1, 1, command);
+      ledger.setOutage(outage);
+    }
+    try (GroupLedger ledger = openLedger(options)) {
+      applyBlock(ledger, 2, 2, command);
+      ledger.setOutage(outage.toBuilder().setIsDown(false).build());
+      applyBlock(ledger, 3, 3, command);
+    }
+    try (GroupLedger ledger = openLedger(options)) {
+      GroupState state = ledger.getDurableState();
+      List<CommandAnswer> answers =
+          LongStream.rangeClosed(1, 4)
+              .mapToObj(
+                  number ->
+                      CommandQuery.newBuilder()
+                          .setResource(CRANE)
+                          .setDecision(createKey(number))
+                          .setCommitTimestamp(number))
+              .map(query -> state.answerQuery(query.build()))
+              .toList();
+      assertThat(answers)
+          .map(CommandAnswer::getState)
+          .containsExactly(
+              CommandState.COMMAND_EXECUTED,
+              CommandState.COMMAND_REFUSED,
+              CommandState.COMMAND_EXECUTED,
+              CommandState.COMMAND_PENDING);
+      assertThat(answers.get(1).getRefusals(0).getReason()).isEqualTo("broken hoist");
+    }
+  }
+
+  @Test
+  void reportsAndSkipsEffectsThatBreakAPromise() throws IOException {
+    try (GroupLedger ledger = openLedger(ONE_SEGMENT)) {
+      applyBlock(ledger, 1, 1, new Effect.AcquireLease(BERTH, 0, 10, "first"));
+      applyBlock(ledger, 2, 2, new Effect.AcquireLease(BERTH, 9, 20, "second"));
+      applyBlock(ledger, 3, 3, new Effect.ReleaseLease(BERTH, 0, "second"));
+      applyBlock(ledger, 4, 4, new Effect.PostLedgerLine(BERTH, -1, 0, ""));
+      applyBlock(ledger, 5, 4, new Effect.PostLedgerLine(BERTH, 5, 0, ""));
+      assertThat(ledger.getDurableState().getStatus().getViolationsList())
+          .satisfiesExactly(
+              text -> assertThat(text).contains("double booking"),
+              text -> assertThat(text).contains("has no lease"),
+              text -> assertThat(text).contains("min_balance=0"),
+              text -> assertThat(text).contains("it follows version=4"));
+      assertThat(readBerth(ledger).getBalance()).isZero();
+      assertThat(readBerth(ledger).getLeasesList())
+          .map(LeaseRecord::getHolder)
+          .containsExactly("first");
+    }
+  }
+
+  private GroupLedger openLedger(GroupLedger.Options options) throws IOException {
+    return new GroupLedger(directory, options, Runnable::run);
+  }
+
+  private List<Path> listSegments() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.filter(file -> file.toString().endsWith(".journal")).sorted().toList();
+    }
+  }
+
+  /** Block N adds a lease from N, and 1 to the balance. */
+  private static void applyThrough(GroupLedger ledger, long lastSequence) throws IOException {
+    for (long sequence = ledger.getDurableState().getPosition().sequence() + 1;
+        sequence <= lastSequence;
+        sequence++) {
+      applyBlock(
+          ledger,
+          sequence,
+          sequence,
+          new Effect.AcquireLease(BERTH, sequence, sequence + 1, "holder"),
+          new Effect.PostLedgerLine(BERTH, 1, 0, ""));
+    }
+  }
+
+  private static void applyBlock(GroupLedger ledger, long sequence, long version, Effect... effects)
+      throws IOException {
+    Applied.Builder applied =
+        Applied.newBuilder()
+            .setDecision(createKey(sequence))
+            .setCommitTimestamp(sequence)
+            .setPart(ByteString.copyFrom(PartCodec.encodePart(List.of(effects))))
+            .addAllVersions(Collections.nCopies(effects.length, version));
+    ByteString result = Result.newBuilder().setApplied(applied).build().toByteString();
+    ledger.applyBlocks(
+        List.of(
+            new StreamBlock(
+                Receipt.newBuilder().setSequence(sequence).build(),
+                ByteString.EMPTY,
+                List.of(result))),
+        null);
+  }
+
+  private static DecisionKey createKey(long number) {
+    return DecisionKey.newBuilder().setHome("T01/quay").setName("decision-" + number).build();
+  }
+
+  private static ResourceAnswer readBerth(GroupLedger ledger) throws IOException {
+    return ledger
+        .getDurableState()
+        .answerQuery(
+            ResourceQuery.newBuilder()
+                .setResource(BERTH)
+                .setTo(Long.MAX_VALUE)
+                .setLeaseLimit(10_000)
+                .build());
+  }
+
+  private static void assertAppliedOnce(GroupLedger ledger, int blockCount) throws IOException {
+    assertThat(readBerth(ledger).getBalance()).isEqualTo(blockCount);
+    assertThat(readBerth(ledger).getLeasesCount()).isEqualTo(blockCount);
+    assertThat(ledger.getDurableState().getViolationCount()).isZero();
+    List<LedgerEntry> entries = new ArrayList<>();
+    LedgerRecordPage page = LedgerRecordPage.newBuilder().setHasMore(true).build();
+    while (page.getHasMore()) {
+      long from = page.getNextSequence();
+      page =
+          ledger
+              .createRecordView(from)
+              .readPage(LedgerRecordQuery.newBuilder().setFromSequence(from).build());
+      entries.addAll(page.getEntriesList());
+    }
+    assertThat(entries.stream().map(LedgerEntry::getSequence).toList())
+        .isEqualTo(LongStream.rangeClosed(1, blockCount).boxed().toList());
+  }
+}
