@@ -55,7 +55,7 @@ public interface StateMachine {
   interface Barrier {
     Barrier CLEARED = () -> true;
 
-    /** Returns whether all are applied or released there. Amortized constant time. */
+    /** Returns whether all are settled, and for a read also visible. Amortized constant time. */
     boolean isCleared();
   }
 

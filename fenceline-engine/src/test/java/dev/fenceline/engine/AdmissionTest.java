@@ -16,6 +16,7 @@ import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.CandidateStatus;
+import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import java.util.List;
 import java.util.Map;
@@ -142,6 +143,31 @@ class AdmissionTest {
     assertThat(reserveEffects(acquireLease(BERTH, 10, 20))).isEqualTo(RESERVED);
     assertThat(retryAttempt(younger, youngerProof).listStatuses()).containsExactly(BLOCKED);
     assertThat(retryAttempt(older, olderProof).listStatuses()).containsExactly(RESERVED);
+  }
+
+  @Test
+  void claimsHomePartWhileBlockedInAnotherGroup() {
+    String homeBerth = "T01/z0/berth";
+    reserveEffects(acquireLease(BERTH, 0, 10));
+    Attempt first =
+        cluster.createAttempt(acquireLease(homeBerth, 0, 10), acquireLease(BERTH, 0, 10));
+    Reply ageProof = cluster.commitAttempt(first, cluster.reserveAttempt(1, first));
+    Attempt second = cluster.createRetry(first);
+    Reply vote =
+        cluster
+            .getGroup(1)
+            .submitRequest(Principal.ofCoordinator(0), createReserve(second, ageProof));
+    cluster
+        .getGroup(0)
+        .submitRequest(
+            Principal.ofCoordinator(0), TestCluster.createCommit(second, ageProof, List.of(vote)));
+
+    Attempt younger = cluster.createAttempt(acquireLease(homeBerth, 5, 6));
+    assertThat(cluster.commitAttempt(younger).getReleaseReason())
+        .isEqualTo(ReleaseReason.CONTENDED);
+    cluster.abortDecision(first.getDecision());
+    assertThat(cluster.commitAttempt(cluster.createRetry(younger)).getOutcome().getKind())
+        .isEqualTo(OutcomeKind.COMMITTED);
   }
 
   @Test

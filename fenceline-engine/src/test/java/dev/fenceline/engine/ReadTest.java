@@ -12,9 +12,11 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.Attempt;
+import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.FailureReason;
@@ -34,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ReadTest {
@@ -143,6 +146,51 @@ class ReadTest {
       engine.speculate(COORDINATOR, PartCodec.encodePart(List.of(postLine(BERTH + index, 1))));
     }
     assertThat(engine.getCacheByteCount()).isLessThan(2L << 20);
+  }
+
+  @Test
+  void keepsResourcesWithEqualHashesApart() {
+    // Only the low bits of a hash select a slot, so these names overflow one probe sequence.
+    List<Effect> colliding = new ArrayList<>();
+    for (int index = 0; colliding.size() < 12; index++) {
+      Effect line = postLine(HOME_BERTH + index, colliding.size() + 1);
+      EffectCursor cursor = new EffectCursor(PartCodec.encodePart(List.of(line)));
+      if (cursor.advance() && (cursor.getResourceHash() & 0xfff) == 0) {
+        colliding.add(line);
+      }
+    }
+    cluster.commitEffects(colliding.toArray(Effect[]::new));
+    cluster.commitEffects(colliding.toArray(Effect[]::new));
+    for (int index = 0; index < colliding.size(); index++) {
+      assertThat(home.readResource(colliding.get(index).resource()).getBalance())
+          .isEqualTo(2L * (index + 1));
+    }
+  }
+
+  @Test
+  void findsEveryOutcomeAsDecisionFiltersGrowAndRotate() {
+    List<DecisionKey> decisions = new ArrayList<>();
+    for (int batch = 0; batch < 20; batch++) {
+      cluster.timeMs += batch < 12 ? 0 : 1000;
+      List<DecisionKey> added = Stream.generate(cluster::createDecision).limit(250).toList();
+      home.executeBlock(
+          List.of(
+              home.createBatch(
+                  COORDINATOR,
+                  added.stream().map(TestCluster::createAbort).toArray(Request[]::new))));
+      decisions.addAll(added);
+      assertThat(decisions)
+          .allMatch(
+              decision ->
+                  home.readAnswer(Query.newBuilder().setOutcome(decision))
+                      .getOutcome()
+                      .hasOutcome());
+    }
+    assertThat(
+            home.readAnswer(Query.newBuilder().setOutcome(cluster.createDecision()))
+                .getOutcome()
+                .hasOutcome())
+        .isFalse();
   }
 
   @Test
