@@ -83,7 +83,7 @@ public final class Engine implements StateMachine {
 
   @Override
   public Speculation speculate(Principal coordinator, byte[] part) throws RefusalException {
-    state.cache.evictEntries();
+    state.cache.evictAfterGrowth();
     ResolvedPart resolved = state.resources.resolvePart(coordinator, part);
     Feasibility.Failure failure = Feasibility.findFailure(resolved);
     return new Speculation(

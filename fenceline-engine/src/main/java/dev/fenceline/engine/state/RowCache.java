@@ -102,6 +102,13 @@ public final class RowCache {
     }
   }
 
+  /** Evicts only if the cache has grown, so that a caller that always hits does no work. */
+  public void evictAfterGrowth() {
+    if (growthCount > 0) {
+      evictEntries();
+    }
+  }
+
   /** Ends the generation, in constant time. */
   public void flushChanges(Checkpoint checkpoint) {
     List<Consumer<Checkpoint.Writer>> flushed = changes;
