@@ -37,6 +37,13 @@ final class ReportOptions {
       description = "Skip the serial reference, which needs about 500 bytes of heap a decision.")
   boolean isReferenceSkipped;
 
+  @Option(
+      names = "--reference-seconds",
+      paramLabel = "S",
+      description =
+          "Estimate the reference's shares from the first S seconds. A million decisions take about a minute.")
+  @Nullable Double referenceSeconds;
+
   static final class WindowConverter implements ITypeConverter<Report.Window> {
     @Override
     public Report.Window convert(String text) {
@@ -63,11 +70,14 @@ final class ReportOptions {
 
   /** Computes the reference too, unless it is skipped or {@code workload} is null. */
   ObjectNode createReport(Measurements measurements, @Nullable Workload workload) {
-    ReferenceFigures reference =
-        isReferenceSkipped || workload == null
-            ? null
-            : ReferenceFigures.computeFigures(
-                measurements.getDescription(), workload, measurements.getCoordinators());
+    ReferenceFigures reference = null;
+    if (workload != null && !isReferenceSkipped) {
+      reference =
+          referenceSeconds == null
+              ? ReferenceFigures.computeFigures(
+                  measurements.getDescription(), workload, measurements.getCoordinators())
+              : ReferenceFigures.computeSample(workload, referenceSeconds);
+    }
     return Report.createReport(measurements, reference, windows);
   }
 

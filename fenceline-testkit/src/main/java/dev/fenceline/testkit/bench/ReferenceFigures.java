@@ -1,35 +1,55 @@
 package dev.fenceline.testkit.bench;
 
 import dev.fenceline.testkit.bench.Figures.Counter;
+import dev.fenceline.testkit.workload.DecisionSource;
 import dev.fenceline.testkit.workload.PlannedDecision;
 import dev.fenceline.testkit.workload.SerialReference;
 import dev.fenceline.testkit.workload.Workload;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** The serial reference's counts for the decisions that a report counts. */
-public record ReferenceFigures(Figures total, Figures hot) {
+/**
+ * The serial reference's counts.
+ *
+ * @param sampleSeconds null if they cover the decisions that the report counts
+ */
+public record ReferenceFigures(Figures total, Figures hot, @Nullable Double sampleSeconds) {
   /** Applies the whole workload, and counts the decisions of {@code coordinators}. */
   public static ReferenceFigures computeFigures(
       RunDescription description, Workload workload, Set<Integer> coordinators) {
-    ReferenceFigures reference = new ReferenceFigures(new Figures(1), new Figures(1));
+    ReferenceFigures reference = new ReferenceFigures(new Figures(1), new Figures(1), null);
     new SerialReference()
         .applyAll(
             workload.openAllSources(0),
             (decision, fate, winningRank) -> {
               if (description.isMeasured(decision)
                   && coordinators.contains(decision.coordinator())) {
-                reference.recordFate(decision, Counter.valueOf(fate.name()), winningRank);
+                reference.recordFate(decision, fate, winningRank);
               }
             });
     return reference;
   }
 
-  private void recordFate(PlannedDecision decision, Counter fate, int winningRank) {
+  /** Applies and counts only the decisions that are launched in the first {@code seconds}. */
+  public static ReferenceFigures computeSample(Workload workload, double seconds) {
+    ReferenceFigures reference = new ReferenceFigures(new Figures(1), new Figures(1), seconds);
+    DecisionSource source = workload.openAllSources(0);
+    DecisionSource prefix =
+        () -> {
+          PlannedDecision next = source.readDecision();
+          return next == null || (double) next.launchNanos() >= seconds * 1e9 ? null : next;
+        };
+    new SerialReference().applyAll(prefix, reference::recordFate);
+    return reference;
+  }
+
+  private void recordFate(PlannedDecision decision, SerialReference.Fate fate, int winningRank) {
+    Counter counter = Counter.valueOf(fate.name());
     if (decision.category() != PlannedDecision.Category.DISRUPTIVE) {
-      total.recordFate(fate, winningRank);
+      total.recordFate(counter, winningRank);
     }
     if (decision.category() == PlannedDecision.Category.HOT) {
-      hot.recordFate(fate, winningRank);
+      hot.recordFate(counter, winningRank);
     }
   }
 }

@@ -6,6 +6,7 @@ import dev.fenceline.testkit.bench.Figures.Counter;
 import dev.fenceline.testkit.bench.Figures.Series;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the JSON report that docs/benchmarking.md describes. */
@@ -44,7 +45,9 @@ public final class Report {
       report.put(formatKey(counter), total.getCount(counter));
     }
     report.set("error_counts", Json.MAPPER.valueToTree(measurements.errorCounts));
-    report.set("reference", reference == null ? null : formatCounts(reference.total(), seconds));
+    report.set(
+        "reference",
+        reference == null ? null : formatReference(reference, reference.total(), seconds));
     report.set("hot", formatHot(measurements, reference, seconds));
     ObjectNode coordinators = report.putObject("coordinators");
     measurements.coordinators.forEach(
@@ -78,13 +81,21 @@ public final class Report {
     return counts.put("committed_per_second", roundValue(committed / seconds));
   }
 
+  private static ObjectNode formatReference(
+      ReferenceFigures reference, Figures figures, double seconds) {
+    return formatCounts(figures, Objects.requireNonNullElse(reference.sampleSeconds(), seconds))
+        .put("sample_seconds", reference.sampleSeconds());
+  }
+
   private static ObjectNode formatHot(
       Measurements measurements, @Nullable ReferenceFigures reference, double seconds) {
     ObjectNode hot = formatCounts(measurements.hot, seconds);
     hot.set("resources", Json.MAPPER.valueToTree(measurements.hotResources));
     addAttempts(hot, measurements.hot);
     hot.set("read_latency_ms", formatLatency(measurements.total.getLatency(Series.HOT_READ)));
-    return hot.set("reference", reference == null ? null : formatCounts(reference.hot(), seconds));
+    return hot.set(
+        "reference",
+        reference == null ? null : formatReference(reference, reference.hot(), seconds));
   }
 
   private static ObjectNode formatCoordinator(Figures figures, double seconds) {
