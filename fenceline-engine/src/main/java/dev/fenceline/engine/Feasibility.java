@@ -84,7 +84,7 @@ final class Feasibility {
 
   private static boolean canAcquire(ResolvedEffect effect, @Nullable List<Contention.Hold> holds) {
     for (ResolvedEffect earlier = effect.previous; earlier != null; earlier = earlier.previous) {
-      if (earlier.overlapsAcquire(effect) && !isReleasedBetween(earlier.first, earlier, effect)) {
+      if (earlier.overlapsAcquire(effect) && earlier.releasedAtIndex > effect.index) {
         return false;
       }
     }
@@ -92,8 +92,7 @@ final class Feasibility {
     long time = effect.first;
     while (calendar != null && calendar.seekLease(time) && calendar.getStart() < effect.second) {
       long start = calendar.getStart();
-      if (!isReleasedBetween(start, null, effect)
-          && !hasHeldEffect(holds, held -> held.isRelease() && held.first == start)) {
+      if (!isReleasedBefore(effect, start) && !hasHold(holds, held -> held.releasesLease(start))) {
         return false;
       }
       time = calendar.getEnd();
@@ -104,14 +103,16 @@ final class Feasibility {
   private static boolean canRelease(ResolvedEffect effect, @Nullable List<Contention.Hold> holds) {
     for (ResolvedEffect earlier = effect.previous; earlier != null; earlier = earlier.previous) {
       if ((earlier.isAcquire() || earlier.isRelease()) && earlier.first == effect.first) {
-        return earlier.isAcquire() && earlier.hasSameText(effect);
+        boolean isHeld = earlier.isAcquire() && earlier.hasSameText(effect);
+        if (isHeld) {
+          earlier.releasedAtIndex = effect.index;
+        }
+        return isHeld;
       }
     }
     Calendar calendar = effect.resource.calendar;
     return (calendar != null && effect.seekReleasedLease(calendar))
-        || hasHeldEffect(
-            holds,
-            held -> held.isAcquire() && held.first == effect.first && held.hasSameText(effect));
+        || hasHold(holds, held -> held.acquiresLease(effect));
   }
 
   private static boolean canHaveVersion(
@@ -128,34 +129,17 @@ final class Feasibility {
             .count();
   }
 
-  /**
-   * Returns whether the chain releases {@code start} after {@code after}, before {@code before}.
-   */
-  private static boolean isReleasedBetween(
-      long start, @Nullable ResolvedEffect after, ResolvedEffect before) {
-    int afterIndex = after == null ? -1 : after.index;
-    for (ResolvedEffect effect = before.previous;
-        effect != null && effect.index > afterIndex;
-        effect = effect.previous) {
-      if (effect.isRelease() && effect.first == start) {
+  private static boolean isReleasedBefore(ResolvedEffect effect, long start) {
+    for (ResolvedEffect earlier = effect.previous; earlier != null; earlier = earlier.previous) {
+      if (earlier.isRelease() && earlier.first == start) {
         return true;
       }
     }
     return false;
   }
 
-  private static boolean hasHeldEffect(
-      @Nullable List<Contention.Hold> holds, Predicate<ResolvedEffect> condition) {
-    if (holds == null) {
-      return false;
-    }
-    for (Contention.Hold hold : holds) {
-      for (ResolvedEffect held = hold.footprint().chain; held != null; held = held.next) {
-        if (condition.test(held)) {
-          return true;
-        }
-      }
-    }
-    return false;
+  private static boolean hasHold(
+      @Nullable List<Contention.Hold> holds, Predicate<Footprint> condition) {
+    return holds != null && holds.stream().map(Contention.Hold::footprint).anyMatch(condition);
   }
 }

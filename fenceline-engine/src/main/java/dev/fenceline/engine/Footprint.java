@@ -19,7 +19,8 @@ final class Footprint {
   final long credit;
 
   final boolean hasLedgerLine;
-  private final boolean hasLeaseEffect;
+  private final Windows acquired;
+  private final Windows released;
   private final boolean hasWrite;
   private final boolean expectsVersion;
 
@@ -42,8 +43,8 @@ final class Footprint {
     debit = isDebit ? -change : 0;
     credit = isDebit ? 0 : change;
     hasLedgerLine = (operations & (1 << EffectCursor.POST_LEDGER_LINE)) != 0;
-    hasLeaseEffect =
-        (operations & ((1 << EffectCursor.ACQUIRE_LEASE) | (1 << EffectCursor.RELEASE_LEASE))) != 0;
+    acquired = Windows.collectAcquired(chain);
+    released = Windows.collectReleased(chain);
     expectsVersion = (operations & (1 << EffectCursor.EXPECT_VERSION)) != 0;
     hasWrite = chain.hasWriteInChain();
   }
@@ -72,13 +73,18 @@ final class Footprint {
     if ((expectsVersion && other.hasWrite) || (hasWrite && other.expectsVersion)) {
       return true;
     }
-    if (!hasLeaseEffect || !other.hasLeaseEffect) {
-      return false;
-    }
-    for (ResolvedEffect own = chain; own != null; own = own.next) {
-      for (ResolvedEffect rival = other.chain; rival != null; rival = rival.next) {
-        if (own.overlapsAcquire(rival)
-            || (own.isRelease() && rival.isRelease() && own.first == rival.first)) {
+    return acquired.overlapsWindows(other.acquired) || released.overlapsWindows(other.released);
+  }
+
+  boolean releasesLease(long start) {
+    return released.containsTime(start);
+  }
+
+  /** Returns whether the chain acquires the lease that {@code release} names. */
+  boolean acquiresLease(ResolvedEffect release) {
+    if (acquired.containsTime(release.first)) {
+      for (ResolvedEffect effect = chain; effect != null; effect = effect.next) {
+        if (effect.isAcquire() && effect.first == release.first && effect.hasSameText(release)) {
           return true;
         }
       }

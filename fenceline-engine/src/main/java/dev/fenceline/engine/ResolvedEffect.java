@@ -30,6 +30,9 @@ final class ResolvedEffect {
   @Nullable ResolvedEffect previous;
   @Nullable ResolvedEffect next;
 
+  /** For an acquire, the index of the effect of the same part that releases it, once checked. */
+  int releasedAtIndex = Integer.MAX_VALUE;
+
   /** Set when a release commits. */
   long releasedLeaseEnd;
 

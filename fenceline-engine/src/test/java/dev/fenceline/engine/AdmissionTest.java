@@ -66,6 +66,19 @@ class AdmissionTest {
   }
 
   @Test
+  void reservesGapsBetweenSeveralWindowsOfOnePart() {
+    reserveEffects(
+        acquireLease(BERTH, 40, 50), acquireLease(BERTH, 0, 10), acquireLease(BERTH, 10, 20));
+    assertThat(reserveEffects(acquireLease(BERTH, 20, 40), acquireLease(BERTH, Long.MIN_VALUE, 0)))
+        .isEqualTo(RESERVED);
+    assertThat(reserveEffects(acquireLease(BERTH, 50, Long.MAX_VALUE))).isEqualTo(RESERVED);
+    assertThat(reserveEffects(acquireLease(BERTH, 10, 11))).isEqualTo(BLOCKED);
+    assertThat(reserveEffects(releaseLease(BERTH, 10))).isEqualTo(BLOCKED);
+    assertThat(reserveEffects(releaseLease(BERTH, 11))).isEqualTo(INFEASIBLE);
+    assertThat(reserveEffects(releaseLease(BERTH, Long.MAX_VALUE))).isEqualTo(INFEASIBLE);
+  }
+
+  @Test
   void escrowsDebits() {
     cluster.commitRemotely(postLine(ACCOUNT, 100));
     assertThat(reserveEffects(postLine(ACCOUNT, -60, 0))).isEqualTo(RESERVED);

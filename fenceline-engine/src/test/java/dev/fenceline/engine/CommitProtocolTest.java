@@ -5,8 +5,10 @@ import static dev.fenceline.engine.TestCluster.createCommit;
 import static dev.fenceline.engine.TestCluster.postLine;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.engine.TestGroup.Reply;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.Applied;
@@ -20,9 +22,15 @@ import dev.fenceline.protocol.wire.FailureReason;
 import dev.fenceline.protocol.wire.LeaseRecord;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.ReleaseReason;
+import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.ResourceAnswer;
+import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
+import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class CommitProtocolTest {
@@ -253,6 +261,44 @@ class CommitProtocolTest {
   }
 
   @Test
+  void answersEveryCorruptedPartAndRequest() {
+    SplittableRandom random = new SplittableRandom(1);
+    byte[] part =
+        PartCodec.encodePart(
+            List.of(
+                acquireLease(HOME_BERTH, 0, 10),
+                TestCluster.releaseLease(HOME_BERTH, 0),
+                postLine(HOME_BERTH, 1)));
+    Set<Result.KindCase> kinds = EnumSet.noneOf(Result.KindCase.class);
+    for (int round = 0; round < 100; round++) {
+      List<ParsedBatch> batches = new ArrayList<>();
+      while (batches.size() < 30) {
+        Attempt.Builder attempt = cluster.createAttempt(postLine(HOME_BERTH, 1)).toBuilder();
+        attempt
+            .getCandidatesBuilder(0)
+            .setParts(0, cluster.registerPart(0, corruptByte(part, random)));
+        byte[] request = createCommit(attempt.build(), null, List.of()).toByteArray();
+        try {
+          ParsedBatch batch =
+              home.createBatch(
+                  Principal.ofCoordinator(0),
+                  Request.parseFrom(random.nextBoolean() ? request : corruptByte(request, random)));
+          if (batch.listRequiredParts(0, home.epoch).stream()
+              .allMatch(required -> cluster.partsByDigest.containsKey(required.digest()))) {
+            batches.add(batch);
+          }
+        } catch (InvalidProtocolBufferException | IllegalArgumentException expected) {
+          // A replica refuses such a batch before it is ordered.
+        }
+      }
+      List<Reply> replies = home.executeBlock(batches);
+      assertThat(replies).hasSameSizeAs(batches);
+      replies.forEach(reply -> kinds.add(reply.result().getKindCase()));
+    }
+    assertThat(kinds).contains(Result.KindCase.VERDICT, Result.KindCase.REFUSED);
+  }
+
+  @Test
   void enforcesGrantsAndSender() {
     Attempt attempt = cluster.createAttempt(postLine(HOME_BERTH, 1));
     Principal outsider = Principal.ofCoordinator(2);
@@ -294,5 +340,11 @@ class CommitProtocolTest {
     cluster.commitAttempt(cluster.createRetry(reversal));
     assertThat(home.readResource(HOME_BERTH))
         .isEqualTo(ResourceAnswer.newBuilder().setVersion(2).build());
+  }
+
+  private static byte[] corruptByte(byte[] bytes, SplittableRandom random) {
+    byte[] corrupted = bytes.clone();
+    corrupted[random.nextInt(bytes.length)] = (byte) random.nextInt(256);
+    return corrupted;
   }
 }
