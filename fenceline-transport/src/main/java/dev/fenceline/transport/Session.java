@@ -54,7 +54,10 @@ final class Session extends ByteToMessageDecoder {
   private @Nullable String peerName;
   private @Nullable ByteBuf output;
   private @Nullable Throwable failure;
+  private @Nullable BufferBudget budget;
   private long queuedBytes;
+  private long incompleteInputBytes;
+  private long chargedBytes;
   private int maxFrameBytes = Limits.MAX_FRAME_BYTES;
   private int ticksSinceRead;
   private int ticksSinceWrite;
@@ -77,8 +80,14 @@ final class Session extends ByteToMessageDecoder {
     owner = newOwner;
   }
 
-  void setMaxFrameBytes(int limit) {
-    maxFrameBytes = limit;
+  /** Applies the limits for a client of a listener. */
+  void setClientLimits(int frameLimit, BufferBudget sharedBudget) {
+    maxFrameBytes = frameLimit;
+    budget = sharedBudget;
+  }
+
+  long getChargedBytes() {
+    return chargedBytes;
   }
 
   /** Bounds this socket's share of a loop iteration, in reads of at most 64 KiB. */
@@ -130,7 +139,8 @@ final class Session extends ByteToMessageDecoder {
       return false;
     }
     enqueueBytes(loop.encodeFrame(frame));
-    return true;
+    updateCharge();
+    return !isClosed;
   }
 
   /**
@@ -141,7 +151,13 @@ final class Session extends ByteToMessageDecoder {
     if (buffer != null) {
       output = null;
       int byteCount = buffer.readableBytes();
-      channel.writeAndFlush(buffer).addListener(future -> queuedBytes -= byteCount);
+      channel
+          .writeAndFlush(buffer)
+          .addListener(
+              future -> {
+                queuedBytes -= byteCount;
+                updateCharge();
+              });
     }
   }
 
@@ -149,6 +165,7 @@ final class Session extends ByteToMessageDecoder {
   void close() {
     if (!isClosed) {
       isClosed = true;
+      updateCharge();
       flush();
       ChannelHandlerContext tlsContext = channel.pipeline().context(tls);
       if (tlsContext != null) {
@@ -169,6 +186,14 @@ final class Session extends ByteToMessageDecoder {
       closeWithFailure(new IOException("read timeout"));
     } else if (hasPeerGreeted && ++ticksSinceWrite >= KEEPALIVE_TICKS && isWritable()) {
       enqueueBytes(KEEPALIVE);
+    }
+  }
+
+  private void updateCharge() {
+    if (budget != null) {
+      long change = (isClosed ? 0 : queuedBytes + incompleteInputBytes) - chargedBytes;
+      chargedBytes += change;
+      budget.addBytes(change);
     }
   }
 
@@ -196,6 +221,8 @@ final class Session extends ByteToMessageDecoder {
     while (!isClosed) {
       Frame frame = FrameCodec.readFrame(input, maxFrameBytes);
       if (frame == null) {
+        incompleteInputBytes = input.readableBytes();
+        updateCharge();
         return;
       }
       owner.onFrame(this, frame);
@@ -229,6 +256,7 @@ final class Session extends ByteToMessageDecoder {
   @Override
   public void channelUnregistered(ChannelHandlerContext context) {
     isClosed = true;
+    updateCharge();
     flush();
     closeListeners.forEach(Runnable::run);
     owner.onClosed(this);
