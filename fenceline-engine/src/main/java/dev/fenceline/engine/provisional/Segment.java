@@ -1,0 +1,128 @@
+package dev.fenceline.engine.provisional;
+
+import dev.fenceline.protocol.crypto.Digests;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An append-only block of one coordinator's parts, with its own index. A record is the part's
+ * length, its entry count (0 once withdrawn), the branch id, the part's digest and the part.
+ */
+final class Segment {
+  static final int HEADER_BYTES = 8 + 2 * Digests.SIZE;
+
+  /** Smaller segments live on the heap, where they cost less than a native allocation. */
+  private static final int MIN_NATIVE_BYTES = 128 << 10;
+
+  /** The index has one 8-byte slot for each 128 bytes, and is at most half full. */
+  private static final int BYTES_PER_SLOT = 128;
+
+  private static final int BRANCH_ID_OFFSET = 8;
+  private static final int DIGEST_OFFSET = BRANCH_ID_OFFSET + Digests.SIZE;
+
+  private final @Nullable Arena arena;
+  private final ByteBuffer bytes;
+  private final int slotCount;
+  private long generation;
+  private int endOffset;
+  private int recordCount;
+  private int entryCount;
+
+  /** {@code capacity} is a power of two. */
+  @SuppressWarnings("MustBeClosedChecker") // free() closes the arena.
+  Segment(int capacity, long generation) {
+    this.arena = capacity < MIN_NATIVE_BYTES ? null : Arena.ofConfined();
+    this.bytes =
+        (arena == null ? ByteBuffer.allocate(capacity) : arena.allocate(capacity, 8).asByteBuffer())
+            .order(ByteOrder.nativeOrder());
+    this.slotCount = capacity / BYTES_PER_SLOT;
+    this.generation = generation;
+    this.endOffset = slotCount * 8;
+  }
+
+  /** Empties the segment for reuse. */
+  void reset(long newGeneration) {
+    MemorySegment.ofBuffer(bytes).asSlice(0, slotCount * 8L).fill((byte) 0);
+    generation = newGeneration;
+    endOffset = slotCount * 8;
+    recordCount = 0;
+    entryCount = 0;
+  }
+
+  void free() {
+    if (arena != null) {
+      arena.close();
+    }
+  }
+
+  int getCapacity() {
+    return bytes.capacity();
+  }
+
+  long getGeneration() {
+    return generation;
+  }
+
+  int getEntryCount() {
+    return entryCount;
+  }
+
+  boolean hasRoom(int partLength) {
+    return recordCount < slotCount / 2 && endOffset + HEADER_BYTES + partLength <= bytes.capacity();
+  }
+
+  void appendRecord(int hash, byte[] branchId, byte[] digest, byte[] part, int partEntryCount) {
+    int slot = hash & (slotCount - 1);
+    while (bytes.getInt(slot * 8 + 4) != 0) {
+      slot = (slot + 1) & (slotCount - 1);
+    }
+    bytes.putInt(slot * 8, hash).putInt(slot * 8 + 4, endOffset);
+    bytes.putInt(endOffset, part.length).putInt(endOffset + 4, partEntryCount);
+    bytes.put(endOffset + BRANCH_ID_OFFSET, branchId).put(endOffset + DIGEST_OFFSET, digest);
+    bytes.put(endOffset + HEADER_BYTES, part);
+    endOffset += HEADER_BYTES + part.length;
+    recordCount++;
+    entryCount += partEntryCount;
+  }
+
+  /** Returns the offset of the branch's record, or 0 if it is absent or withdrawn. */
+  int findRecord(int hash, byte[] branchId) {
+    for (int slot = hash & (slotCount - 1); ; slot = (slot + 1) & (slotCount - 1)) {
+      int offset = bytes.getInt(slot * 8 + 4);
+      if (offset == 0
+          || (bytes.getInt(slot * 8) == hash
+              && bytes.getInt(offset + 4) != 0
+              && hasBytes(offset + BRANCH_ID_OFFSET, branchId))) {
+        return offset;
+      }
+    }
+  }
+
+  boolean hasDigest(int offset, byte[] digest) {
+    return hasBytes(offset + DIGEST_OFFSET, digest);
+  }
+
+  byte[] readPart(int offset) {
+    byte[] part = new byte[bytes.getInt(offset)];
+    bytes.get(offset + HEADER_BYTES, part);
+    return part;
+  }
+
+  /** Marks a record as withdrawn and returns its entry count. */
+  int withdrawRecord(int offset) {
+    int partEntryCount = bytes.getInt(offset + 4);
+    bytes.putInt(offset + 4, 0);
+    entryCount -= partEntryCount;
+    return partEntryCount;
+  }
+
+  private boolean hasBytes(int offset, byte[] expected) {
+    byte[] actual = new byte[expected.length];
+    bytes.get(offset, actual);
+    return Arrays.equals(actual, expected);
+  }
+}

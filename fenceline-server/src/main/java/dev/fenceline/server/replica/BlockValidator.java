@@ -1,0 +1,119 @@
+package dev.fenceline.server.replica;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.consensus.Application;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.Block;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that a block holds only signed, well-formed batches, and gathers their parts. */
+final class BlockValidator {
+  /** Bounds the time that one block takes to execute, and the size of its results. */
+  static final int MAX_REQUESTS_PER_BLOCK = 1024;
+
+  private final Environment environment;
+  private final int group;
+  private final RequestPool pool;
+
+  BlockValidator(Environment environment, RequestPool pool) {
+    this.environment = environment;
+    this.group = environment.keyring().getPrincipal().group();
+    this.pool = pool;
+  }
+
+  Application.Validation validateBlock(
+      Block block, @Nullable List<ByteString> attachments, boolean isTrusted) {
+    try {
+      List<ParsedBatch> batches =
+          BlockContent.parseBatches(environment.config(), group, block.getPayload());
+      List<byte[]> parts =
+          attachments == null
+              ? findLocalParts(block, batches)
+              : verifyAttachments(block, batches, attachments);
+      if (parts == null) {
+        return new Application.Validation.MissingAttachments();
+      }
+      if (!isTrusted) {
+        checkSize(block, batches, parts);
+        checkSignatures(batches);
+      }
+      return new Application.Validation.Valid(new BlockContent(block.getPayload(), batches, parts));
+    } catch (IllegalArgumentException exception) {
+      return new Application.Validation.Invalid(String.valueOf(exception.getMessage()));
+    }
+  }
+
+  private @Nullable List<byte[]> findLocalParts(Block block, List<ParsedBatch> batches) {
+    List<byte[]> parts = new ArrayList<>();
+    long byteCount = 0;
+    for (ParsedBatch batch : batches) {
+      for (ParsedBatch.RequiredPart required : batch.listRequiredParts(group, block.getEpoch())) {
+        byte[] part = pool.findPart(batch, required, block.getEpoch());
+        if (part == null) {
+          return null;
+        }
+        byteCount += part.length;
+        if (byteCount > Limits.MAX_BLOCK_BYTES) {
+          throw new IllegalArgumentException(
+              "the block's parts exceed " + Limits.MAX_BLOCK_BYTES + " bytes");
+        }
+        parts.add(part);
+      }
+    }
+    return parts;
+  }
+
+  private List<byte[]> verifyAttachments(
+      Block block, List<ParsedBatch> batches, List<ByteString> attachments) {
+    List<byte[]> parts = new ArrayList<>(attachments.size());
+    for (ParsedBatch batch : batches) {
+      for (ParsedBatch.RequiredPart required : batch.listRequiredParts(group, block.getEpoch())) {
+        byte[] part =
+            parts.size() < attachments.size() ? attachments.get(parts.size()).toByteArray() : null;
+        if (part == null
+            || !Digests.computeDigest(Digests.Domain.PART, part).equals(required.digest())) {
+          throw new IllegalArgumentException(
+              "the attachment at index " + parts.size() + " is missing or has another digest");
+        }
+        parts.add(part);
+      }
+    }
+    if (parts.size() != attachments.size()) {
+      throw new IllegalArgumentException(
+          "attachment count=%d; expected %d".formatted(attachments.size(), parts.size()));
+    }
+    return parts;
+  }
+
+  private static void checkSize(Block block, List<ParsedBatch> batches, List<byte[]> parts) {
+    long byteCount = block.getPayload().size();
+    for (byte[] part : parts) {
+      byteCount += part.length;
+    }
+    int requestCount = 0;
+    for (ParsedBatch batch : batches) {
+      requestCount += batch.requests().size();
+    }
+    if (byteCount > Limits.MAX_BLOCK_BYTES || requestCount > MAX_REQUESTS_PER_BLOCK) {
+      throw new IllegalArgumentException(
+          "the block is too large: bytes=%d requests=%d".formatted(byteCount, requestCount));
+    }
+  }
+
+  private void checkSignatures(List<ParsedBatch> batches) {
+    for (ParsedBatch batch : batches) {
+      PendingBatch pending = pool.findBatch(batch.digest());
+      boolean isVerified =
+          pending != null
+              && pending.batch.signed().getSignature().equals(batch.signed().getSignature());
+      if (!isVerified && !batch.hasValidSignature(environment.keyring())) {
+        throw new IllegalArgumentException("a batch lacks a valid signature of " + batch.sender());
+      }
+    }
+  }
+}

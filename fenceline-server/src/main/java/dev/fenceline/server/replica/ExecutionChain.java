@@ -1,0 +1,255 @@
+package dev.fenceline.server.replica;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.engine.Engine;
+import dev.fenceline.engine.StateMachine;
+import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.Block;
+import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.server.storage.StateStore;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the state machine over blocks, and tracks which are tentative, committed and checkpointed. A
+ * rollback rebuilds the state machine from the last committed checkpoint.
+ */
+final class ExecutionChain {
+  /** What it takes to execute a block again. */
+  private record BlockSource(Block block, ByteString hash, List<byte[]> parts) {}
+
+  private record TentativeBlock(
+      BlockSource source,
+      List<CommittedBlock.BatchRange> batches,
+      StateMachine.BlockOutput output) {}
+
+  /** A committed batch's block and results. */
+  record CommittedBatch(CommittedBlock block, CommittedBlock.BatchRange range) {}
+
+  private final ClusterConfig config;
+  private final int group;
+  private final CertificateVerifier verifier;
+  private final StateStore store;
+  private final BiConsumer<Long, StateStore.View> onCheckpointStored;
+  private final Deque<TentativeBlock> tentativeBlocks = new ArrayDeque<>();
+  private final List<BlockSource> committedSinceCheckpoint = new ArrayList<>();
+
+  /** Consecutive blocks up to the committed one, including all that the store lacks. */
+  private final List<CommittedBlock> recentBlocks = new ArrayList<>();
+
+  private final Map<ByteString, CommittedBatch> recentBatches = new HashMap<>();
+  private StateMachine engine;
+  private long committedSequence;
+  private long storedSequence;
+  private long committedDecisionCount;
+  private long staleEpochCount;
+
+  ExecutionChain(
+      Environment environment,
+      CertificateVerifier verifier,
+      StateStore store,
+      BiConsumer<Long, StateStore.View> onCheckpointStored) {
+    this.config = environment.config();
+    this.group = environment.keyring().getPrincipal().group();
+    this.verifier = verifier;
+    this.store = store;
+    this.onCheckpointStored = onCheckpointStored;
+    this.engine = new Engine(config, group, verifier, store);
+    this.committedSequence = engine.getLastReceipt().getSequence();
+    this.storedSequence = committedSequence;
+  }
+
+  /** Returns the state at the last executed block. A rollback replaces it. */
+  StateMachine getEngine() {
+    return engine;
+  }
+
+  long getCommittedSequence() {
+    return committedSequence;
+  }
+
+  long getExecutedSequence() {
+    return committedSequence + tentativeBlocks.size();
+  }
+
+  long getCommittedDecisionCount() {
+    return committedDecisionCount;
+  }
+
+  long getStaleEpochCount() {
+    return staleEpochCount;
+  }
+
+  /** Executes the next block and returns its serialized receipt. */
+  ByteString executeBlock(Block block, ByteString hash, BlockContent content) {
+    if (block.getSequence() != getExecutedSequence() + 1) {
+      throw new IllegalStateException(
+          "sequence=%d does not follow executedSequence=%d"
+              .formatted(block.getSequence(), getExecutedSequence()));
+    }
+    BlockSource source = new BlockSource(block, hash, content.parts());
+    StateMachine.BlockOutput output = runEngine(source, content.batches());
+    List<CommittedBlock.BatchRange> ranges = new ArrayList<>(content.batches().size());
+    int resultIndex = 0;
+    for (ParsedBatch batch : content.batches()) {
+      ranges.add(
+          new CommittedBlock.BatchRange(batch.digest(), resultIndex, batch.requests().size()));
+      resultIndex += batch.requests().size();
+    }
+    tentativeBlocks.add(new TentativeBlock(source, ranges, output));
+    return output.results().getReceipt();
+  }
+
+  /** Commits the blocks up to {@code sequence} and returns them. */
+  List<CommittedBlock> commitBlocks(long sequence, CommitProof proof) {
+    List<ByteString> receipts =
+        tentativeBlocks.stream()
+            .limit(Math.max(0, sequence - committedSequence))
+            .map(block -> block.output().results().getReceipt())
+            .toList();
+    List<CommittedBlock> committed = new ArrayList<>(receipts.size());
+    for (int index = 0; index < receipts.size(); index++) {
+      TentativeBlock tentative = tentativeBlocks.removeFirst();
+      StateMachine.BlockOutput output = tentative.output();
+      committedSequence++;
+      CommittedBlock block =
+          new CommittedBlock(
+              committedSequence,
+              output.results(),
+              output.tree(),
+              tentative.batches(),
+              receipts.subList(index, receipts.size()),
+              proof.getSignaturesList());
+      committed.add(block);
+      recentBlocks.add(block);
+      block
+          .batches()
+          .forEach(range -> recentBatches.put(range.digest(), new CommittedBatch(block, range)));
+      committedDecisionCount += output.committedDecisionCount();
+      staleEpochCount += output.staleEpochCount();
+      committedSinceCheckpoint.add(tentative.source());
+      Checkpoint checkpoint = output.checkpoint();
+      if (checkpoint != null) {
+        storeCheckpoint(checkpoint, block.createProof());
+      }
+    }
+    return committed;
+  }
+
+  /** Discards the executed blocks above {@code sequence}. */
+  void rollBackTo(long sequence) {
+    if (sequence < committedSequence) {
+      throw new IllegalStateException(
+          "rollback to sequence=%d is below committedSequence=%d"
+              .formatted(sequence, committedSequence));
+    }
+    List<TentativeBlock> retained =
+        tentativeBlocks.stream().limit(sequence - committedSequence).toList();
+    tentativeBlocks.clear();
+    store.awaitCheckpoints();
+    engine = new Engine(config, group, verifier, store);
+    committedSinceCheckpoint.forEach(this::executeAgain);
+    for (TentativeBlock block : retained) {
+      tentativeBlocks.add(
+          new TentativeBlock(block.source(), block.batches(), executeAgain(block.source())));
+    }
+  }
+
+  /** Continues from the snapshot that has replaced the store's state. */
+  void loadSnapshot() {
+    tentativeBlocks.clear();
+    committedSinceCheckpoint.clear();
+    recentBlocks.clear();
+    recentBatches.clear();
+    engine = new Engine(config, group, verifier, store);
+    committedSequence = engine.getLastReceipt().getSequence();
+    storedSequence = committedSequence;
+  }
+
+  @Nullable CommittedBatch findRecentBatch(ByteString digest) {
+    return recentBatches.get(digest);
+  }
+
+  /** Returns the committed blocks from {@code sequence} on; none if it is no longer in memory. */
+  List<CommittedBlock> listRecentBlocks(long sequence) {
+    long firstIndex = sequence - (committedSequence - recentBlocks.size() + 1);
+    return firstIndex < 0 || firstIndex >= recentBlocks.size()
+        ? List.of()
+        : recentBlocks.subList((int) firstIndex, recentBlocks.size());
+  }
+
+  /** Returns a proof whose first receipt is that of block {@code sequence}, if one is at hand. */
+  @Nullable CommitProof findProof(long sequence) {
+    List<CommittedBlock> blocks = listRecentBlocks(sequence);
+    if (!blocks.isEmpty()) {
+      return blocks.getFirst().createProof();
+    }
+    byte[] row = store.get(StateReader.createSequenceKey(StateReader.PROOF_SPACE, sequence));
+    try {
+      return row == null ? null : CommitProof.parseFrom(row);
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IllegalStateException(
+          "the stored proof of sequence=" + sequence + " is malformed", exception);
+    }
+  }
+
+  private StateMachine.BlockOutput executeAgain(BlockSource source) {
+    return runEngine(source, BlockContent.parseBatches(config, group, source.block().getPayload()));
+  }
+
+  private StateMachine.BlockOutput runEngine(BlockSource source, List<ParsedBatch> batches) {
+    Block block = source.block();
+    return engine.executeBlock(
+        new StateMachine.BlockInput(
+            block.getSequence(),
+            block.getEpoch(),
+            block.getTimeMs(),
+            source.hash(),
+            batches,
+            source.parts()));
+  }
+
+  private void storeCheckpoint(Checkpoint checkpoint, @Nullable CommitProof proof) {
+    long sequence = checkpoint.getSequence();
+    if (proof != null) {
+      checkpoint.addChange(
+          writer ->
+              writer.put(
+                  StateReader.createSequenceKey(StateReader.PROOF_SPACE, sequence),
+                  proof.toByteArray()));
+    }
+    committedSinceCheckpoint.clear();
+    store.storeCheckpoint(checkpoint, view -> finishCheckpoint(sequence, view));
+  }
+
+  private void finishCheckpoint(long sequence, StateStore.View view) {
+    if (sequence <= storedSequence) {
+      // A snapshot has overtaken this checkpoint.
+      view.close();
+      return;
+    }
+    // Blocks since the previous checkpoint stay, for consumers and resent batches.
+    int evictedCount =
+        recentBlocks.size()
+            - (int) Math.min(recentBlocks.size(), committedSequence - storedSequence);
+    List<CommittedBlock> evicted = recentBlocks.subList(0, evictedCount);
+    evicted.forEach(
+        block -> block.batches().forEach(range -> recentBatches.remove(range.digest())));
+    evicted.clear();
+    storedSequence = sequence;
+    engine.onCheckpointStored(sequence);
+    onCheckpointStored.accept(sequence, view);
+  }
+}

@@ -1,0 +1,64 @@
+package dev.fenceline.server.replica;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** A verified batch that this replica has not yet seen committed. */
+final class PendingBatch {
+  final ParsedBatch batch;
+
+  /** The principal whose queue holds it: its sender, or the follower that forwarded it. */
+  final Principal source;
+
+  final long arrivalNanos;
+
+  /** The parts that arrived with the batch, by digest. */
+  final Map<ByteString, byte[]> suppliedParts;
+
+  /** The connections that await its results. */
+  final List<Connection> waiters = new ArrayList<>(1);
+
+  /** The parts that a block of the current epoch needs for it. */
+  List<byte[]> parts = List.of();
+
+  /** Its size in a block, with {@link #parts}. */
+  int blockByteCount;
+
+  /** Its size in memory. */
+  int byteCount;
+
+  boolean isForwarded;
+  long firstForwardNanos;
+  long lastForwardNanos;
+
+  PendingBatch(
+      ParsedBatch batch,
+      Principal source,
+      long arrivalNanos,
+      Map<ByteString, byte[]> suppliedParts) {
+    this.batch = batch;
+    this.source = source;
+    this.arrivalNanos = arrivalNanos;
+    this.suppliedParts = suppliedParts;
+  }
+
+  /** Returns whether it starts new work, unlike requests that settle attempts or prune. */
+  boolean hasNewWork() {
+    for (ParsedBatch.ParsedRequest parsed : batch.requests()) {
+      Request request = parsed.request();
+      if (request.hasReserve()
+          || request.hasRead()
+          || request.hasAbort()
+          || (request.hasCommit() && request.getCommit().getVotesCount() == 0)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,98 @@
+package dev.fenceline.server.replica;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.consensus.Consensus;
+import dev.fenceline.engine.StateMachine;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.ReadReply;
+import dev.fenceline.protocol.wire.ReadRequest;
+
+/** Answers unordered reads after the read barrier. */
+final class ReadService {
+  private static final int BYTES_PER_READ = 512;
+  private static final int BYTES_PER_RECORD = 128;
+
+  private final Consensus consensus;
+  private final ExecutionChain chain;
+  private final ReadBarrier readBarrier;
+
+  ReadService(Consensus consensus, ExecutionChain chain, ReadBarrier readBarrier) {
+    this.consensus = consensus;
+    this.chain = chain;
+    this.readBarrier = readBarrier;
+  }
+
+  void onRead(Connection connection, ReadRequest request) {
+    try {
+      if (!consensus.isActive()) {
+        throw new RefusalException(ErrorCode.UNAVAILABLE, "the replica is recovering");
+      }
+      readBarrier.checkCapacity(connection.getPeer());
+    } catch (RefusalException exception) {
+      sendReply(connection, request, ReadReply.newBuilder().setRefusal(exception.getRefusal()));
+      return;
+    }
+    WaitingRead read = new WaitingRead(connection, request);
+    read.evaluate(chain.getEngine());
+    Query query = request.getQuery();
+    int recordCount =
+        Math.clamp(
+            (long) query.getResource().getLeaseLimit() + query.getHistory().getLimit(),
+            0,
+            Limits.MAX_PAGE_SIZE);
+    readBarrier.addWaiter(
+        read, BYTES_PER_READ + request.getSerializedSize() + recordCount * BYTES_PER_RECORD);
+  }
+
+  private static void sendReply(
+      Connection connection, ReadRequest request, ReadReply.Builder reply) {
+    connection.send(
+        Frame.newBuilder().setReadReply(reply.setRequestId(request.getRequestId())).build());
+  }
+
+  private static final class WaitingRead extends ReadBarrier.Waiter {
+    private final ReadRequest request;
+    private final ReadReply.Builder reply = ReadReply.newBuilder();
+    private StateMachine.Barrier barrier = StateMachine.Barrier.CLEARED;
+
+    WaitingRead(Connection connection, ReadRequest request) {
+      super(connection);
+      this.request = request;
+    }
+
+    @Override
+    void evaluate(StateMachine engine) {
+      reply.clear();
+      try {
+        barrier = engine.createBarrier(connection.getPeer(), request.getQuery());
+      } catch (RefusalException exception) {
+        barrier = StateMachine.Barrier.CLEARED;
+        reply.setRefusal(exception.getRefusal());
+      }
+    }
+
+    @Override
+    boolean tryCapture(StateMachine engine) {
+      if (!barrier.isCleared()) {
+        return false;
+      }
+      if (!reply.hasRefusal()) {
+        ByteString answer = engine.answerQuery(request.getQuery()).toByteString();
+        reply.setAnswerDigest(Digests.computeDigest(Digests.Domain.ANSWER, answer));
+        reply.setAnswer(request.getDigestOnly() ? ByteString.EMPTY : answer);
+      }
+      return true;
+    }
+
+    @Override
+    void release() {
+      sendReply(connection, request, reply);
+    }
+  }
+}

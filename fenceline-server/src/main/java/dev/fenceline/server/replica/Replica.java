@@ -1,0 +1,328 @@
+package dev.fenceline.server.replica;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.consensus.Application;
+import dev.fenceline.consensus.Consensus;
+import dev.fenceline.consensus.ConsensusNode;
+import dev.fenceline.consensus.WriteAheadLog;
+import dev.fenceline.engine.StateMachine;
+import dev.fenceline.engine.provisional.ProvisionalStore;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.evidence.EvidenceVerifier;
+import dev.fenceline.protocol.evidence.Fork;
+import dev.fenceline.protocol.evidence.ForkDetector;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Endpoint;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.Block;
+import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.EpochNotice;
+import dev.fenceline.protocol.wire.Evidence;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.ReplicaState;
+import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.protocol.wire.StatusRequest;
+import dev.fenceline.protocol.wire.WaitingReservation;
+import dev.fenceline.server.snapshot.SnapshotTransfer;
+import dev.fenceline.server.storage.StateStore;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One member of a group: it connects agreement, the state machine and the services that clients
+ * call. It is deterministic, and runs entirely on its scheduler's thread.
+ */
+public final class Replica implements Endpoint {
+  static final long TICK_NANOS = 100_000_000;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+  private static final int STATUS_LIST_SIZE = 10;
+  private static final long MIN_WAITING_RESERVATION_AGE_MS = 250;
+
+  private final Environment environment;
+  private final Principal self;
+  private final StateStore store;
+  private final ReplicaObserver observer;
+  private final CertificateVerifier verifier;
+  private final ForkDetector forkDetector;
+  private final ProvisionalStore provisional;
+  private final SnapshotTransfer snapshots;
+  private final ExecutionChain chain;
+  private final RequestPool pool;
+  private final BlockValidator validator;
+  private final Consensus consensus;
+  private final ReadBarrier readBarrier;
+  private final SubmitService submitService;
+  private final SpeculationService speculationService;
+  private final ReadService readService;
+  private final StreamService streamService;
+  private final Resolver resolver;
+  private final Set<Connection> clients = new LinkedHashSet<>();
+  private long epoch;
+
+  public Replica(
+      Environment environment, WriteAheadLog log, StateStore store, ReplicaObserver observer) {
+    this.environment = environment;
+    this.self = environment.keyring().getPrincipal();
+    this.store = store;
+    this.observer = observer;
+    verifier = new CertificateVerifier(environment.config(), environment.keyring());
+    forkDetector = new ForkDetector(verifier, this::raiseAlarm);
+    provisional =
+        new ProvisionalStore(
+            environment.config(),
+            environment.scheduler().getMonotonicNanos(),
+            environment.random().nextLong());
+    snapshots = new SnapshotTransfer(environment, store, _ -> loadSnapshot());
+    chain = new ExecutionChain(environment, verifier, store, snapshots::onCheckpointStored);
+    pool = new RequestPool(self.group(), provisional);
+    validator = new BlockValidator(environment, pool);
+    consensus = new ConsensusNode(environment, log, new ConsensusListener());
+    readBarrier = new ReadBarrier(environment, chain);
+    submitService = new SubmitService(environment, consensus, pool, chain, store);
+    speculationService =
+        new SpeculationService(environment, consensus, chain, readBarrier, provisional);
+    readService = new ReadService(consensus, chain, readBarrier);
+    streamService = new StreamService(environment, chain, store);
+    resolver = new Resolver(environment, consensus, chain, submitService, verifier, forkDetector);
+  }
+
+  /** Replays the log and starts recovery. */
+  public void start() {
+    consensus.start(chain.getEngine().getLastReceipt());
+    synchronizeEpoch();
+    environment.scheduler().schedule(TICK_NANOS, this::onTick);
+  }
+
+  /** As leader, hands over to the next one. */
+  public void startHandover() {
+    consensus.startHandover();
+  }
+
+  /** Adds evidence, if it verifies. */
+  public void addEvidence(Evidence evidence) {
+    forkDetector.observeEvidence(evidence);
+  }
+
+  public ReplicaStatus getStatus(boolean includeDetails) {
+    StateMachine engine = chain.getEngine();
+    ReplicaStatus.Builder status =
+        ReplicaStatus.newBuilder()
+            .setState(consensus.isActive() ? ReplicaState.ACTIVE : ReplicaState.RECOVERING)
+            .setEpoch(consensus.getEpoch())
+            .setIsLeader(consensus.isLeader())
+            .setCommittedSequence(chain.getCommittedSequence())
+            .setProvisionalEntryCount(provisional.getEntryCount())
+            .setProvisionalByteCount(provisional.getByteCount())
+            .setFencedEntryCount(provisional.getFencedEntryCount())
+            .setReservationCount(engine.getReservationCount())
+            .addAllConsumers(engine.listConsumerPositions())
+            .setPruningPausedAtSequence(engine.getPruningPausedAtSequence())
+            .setCommittedDecisionCount(chain.getCommittedDecisionCount())
+            .setStaleEpochCount(chain.getStaleEpochCount())
+            .setRefusalCount(
+                submitService.getRefusalCount() + speculationService.getRefusalCount());
+    submitService.addLatencies(status);
+    forkDetector.listForks().forEach(fork -> status.addEvidence(fork.evidence()));
+    CommitProof head = chain.findProof(chain.getCommittedSequence());
+    if (head != null) {
+      status.setHead(head);
+    }
+    if (includeDetails) {
+      status.addAllHotResources(provisional.listHotResources(STATUS_LIST_SIZE));
+      for (StateMachine.Reservation reservation :
+          engine.listReservations(
+              environment.scheduler().getWallClockMillis(),
+              MIN_WAITING_RESERVATION_AGE_MS,
+              STATUS_LIST_SIZE)) {
+        status.addWaitingReservations(
+            WaitingReservation.newBuilder()
+                .setDecision(reservation.attempt().attempt().getDecision())
+                .setHomeGroup(reservation.attempt().homeGroup())
+                .setAgeMs(reservation.ageMs())
+                .addAllResources(reservation.resources()));
+      }
+    }
+    return status.build();
+  }
+
+  @Override
+  public void onConnected(Connection connection) {
+    Principal peer = connection.getPeer();
+    if (peer.isReplicaOf(self.group())) {
+      consensus.onPeerConnected(peer.index());
+    } else if (peer.role() != Principal.Role.REPLICA) {
+      clients.add(connection);
+      sendEpochNotice(connection);
+    }
+  }
+
+  @Override
+  public void onDisconnected(Connection connection) {
+    clients.remove(connection);
+    streamService.onDisconnected(connection);
+    if (connection.getPeer().isReplicaOf(self.group())) {
+      consensus.onPeerDisconnected(connection.getPeer().index());
+    }
+  }
+
+  @Override
+  public void onFrame(Connection connection, Frame frame) {
+    Principal peer = connection.getPeer();
+    boolean isMember = peer.isReplicaOf(self.group()) && !peer.equals(self);
+    switch (frame.getKindCase()) {
+      case CONSENSUS -> {
+        if (isMember) {
+          consensus.onMessage(peer.index(), frame.getConsensus());
+        }
+      }
+      case SNAPSHOT -> {
+        if (isMember) {
+          snapshots.onMessage(peer.index(), frame.getSnapshot());
+        }
+      }
+      case HANDOVER -> {
+        if (peer.role() == Principal.Role.OPERATOR
+            && frame.getHandover().getEpoch() == consensus.getEpoch()) {
+          consensus.startHandover();
+        }
+      }
+      case LAUNCH -> speculationService.onLaunchBatch(connection, frame.getLaunch());
+      case SUBMIT -> submitService.onSubmit(connection, frame.getSubmit());
+      case SUBMIT_REPLY -> resolver.onSubmitReply(connection, frame.getSubmitReply());
+      case READ -> readService.onRead(connection, frame.getRead());
+      case STREAM -> streamService.onStreamRequest(connection, frame.getStream());
+      case STATUS -> sendStatus(connection, frame.getStatus());
+      case EVIDENCE -> addEvidence(frame.getEvidence());
+      default -> {}
+    }
+  }
+
+  /** The details name resources and decisions, so they need the grants that a stream needs. */
+  private void sendStatus(Connection connection, StatusRequest request) {
+    ReplicaStatus status =
+        getStatus(request.getIncludeDetails() && streamService.mayReadGroup(connection.getPeer()));
+    connection.send(
+        Frame.newBuilder()
+            .setStatusReply(status.toBuilder().setRequestId(request.getRequestId()))
+            .build());
+  }
+
+  private void sendEpochNotice(Connection connection) {
+    if (consensus.isActive()) {
+      connection.send(
+          Frame.newBuilder()
+              .setEpochNotice(EpochNotice.newBuilder().setEpoch(consensus.getEpoch()))
+              .build());
+    }
+  }
+
+  private void onTick() {
+    environment.scheduler().schedule(TICK_NANOS, this::onTick);
+    long now = environment.scheduler().getMonotonicNanos();
+    provisional.reclaim(now);
+    readBarrier.onTick(now);
+    speculationService.sendReplies();
+    submitService.dispatchBatches();
+    streamService.servePolls();
+    resolver.onTick(now);
+    consensus.releaseBlocksThrough(
+        Math.min(store.getDurableSequence(), snapshots.getOldestRetainedSequence()));
+  }
+
+  private void synchronizeEpoch() {
+    if (epoch != consensus.getEpoch()) {
+      epoch = consensus.getEpoch();
+      speculationService.enterEpoch(epoch);
+      submitService.enterEpoch(epoch);
+    }
+  }
+
+  private void loadSnapshot() {
+    chain.loadSnapshot();
+    pool.clear();
+    readBarrier.restartWaiters();
+    consensus.onSnapshotInstalled(chain.getEngine().getLastReceipt());
+  }
+
+  private void raiseAlarm(Fork fork) {
+    LOGGER.error("{}", fork.formatAlarm());
+    observer.onEvidence(fork.evidence());
+  }
+
+  private final class ConsensusListener implements Application {
+    @Override
+    public boolean hasPendingRequests() {
+      return pool.hasQueuedBatches();
+    }
+
+    @Override
+    public Content createContent(long blockEpoch) {
+      synchronizeEpoch();
+      return pool.takeContent();
+    }
+
+    @Override
+    public Validation validateBlock(
+        Block block, @Nullable List<ByteString> attachments, boolean isTrusted) {
+      return validator.validateBlock(block, attachments, isTrusted);
+    }
+
+    @Override
+    public ByteString executeBlock(Block block, ByteString blockHash, Content content) {
+      ByteString receipt = chain.executeBlock(block, blockHash, (BlockContent) content);
+      readBarrier.onBlockExecuted();
+      return receipt;
+    }
+
+    @Override
+    public void rollBackTo(long sequence) {
+      if (sequence < chain.getExecutedSequence()) {
+        chain.rollBackTo(sequence);
+        readBarrier.restartWaiters();
+      }
+    }
+
+    @Override
+    public void commitBlocks(long sequence, CommitProof proof) {
+      synchronizeEpoch();
+      snapshots.cancelRequest();
+      for (CommittedBlock block : chain.commitBlocks(sequence, proof)) {
+        observer.onBlockCommitted(block.results());
+        submitService.onBlockCommitted(block);
+      }
+      readBarrier.releaseCommitted();
+      speculationService.sendReplies();
+      streamService.servePolls();
+    }
+
+    @Override
+    public void onStatusChanged() {
+      synchronizeEpoch();
+      clients.forEach(Replica.this::sendEpochNotice);
+    }
+
+    @Override
+    public void requestSnapshot() {
+      snapshots.requestSnapshot(chain.getCommittedSequence());
+    }
+
+    @Override
+    public void onConflictingProof(CommitProof proof) {
+      try {
+        CommitProof own = chain.findProof(verifier.verifyProof(proof).getSequence());
+        if (own != null) {
+          addEvidence(EvidenceVerifier.createEvidence(own, List.of(), proof));
+        }
+      } catch (InvalidCertificateException exception) {
+        throw new IllegalStateException("consensus reported an unverified proof", exception);
+      }
+    }
+  }
+}

@@ -1,0 +1,13 @@
+package dev.fenceline.server.replica;
+
+import dev.fenceline.protocol.wire.BlockResults;
+import dev.fenceline.protocol.wire.Evidence;
+
+/** Receives a replica's events on its scheduler thread. */
+public interface ReplicaObserver {
+  /** Called for each committed block in order, and again when a restart replays it. */
+  default void onBlockCommitted(BlockResults results) {}
+
+  /** Called once for each group that verified evidence shows to have forked. */
+  default void onEvidence(Evidence evidence) {}
+}

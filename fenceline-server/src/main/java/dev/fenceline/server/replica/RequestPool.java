@@ -1,0 +1,218 @@
+package dev.fenceline.server.replica;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.engine.provisional.ProvisionalStore;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.wire.BlockPayload;
+import dev.fenceline.protocol.wire.ErrorCode;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Batches that await ordering, in one bounded queue per source. Blocks take from the queues in
+ * turn, so a source that floods delays only itself.
+ */
+final class RequestPool {
+  private static final long MAX_QUEUE_BYTES = 8 << 20;
+  private static final int MAX_QUEUE_BATCHES = 1024;
+
+  /** The leader refuses new work from a source whose oldest queued batch has waited this long. */
+  private static final long MAX_QUEUE_DELAY_NANOS = 100_000_000;
+
+  /** A shorter queue is never refused for its delay, which then comes from a stall. */
+  private static final int MIN_REFUSED_QUEUE_REQUESTS = 128;
+
+  /** The tag and length that precede a batch in a payload. */
+  private static final int BATCH_OVERHEAD_BYTES = 8;
+
+  /** One source's batches that no block of this leader holds, oldest first. */
+  private static final class SourceQueue {
+    final LinkedHashSet<PendingBatch> batches = new LinkedHashSet<>();
+    long byteCount;
+    int requestCount;
+  }
+
+  private final int group;
+  private final ProvisionalStore provisional;
+  private final Map<ByteString, PendingBatch> batchesByDigest = new LinkedHashMap<>();
+
+  /** Non-empty queues, in the order in which they are served. */
+  private final LinkedHashMap<Principal, SourceQueue> queues = new LinkedHashMap<>();
+
+  private long epoch;
+
+  RequestPool(int group, ProvisionalStore provisional) {
+    this.group = group;
+    this.provisional = provisional;
+  }
+
+  @Nullable PendingBatch findBatch(ByteString digest) {
+    return batchesByDigest.get(digest);
+  }
+
+  boolean hasQueuedBatches() {
+    return !queues.isEmpty();
+  }
+
+  /** Throws if the batch's source is over its limits. */
+  void checkCapacity(PendingBatch pending, boolean isLeader) throws RefusalException {
+    SourceQueue queue = queues.get(pending.source);
+    if (queue == null) {
+      return;
+    }
+    boolean isDelayed =
+        isLeader
+            && pending.source.role() != Principal.Role.REPLICA
+            && queue.requestCount >= MIN_REFUSED_QUEUE_REQUESTS
+            && pending.arrivalNanos - queue.batches.getFirst().arrivalNanos > MAX_QUEUE_DELAY_NANOS
+            && pending.hasNewWork();
+    if (isDelayed
+        || queue.byteCount > MAX_QUEUE_BYTES
+        || queue.batches.size() >= MAX_QUEUE_BATCHES) {
+      throw new RefusalException(
+          ErrorCode.RESOURCE_EXHAUSTED,
+          pending.source + " has " + queue.requestCount + " requests queued in group=" + group);
+    }
+  }
+
+  /** Gathers the parts that the batch needs in the current epoch. */
+  void attachParts(PendingBatch pending) throws RefusalException {
+    List<byte[]> parts = new ArrayList<>();
+    int partByteCount = 0;
+    for (ParsedBatch.RequiredPart required : pending.batch.listRequiredParts(group, epoch)) {
+      byte[] part = pending.suppliedParts.get(required.digest());
+      if (part == null) {
+        part =
+            provisional.findPart(
+                epoch, pending.batch.sender().index(), required.branchId(), required.digest());
+      }
+      if (part == null) {
+        throw new RefusalException(
+            ErrorCode.MISSING_PARTS, "a part is not in the provisional store of epoch=" + epoch);
+      }
+      partByteCount += part.length;
+      if (partByteCount > Limits.MAX_BATCH_PART_BYTES) {
+        throw new RefusalException(
+            ErrorCode.INVALID_ARGUMENT,
+            "the batch's parts exceed " + Limits.MAX_BATCH_PART_BYTES + " bytes");
+      }
+      parts.add(part);
+    }
+    pending.parts = parts;
+    pending.blockByteCount =
+        BATCH_OVERHEAD_BYTES + pending.batch.signed().getSerializedSize() + partByteCount;
+    pending.byteCount = pending.blockByteCount;
+    for (byte[] part : pending.suppliedParts.values()) {
+      pending.byteCount += part.length;
+    }
+  }
+
+  /** Queues a batch whose signature is verified and whose parts are attached. */
+  void addBatch(PendingBatch pending) {
+    batchesByDigest.put(pending.batch.digest(), pending);
+    SourceQueue queue = queues.computeIfAbsent(pending.source, _ -> new SourceQueue());
+    queue.batches.add(pending);
+    queue.byteCount += pending.byteCount;
+    queue.requestCount += pending.batch.requests().size();
+  }
+
+  @Nullable PendingBatch removeBatch(ByteString digest) {
+    PendingBatch pending = batchesByDigest.remove(digest);
+    if (pending != null) {
+      dequeueBatch(pending);
+    }
+    return pending;
+  }
+
+  /** Drops every batch. Their senders submit them again. */
+  void clear() {
+    batchesByDigest.clear();
+    queues.clear();
+  }
+
+  /** Queues every batch again, proposed or not, and drops those that now lack parts. */
+  void enterEpoch(long newEpoch, BiConsumer<PendingBatch, RefusalException> onDropped) {
+    epoch = newEpoch;
+    List<PendingBatch> retained = List.copyOf(batchesByDigest.values());
+    clear();
+    for (PendingBatch pending : retained) {
+      try {
+        pending.isForwarded = false;
+        attachParts(pending);
+        addBatch(pending);
+      } catch (RefusalException exception) {
+        onDropped.accept(pending, exception);
+      }
+    }
+  }
+
+  /** Returns a part that a block of {@code blockEpoch} needs for {@code batch}, if it is local. */
+  byte @Nullable [] findPart(
+      ParsedBatch batch, ParsedBatch.RequiredPart required, long blockEpoch) {
+    byte[] part =
+        provisional.findPart(
+            blockEpoch, batch.sender().index(), required.branchId(), required.digest());
+    PendingBatch pending = part == null ? batchesByDigest.get(batch.digest()) : null;
+    return pending == null ? part : pending.suppliedParts.get(required.digest());
+  }
+
+  /** Takes the batches of the next block. They stay findable until they commit. */
+  BlockContent takeContent() {
+    BlockPayload.Builder payload = BlockPayload.newBuilder();
+    List<ParsedBatch> batches = new ArrayList<>();
+    List<byte[]> parts = new ArrayList<>();
+    int byteCount = 0;
+    int requestCount = 0;
+    while (!queues.isEmpty()) {
+      SourceQueue queue = queues.firstEntry().getValue();
+      PendingBatch pending = queue.batches.getFirst();
+      byteCount += pending.blockByteCount;
+      requestCount += pending.batch.requests().size();
+      if (byteCount > Limits.MAX_BLOCK_BYTES
+          || requestCount > BlockValidator.MAX_REQUESTS_PER_BLOCK) {
+        break;
+      }
+      queues.putLast(pending.source, queue);
+      dequeueBatch(pending);
+      payload.addBatches(pending.batch.signed());
+      batches.add(pending.batch);
+      parts.addAll(pending.parts);
+    }
+    return new BlockContent(payload.build().toByteString(), batches, parts);
+  }
+
+  /** Lists up to {@code depth} of each source's oldest queued batches, the first of each first. */
+  List<PendingBatch> listOldestBatches(int depth) {
+    List<Iterator<PendingBatch>> iterators =
+        queues.values().stream().map(queue -> queue.batches.iterator()).toList();
+    List<PendingBatch> oldest = new ArrayList<>();
+    for (int rank = 0; rank < depth; rank++) {
+      for (Iterator<PendingBatch> iterator : iterators) {
+        if (iterator.hasNext()) {
+          oldest.add(iterator.next());
+        }
+      }
+    }
+    return oldest;
+  }
+
+  private void dequeueBatch(PendingBatch pending) {
+    SourceQueue queue = queues.get(pending.source);
+    if (queue != null && queue.batches.remove(pending)) {
+      queue.byteCount -= pending.byteCount;
+      queue.requestCount -= pending.batch.requests().size();
+      if (queue.batches.isEmpty()) {
+        queues.remove(pending.source);
+      }
+    }
+  }
+}

@@ -1,0 +1,262 @@
+package dev.fenceline.server.replica;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.consensus.Consensus;
+import dev.fenceline.engine.StateMachine;
+import dev.fenceline.engine.provisional.ProvisionalStore;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.BranchPart;
+import dev.fenceline.protocol.wire.EffectFailure;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.Launch;
+import dev.fenceline.protocol.wire.LaunchAnswer;
+import dev.fenceline.protocol.wire.LaunchBatch;
+import dev.fenceline.protocol.wire.LaunchReply;
+import dev.fenceline.protocol.wire.PartHint;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Runs launched parts early and acknowledges them after the read barrier. The answers to one batch
+ * of launches share one message, unless one of them is slow.
+ */
+final class SpeculationService {
+  /** How long ready answers wait for the rest of their batch, and hints for their barrier. */
+  private static final long MAX_REPLY_DELAY_NANOS = 30_000_000;
+
+  private static final int BYTES_PER_LAUNCH = 256;
+
+  /** The answers to one batch of launches. */
+  private static final class ReplyBuffer {
+    final Connection connection;
+    final long arrivalNanos;
+    final List<LaunchAnswer> answers = new ArrayList<>();
+    int unansweredCount;
+
+    ReplyBuffer(Connection connection, long arrivalNanos, int launchCount) {
+      this.connection = connection;
+      this.arrivalNanos = arrivalNanos;
+      this.unansweredCount = launchCount;
+    }
+  }
+
+  private final Environment environment;
+  private final Consensus consensus;
+  private final ExecutionChain chain;
+  private final ReadBarrier readBarrier;
+  private final ProvisionalStore provisional;
+
+  /** Buffers with unsent answers. */
+  private final Set<ReplyBuffer> filledBuffers = new LinkedHashSet<>();
+
+  private long refusalCount;
+
+  SpeculationService(
+      Environment environment,
+      Consensus consensus,
+      ExecutionChain chain,
+      ReadBarrier readBarrier,
+      ProvisionalStore provisional) {
+    this.environment = environment;
+    this.consensus = consensus;
+    this.chain = chain;
+    this.readBarrier = readBarrier;
+    this.provisional = provisional;
+  }
+
+  void onLaunchBatch(Connection connection, LaunchBatch batch) {
+    Principal coordinator = connection.getPeer();
+    if (coordinator.role() == Principal.Role.COORDINATOR) {
+      batch
+          .getWithdrawnBranchIdsList()
+          .forEach(branchId -> provisional.withdrawBranch(coordinator.index(), branchId));
+    }
+    ReplyBuffer buffer =
+        new ReplyBuffer(
+            connection, environment.scheduler().getMonotonicNanos(), batch.getLaunchesCount());
+    for (Launch launch : batch.getLaunchesList()) {
+      try {
+        runLaunch(coordinator, launch, buffer);
+      } catch (RefusalException exception) {
+        refusalCount++;
+        buffer.unansweredCount--;
+        addAnswer(
+            buffer,
+            LaunchAnswer.newBuilder()
+                .setLaunchId(launch.getLaunchId())
+                .setRefusal(exception.getRefusal())
+                .build());
+      }
+    }
+    sendReplies();
+  }
+
+  /** Fences the provisional store, and drops the launches that are not yet answered. */
+  void enterEpoch(long epoch) {
+    provisional.enterEpoch(epoch);
+    readBarrier.dropWaiters(WaitingLaunch.class::isInstance);
+    filledBuffers.clear();
+  }
+
+  /** Sends the buffers that are complete or overdue, in one message for each connection. */
+  void sendReplies() {
+    if (filledBuffers.isEmpty()) {
+      return;
+    }
+    long now = environment.scheduler().getMonotonicNanos();
+    Map<Connection, LaunchReply.Builder> replies = new LinkedHashMap<>();
+    for (Iterator<ReplyBuffer> iterator = filledBuffers.iterator(); iterator.hasNext(); ) {
+      ReplyBuffer buffer = iterator.next();
+      if (buffer.unansweredCount == 0 || now - buffer.arrivalNanos > MAX_REPLY_DELAY_NANOS) {
+        replies
+            .computeIfAbsent(buffer.connection, _ -> LaunchReply.newBuilder())
+            .addAllAnswers(buffer.answers);
+        buffer.answers.clear();
+        iterator.remove();
+      }
+    }
+    long groupClockMs =
+        chain.getEngine().getGroupClockMs(environment.scheduler().getWallClockMillis());
+    replies.forEach(
+        (connection, reply) ->
+            connection.send(
+                Frame.newBuilder()
+                    .setLaunchReply(
+                        reply.setEpoch(consensus.getEpoch()).setGroupClockMs(groupClockMs))
+                    .build()));
+  }
+
+  long getRefusalCount() {
+    return refusalCount;
+  }
+
+  private void runLaunch(Principal coordinator, Launch launch, ReplyBuffer buffer)
+      throws RefusalException {
+    if (coordinator.role() != Principal.Role.COORDINATOR) {
+      throw new RefusalException(
+          ErrorCode.PERMISSION_DENIED, coordinator + " is not a coordinator");
+    }
+    if (!consensus.isActive()) {
+      throw new RefusalException(ErrorCode.UNAVAILABLE, "the replica is recovering");
+    }
+    if (launch.getPartsCount() > Limits.MAX_BRANCHES) {
+      throw new RefusalException(
+          ErrorCode.INVALID_ARGUMENT,
+          "part count=%d exceeds %d".formatted(launch.getPartsCount(), Limits.MAX_BRANCHES));
+    }
+    readBarrier.checkCapacity(coordinator);
+    List<ByteString> branchIds = new ArrayList<>(launch.getPartsCount());
+    List<byte[]> parts = new ArrayList<>(launch.getPartsCount());
+    int byteCount = BYTES_PER_LAUNCH;
+    for (BranchPart part : launch.getPartsList()) {
+      int size = part.getPart().size();
+      if (part.getBranchId().size() != Digests.SIZE || size == 0 || size > Limits.MAX_PART_BYTES) {
+        throw new RefusalException(
+            ErrorCode.INVALID_ARGUMENT,
+            "expected a 32-byte branch id and a part of 1 to " + Limits.MAX_PART_BYTES + " bytes");
+      }
+      branchIds.add(part.getBranchId());
+      parts.add(part.getPart().toByteArray());
+      byteCount += size;
+    }
+    WaitingLaunch waiter = new WaitingLaunch(launch.getLaunchId(), parts, buffer);
+    if (!parts.isEmpty()) {
+      provisional.checkQuota(coordinator.index());
+      waiter.runParts(chain.getEngine());
+      waiter.rivalHoldCounts = provisional.storeLaunch(coordinator.index(), branchIds, parts);
+    }
+    readBarrier.addWaiter(waiter, byteCount);
+  }
+
+  private void addAnswer(ReplyBuffer buffer, LaunchAnswer answer) {
+    if (buffer.answers.isEmpty()) {
+      filledBuffers.add(buffer);
+    }
+    buffer.answers.add(answer);
+  }
+
+  private final class WaitingLaunch extends ReadBarrier.Waiter {
+    private final long launchId;
+    private final List<byte[]> parts;
+    private final ReplyBuffer buffer;
+    private final StateMachine.Speculation[] speculations;
+    private int[] rivalHoldCounts = {};
+    private long evaluatedSequence;
+    private int clearedCount;
+    private boolean areHintsSent;
+
+    WaitingLaunch(long launchId, List<byte[]> parts, ReplyBuffer buffer) {
+      super(buffer.connection);
+      this.launchId = launchId;
+      this.parts = parts;
+      this.buffer = buffer;
+      this.speculations = new StateMachine.Speculation[parts.size()];
+    }
+
+    void runParts(StateMachine engine) throws RefusalException {
+      for (int index = 0; index < speculations.length; index++) {
+        speculations[index] = engine.speculate(connection.getPeer(), parts.get(index));
+      }
+      evaluatedSequence = chain.getExecutedSequence();
+      clearedCount = 0;
+    }
+
+    @Override
+    void evaluate(StateMachine engine) {
+      try {
+        runParts(engine);
+      } catch (RefusalException exception) {
+        throw new IllegalStateException(
+            "launchId=" + launchId + " was valid before the rollback", exception);
+      }
+    }
+
+    @Override
+    boolean tryCapture(StateMachine engine) {
+      while (clearedCount < speculations.length
+          && speculations[clearedCount].barrier().isCleared()) {
+        clearedCount++;
+      }
+      return clearedCount == speculations.length;
+    }
+
+    @Override
+    void release() {
+      buffer.unansweredCount--;
+      addAnswer(buffer, createAnswer(false));
+    }
+
+    @Override
+    void onDelayed() {
+      if (!areHintsSent
+          && evaluatedSequence <= chain.getCommittedSequence()
+          && environment.scheduler().getMonotonicNanos() - buffer.arrivalNanos
+              > MAX_REPLY_DELAY_NANOS) {
+        areHintsSent = true;
+        addAnswer(buffer, createAnswer(true));
+      }
+    }
+
+    private LaunchAnswer createAnswer(boolean isBarrierPending) {
+      LaunchAnswer.Builder answer =
+          LaunchAnswer.newBuilder().setLaunchId(launchId).setIsBarrierPending(isBarrierPending);
+      for (int index = 0; index < speculations.length; index++) {
+        PartHint.Builder hint = PartHint.newBuilder().setRivalHoldCount(rivalHoldCounts[index]);
+        EffectFailure failure = speculations[index].failure();
+        answer.addHints(failure == null ? hint : hint.setFailure(failure));
+      }
+      return answer.build();
+    }
+  }
+}

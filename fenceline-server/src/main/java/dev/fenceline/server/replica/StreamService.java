@@ -1,0 +1,175 @@
+package dev.fenceline.server.replica;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.BlockResults;
+import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.Refusal;
+import dev.fenceline.protocol.wire.StreamPage;
+import dev.fenceline.protocol.wire.StreamRequest;
+import dev.fenceline.server.storage.StateStore;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Serves committed receipts and results to consumers, by long poll. */
+final class StreamService {
+  private static final int MAX_PAGE_BYTES = 1 << 20;
+
+  private final ClusterConfig config;
+  private final int group;
+  private final ExecutionChain chain;
+  private final StateStore store;
+
+  /** The first sequence that each waiting connection asked for. */
+  private final Map<Connection, Long> polls = new LinkedHashMap<>();
+
+  private final Map<Principal, Boolean> permissions = new HashMap<>();
+
+  StreamService(Environment environment, ExecutionChain chain, StateStore store) {
+    this.config = environment.config();
+    this.group = environment.keyring().getPrincipal().group();
+    this.chain = chain;
+    this.store = store;
+  }
+
+  void onStreamRequest(Connection connection, StreamRequest request) {
+    long fromSequence = request.getFromSequence();
+    polls.remove(connection);
+    if (!mayReadGroup(connection.getPeer())) {
+      sendPage(
+          connection,
+          fromSequence,
+          createRefusal(
+              ErrorCode.PERMISSION_DENIED,
+              connection.getPeer() + " lacks a grant for a terminal of group=" + group));
+    } else if (fromSequence < 1) {
+      sendPage(
+          connection,
+          fromSequence,
+          createRefusal(ErrorCode.INVALID_ARGUMENT, "from_sequence must be at least 1"));
+    } else if (!tryServe(connection, fromSequence)) {
+      polls.put(connection, fromSequence);
+    }
+  }
+
+  void onDisconnected(Connection connection) {
+    polls.remove(connection);
+  }
+
+  void servePolls() {
+    if (!polls.isEmpty()) {
+      polls.entrySet().removeIf(poll -> tryServe(poll.getKey(), poll.getValue()));
+    }
+  }
+
+  /** Returns whether {@code reader} may see the data of every terminal in this group. */
+  boolean mayReadGroup(Principal reader) {
+    return permissions.computeIfAbsent(
+        reader,
+        _ ->
+            switch (reader.role()) {
+              case REPLICA -> reader.group() == group;
+              case OPERATOR -> true;
+              case CONSUMER -> config.getMember(reader).consumedGroups().contains(group);
+              case COORDINATOR ->
+                  config.terminals().entrySet().stream()
+                      .filter(
+                          terminal ->
+                              terminal.getValue().groups().contains(group)
+                                  || terminal.getValue().zoneOverrides().containsValue(group))
+                      .allMatch(terminal -> config.isGranted(reader, terminal.getKey()));
+            });
+  }
+
+  private boolean tryServe(Connection connection, long fromSequence) {
+    if (fromSequence > chain.getCommittedSequence() || !connection.isWritable()) {
+      return false;
+    }
+    List<CommittedBlock> recent = chain.listRecentBlocks(fromSequence);
+    sendPage(
+        connection,
+        fromSequence,
+        recent.isEmpty() ? readStoredPage(fromSequence) : createRecentPage(recent));
+    return true;
+  }
+
+  private static StreamPage.Builder createRecentPage(List<CommittedBlock> blocks) {
+    StreamPage.Builder page = StreamPage.newBuilder();
+    for (int byteCount = 0; page.getBlocksCount() < blocks.size() && byteCount < MAX_PAGE_BYTES; ) {
+      BlockResults results = blocks.get(page.getBlocksCount()).results();
+      byteCount += results.getSerializedSize();
+      page.addBlocks(results);
+    }
+    CommitProof proof = blocks.get(page.getBlocksCount() - 1).createProof();
+    return proof == null ? page : page.setProof(proof);
+  }
+
+  /** Reads a page from the outbox, and ends it at its last block that has a stored proof. */
+  private StreamPage.Builder readStoredPage(long fromSequence) {
+    List<BlockResults> blocks = new ArrayList<>();
+    int[] byteCount = {0};
+    store.scan(
+        createKey(StateReader.OUTBOX_SPACE, fromSequence),
+        createKey(StateReader.OUTBOX_SPACE, Long.MAX_VALUE),
+        (key, value) -> {
+          if (!Arrays.equals(
+              key, createKey(StateReader.OUTBOX_SPACE, fromSequence + blocks.size()))) {
+            return false;
+          }
+          blocks.add(parseResults(value));
+          byteCount[0] += value.length;
+          return byteCount[0] < MAX_PAGE_BYTES;
+        });
+    if (blocks.isEmpty()) {
+      return createRefusal(
+              ErrorCode.DATE_OUT_OF_RETENTION, "sequence=" + fromSequence + " is pruned")
+          .setPrunedSequence(chain.getEngine().getPrunedSequence());
+    }
+    long[] provenSequence = {0};
+    store.scan(
+        createKey(StateReader.PROOF_SPACE, fromSequence),
+        createKey(StateReader.PROOF_SPACE, fromSequence + blocks.size()),
+        (key, _) -> {
+          provenSequence[0] = ByteBuffer.wrap(key).getLong(1);
+          return true;
+        });
+    CommitProof proof = provenSequence[0] == 0 ? null : chain.findProof(provenSequence[0]);
+    return proof == null
+        ? StreamPage.newBuilder().addAllBlocks(blocks)
+        : StreamPage.newBuilder()
+            .addAllBlocks(blocks.subList(0, (int) (provenSequence[0] - fromSequence + 1)))
+            .setProof(proof);
+  }
+
+  private static BlockResults parseResults(byte[] row) {
+    try {
+      return BlockResults.parseFrom(row);
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IllegalStateException("an outbox row is malformed", exception);
+    }
+  }
+
+  private static byte[] createKey(byte space, long sequence) {
+    return StateReader.createSequenceKey(space, sequence);
+  }
+
+  private static StreamPage.Builder createRefusal(ErrorCode code, String message) {
+    return StreamPage.newBuilder()
+        .setRefusal(Refusal.newBuilder().setCode(code).setMessage(message));
+  }
+
+  private static void sendPage(Connection connection, long fromSequence, StreamPage.Builder page) {
+    connection.send(Frame.newBuilder().setStreamPage(page.setFromSequence(fromSequence)).build());
+  }
+}

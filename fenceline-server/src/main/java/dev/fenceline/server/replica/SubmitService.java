@@ -1,0 +1,228 @@
+package dev.fenceline.server.replica;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.consensus.Consensus;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.batch.Batches;
+import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.Submit;
+import dev.fenceline.protocol.wire.SubmitReply;
+import dev.fenceline.server.storage.StateStore;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Admits submitted batches to the pool, and replies to their senders once they commit. */
+final class SubmitService {
+  private static final int MAX_WAITERS_PER_BATCH = 8;
+  private static final int LATENCY_SAMPLE_COUNT = 1024;
+
+  private final Environment environment;
+  private final Principal self;
+  private final Consensus consensus;
+  private final RequestPool pool;
+  private final ExecutionChain chain;
+  private final StateStore store;
+  private final RequestForwarder forwarder;
+  private final int[] latencySamplesMicros = new int[LATENCY_SAMPLE_COUNT];
+  private long latencySampleCount;
+  private long refusalCount;
+  private boolean isDispatchScheduled;
+
+  SubmitService(
+      Environment environment,
+      Consensus consensus,
+      RequestPool pool,
+      ExecutionChain chain,
+      StateStore store) {
+    this.environment = environment;
+    this.self = environment.keyring().getPrincipal();
+    this.consensus = consensus;
+    this.pool = pool;
+    this.chain = chain;
+    this.store = store;
+    this.forwarder = new RequestForwarder(environment, consensus, pool, chain);
+  }
+
+  void onSubmit(Connection connection, Submit submit) {
+    ByteString digest = Digests.computeDigest(Digests.Domain.BATCH, submit.getBatch().getBody());
+    boolean isForwarded = connection.getPeer().isReplicaOf(self.group());
+    ExecutionChain.CommittedBatch committed = chain.findRecentBatch(digest);
+    if (committed != null) {
+      // A follower that has passed the batch's block has forgotten it, and times a new copy.
+      if (isForwarded
+          ? committed.block().sequence() >= submit.getForwardedAtSequence()
+          : sendReply(connection, committed.block(), committed.range())) {
+        return;
+      }
+    }
+    try {
+      PendingBatch pending = pool.findBatch(digest);
+      if (pending == null) {
+        pending = admitBatch(connection.getPeer(), submit, isForwarded);
+      }
+      if (!isForwarded
+          && pending.batch.sender().equals(connection.getPeer())
+          && !pending.waiters.contains(connection)) {
+        if (pending.waiters.size() == MAX_WAITERS_PER_BATCH) {
+          pending.waiters.removeFirst();
+        }
+        pending.waiters.add(connection);
+      }
+    } catch (RefusalException exception) {
+      if (!isForwarded) {
+        sendRefusal(connection, digest, exception);
+      }
+    }
+  }
+
+  /** Orders this replica's own requests. It drops them if its queue is full. */
+  void submitOwnRequests(List<Request> requests) {
+    Batches.Signed signed = Batches.signBatch(environment.keyring(), self.group(), requests);
+    try {
+      if (pool.findBatch(signed.digest()) == null) {
+        admitBatch(self, Submit.newBuilder().setBatch(signed.batch()).build(), false);
+      }
+    } catch (RefusalException _) {
+      refusalCount++;
+    }
+  }
+
+  void onBlockCommitted(CommittedBlock block) {
+    for (CommittedBlock.BatchRange range : block.batches()) {
+      PendingBatch pending = pool.removeBatch(range.digest());
+      if (pending != null) {
+        pending.waiters.forEach(connection -> sendReply(connection, block, range));
+        long latencyMicros =
+            (environment.scheduler().getMonotonicNanos() - pending.arrivalNanos) / 1000;
+        latencySamplesMicros[(int) (latencySampleCount++ % LATENCY_SAMPLE_COUNT)] =
+            (int) Math.min(latencyMicros, Integer.MAX_VALUE);
+      }
+    }
+    if (pool.hasQueuedBatches() && !consensus.isLeader()) {
+      scheduleDispatch();
+    }
+  }
+
+  void enterEpoch(long epoch) {
+    pool.enterEpoch(
+        epoch,
+        (pending, exception) ->
+            pending.waiters.forEach(
+                connection -> sendRefusal(connection, pending.batch.digest(), exception)));
+    scheduleDispatch();
+  }
+
+  /** Hands queued batches to the proposer, or forwards them to the leader. */
+  void dispatchBatches() {
+    isDispatchScheduled = false;
+    forwarder.forwardBatches();
+    if (consensus.isLeader() && pool.hasQueuedBatches()) {
+      consensus.onRequestsPending();
+    }
+  }
+
+  long getRefusalCount() {
+    return refusalCount;
+  }
+
+  void addLatencies(ReplicaStatus.Builder status) {
+    int[] samples =
+        Arrays.copyOf(
+            latencySamplesMicros, (int) Math.min(latencySampleCount, LATENCY_SAMPLE_COUNT));
+    if (samples.length > 0) {
+      Arrays.sort(samples);
+      status
+          .setOrderLatencyP50Us(samples[samples.length / 2])
+          .setOrderLatencyP99Us(samples[samples.length * 99 / 100]);
+    }
+  }
+
+  private PendingBatch admitBatch(Principal source, Submit submit, boolean isForwarded)
+      throws RefusalException {
+    if (!consensus.isActive()) {
+      throw new RefusalException(ErrorCode.UNAVAILABLE, self + " is recovering");
+    }
+    ParsedBatch batch;
+    try {
+      batch = ParsedBatch.parseBatch(environment.config(), self.group(), submit.getBatch());
+    } catch (IllegalArgumentException exception) {
+      throw new RefusalException(exception);
+    }
+    if (!isForwarded && !batch.sender().equals(source)) {
+      throw new RefusalException(
+          ErrorCode.PERMISSION_DENIED, source + " submitted a batch of " + batch.sender());
+    }
+    PendingBatch pending =
+        new PendingBatch(
+            batch, source, environment.scheduler().getMonotonicNanos(), indexParts(submit));
+    if (store.isNearlyFull() && pending.hasNewWork()) {
+      throw new RefusalException(ErrorCode.DISK_FULL, "the disk of " + self + " is nearly full");
+    }
+    pool.checkCapacity(pending, consensus.isLeader());
+    pool.attachParts(pending);
+    if (!source.equals(self) && !batch.hasValidSignature(environment.keyring())) {
+      throw new RefusalException(
+          ErrorCode.PERMISSION_DENIED, "the batch lacks a valid signature of " + batch.sender());
+    }
+    pool.addBatch(pending);
+    scheduleDispatch();
+    return pending;
+  }
+
+  private static Map<ByteString, byte[]> indexParts(Submit submit) throws RefusalException {
+    if (submit.getPartsCount() == 0) {
+      return Map.of();
+    }
+    if (submit.getPartsCount() > Limits.MAX_REQUESTS_PER_BATCH * Limits.MAX_BRANCHES) {
+      throw new RefusalException(
+          ErrorCode.INVALID_ARGUMENT,
+          "part count=" + submit.getPartsCount() + " exceeds what a batch can name");
+    }
+    Map<ByteString, byte[]> parts = new HashMap<>();
+    for (ByteString bytes : submit.getPartsList()) {
+      if (bytes.size() > Limits.MAX_PART_BYTES) {
+        throw new RefusalException(
+            ErrorCode.INVALID_ARGUMENT, "a part exceeds " + Limits.MAX_PART_BYTES + " bytes");
+      }
+      byte[] part = bytes.toByteArray();
+      parts.put(Digests.computeDigest(Digests.Domain.PART, part), part);
+    }
+    return parts;
+  }
+
+  private void scheduleDispatch() {
+    if (!isDispatchScheduled) {
+      isDispatchScheduled = true;
+      environment.scheduler().execute(this::dispatchBatches);
+    }
+  }
+
+  private static boolean sendReply(
+      Connection connection, CommittedBlock block, CommittedBlock.BatchRange range) {
+    Frame reply = block.createReply(range);
+    if (reply != null) {
+      connection.send(reply);
+    }
+    return reply != null;
+  }
+
+  private void sendRefusal(Connection connection, ByteString digest, RefusalException exception) {
+    refusalCount++;
+    connection.send(
+        Frame.newBuilder()
+            .setSubmitReply(
+                SubmitReply.newBuilder().setBatchDigest(digest).setRefusal(exception.getRefusal()))
+            .build());
+  }
+}
