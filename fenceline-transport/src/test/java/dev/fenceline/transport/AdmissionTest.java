@@ -142,6 +142,27 @@ class AdmissionTest extends TransportFixture {
   }
 
   @Test
+  void incompleteFramesPastTheSharedBudgetCloseOnlyTheirSendersConnections() throws Exception {
+    TestNode server = startNode(REPLICA_0);
+    TestNode neighbour = startNode(Principal.ofCoordinator(1));
+    Connection connection = neighbour.connectTo(REPLICA_0);
+    byte[] incompleteFrame =
+        ByteBuffer.allocate(Acceptor.MAX_CLIENT_FRAME_BYTES)
+            .putInt(Acceptor.MAX_CLIENT_FRAME_BYTES)
+            .array();
+    for (int count = 0; count < BufferBudget.MAX_BYTES / incompleteFrame.length; count++) {
+      openAuthenticatedSocket().getOutputStream().write(incompleteFrame);
+    }
+
+    neighbour.sendFrame(connection, createLargeFrame(3 << 20));
+    openAuthenticatedSocket().getOutputStream().write(incompleteFrame, 0, 1_000);
+
+    waitUntil(() -> server.endpoint().disconnectCount.get() == 1);
+    assertThat(server.endpoint().takeFrame().hasSubmit()).isTrue();
+    assertThat(neighbour.endpoint().disconnectCount).hasValue(0);
+  }
+
+  @Test
   void sendsAKeepaliveOnAnIdleConnection() throws Exception {
     startNode(REPLICA_0);
 
