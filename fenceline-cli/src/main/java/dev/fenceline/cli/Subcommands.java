@@ -10,6 +10,7 @@ import dev.fenceline.cli.decision.ResourceCommand;
 import dev.fenceline.cli.ledger.ExternalServiceCommand;
 import dev.fenceline.cli.ledger.LedgerCommand;
 import dev.fenceline.cli.replica.BackupCommand;
+import dev.fenceline.cli.replica.ReplicaCommand;
 import dev.fenceline.cli.replica.RestoreCommand;
 import dev.fenceline.cli.verify.AuditCommand;
 import dev.fenceline.cli.verify.CertificateCommand;
@@ -35,6 +36,7 @@ final class Subcommands {
     classes.add(GroupCommand.class);
 
     // Replicas and their data.
+    classes.add(ReplicaCommand.class);
     classes.add(BackupCommand.class);
     classes.add(RestoreCommand.class);
 

@@ -1,0 +1,53 @@
+package dev.fenceline.server.process;
+
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.evidence.EvidenceFiles;
+import dev.fenceline.protocol.evidence.EvidenceVerifier;
+import dev.fenceline.protocol.evidence.Fork;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.Evidence;
+import dev.fenceline.server.replica.ReplicaObserver;
+import dev.fenceline.server.storage.StorageException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a replica's evidence of forks on disk, so that a restart does not clear the alarm. */
+final class EvidenceStore implements ReplicaObserver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(EvidenceStore.class);
+
+  private final Path directory;
+  private final EvidenceVerifier verifier;
+
+  EvidenceStore(Path directory, Environment environment) {
+    this.directory = directory;
+    verifier =
+        new EvidenceVerifier(new CertificateVerifier(environment.config(), environment.keyring()));
+  }
+
+  List<Evidence> loadEvidence() throws IOException {
+    List<Evidence> evidence = new ArrayList<>();
+    for (Path file : EvidenceFiles.listFiles(directory)) {
+      try {
+        evidence.add(EvidenceFiles.loadFork(file, verifier).evidence());
+      } catch (InvalidCertificateException exception) {
+        LOGGER.warn("ignoring invalid evidence file {}: {}", file, exception.getMessage());
+      }
+    }
+    return evidence;
+  }
+
+  @Override
+  public void onEvidence(Evidence evidence) {
+    try {
+      Fork fork = verifier.verifyEvidence(evidence);
+      LOGGER.error("saved the evidence to {}", EvidenceFiles.saveFork(directory, fork));
+    } catch (IOException | InvalidCertificateException exception) {
+      throw new StorageException("save evidence to " + directory, exception);
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package dev.fenceline.server.process;
+
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.wire.ConsumerPosition;
+import dev.fenceline.protocol.wire.ReplicaState;
+import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.server.storage.log.FileLog;
+import dev.fenceline.server.storage.log.LogStatistics;
+import dev.fenceline.server.storage.rocks.RocksStateStore;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import org.jspecify.annotations.Nullable;
+
+/** Converts a replica's status and its storage counters to Prometheus metrics, on each scrape. */
+final class ReplicaMetrics {
+  private static final String PREFIX = "fenceline_";
+
+  private final Principal replica;
+  private final ReplicaStorage storage;
+
+  ReplicaMetrics(Principal replica, ReplicaStorage storage) {
+    this.replica = replica;
+    this.storage = storage;
+  }
+
+  /** {@code status} is null if the event loop did not answer. */
+  MetricSnapshots collectMetrics(@Nullable ReplicaStatus status) {
+    Scrape scrape = new Scrape(replica);
+    boolean isActive = status != null && status.getState() == ReplicaState.ACTIVE;
+    scrape.addFlag("active", "1 if the replica votes and answers clients.", isActive);
+    if (status != null) {
+      addAgreement(scrape, status);
+      addDecisions(scrape, status);
+    }
+    addStorage(scrape);
+    addProcess(scrape);
+    return scrape.metrics.build();
+  }
+
+  private static void addAgreement(Scrape scrape, ReplicaStatus status) {
+    scrape.addFlag("leader", "1 if the replica leads its epoch.", status.getIsLeader());
+    scrape.addGauge("epoch", "The current epoch.", status.getEpoch());
+    scrape.addGauge(
+        "committed_sequence", "The last committed block.", status.getCommittedSequence());
+    scrape.addGauge("forks", "Groups with evidence of a fork.", status.getEvidenceCount());
+    scrape.addGauge(
+        "order_latency_p50_seconds",
+        "From a batch's arrival to its commit.",
+        status.getOrderLatencyP50Us() / 1e6);
+    scrape.addGauge(
+        "order_latency_p99_seconds",
+        "From a batch's arrival to its commit.",
+        status.getOrderLatencyP99Us() / 1e6);
+    scrape.addFlag(
+        "pruning_paused", "1 after a forward clock jump.", status.getPruningPausedAtSequence() > 0);
+    long acknowledgedSequence =
+        status.getConsumersList().stream()
+            .mapToLong(ConsumerPosition::getAcknowledgedSequence)
+            .reduce(status.getCommittedSequence(), Math::min);
+    scrape.addGauge(
+        "consumer_lag_blocks",
+        "Blocks that the slowest consumer has not acknowledged.",
+        status.getCommittedSequence() - acknowledgedSequence);
+  }
+
+  private static void addDecisions(Scrape scrape, ReplicaStatus status) {
+    scrape.addCounter(
+        "committed_decisions", "Commits with this home group.", status.getCommittedDecisionCount());
+    scrape.addCounter("refusals", "Refused requests.", status.getRefusalCount());
+    scrape.addCounter(
+        "stale_epoch_attempts", "Attempts that the fence stopped.", status.getStaleEpochCount());
+    scrape.addCounter(
+        "fenced_entries", "Provisional effects of ended epochs.", status.getFencedEntryCount());
+    scrape.addGauge(
+        "provisional_entries", "Live provisional effects.", status.getProvisionalEntryCount());
+    scrape.addGauge(
+        "provisional_bytes", "Memory of the provisional store.", status.getProvisionalByteCount());
+    scrape.addGauge(
+        "reservations", "Reservations that await a verdict.", status.getReservationCount());
+  }
+
+  private void addStorage(Scrape scrape) {
+    FileLog log = storage.log();
+    LogStatistics statistics = log.getStatistics();
+    scrape.addCounter("log_syncs", "Syncs of the log.", statistics.getSyncCount());
+    scrape.addCounter(
+        "log_sync_seconds", "Time in log writes and syncs.", statistics.getSyncNanos() / 1e9);
+    scrape.addCounter(
+        "log_written_bytes", "Records written to the log.", statistics.getWrittenBytes());
+    scrape.addCounter(
+        "log_damaged_reads",
+        "Invalid log records found while running.",
+        statistics.getDamagedReadCount());
+    scrape.addGauge(
+        "log_retained_bytes", "Records that a restart would read.", log.getRetainedBytes());
+    scrape.addFlag(
+        "may_have_lost_votes",
+        "1 until a replica with lost data has rejoined.",
+        log.mayHaveLostRecords());
+    RocksStateStore store = storage.store();
+    scrape.addGauge("durable_sequence", "The last flushed checkpoint.", store.getDurableSequence());
+    scrape.addGauge(
+        "pending_checkpoints",
+        "Checkpoints not yet in RocksDB.",
+        store.getPendingCheckpointCount());
+    scrape.addGauge("disk_free_bytes", "Free space of the data volume.", store.getFreeDiskBytes());
+  }
+
+  private static void addProcess(Scrape scrape) {
+    Runtime runtime = Runtime.getRuntime();
+    scrape.addGauge(
+        "heap_used_bytes", "The Java heap in use.", runtime.totalMemory() - runtime.freeMemory());
+    ProcessHandle.current()
+        .info()
+        .totalCpuDuration()
+        .ifPresent(
+            time ->
+                scrape.addCounter("cpu_seconds", "CPU time of the process.", time.toNanos() / 1e9));
+  }
+
+  private static final class Scrape {
+    final MetricSnapshots.Builder metrics = MetricSnapshots.builder();
+    final Labels labels;
+
+    Scrape(Principal replica) {
+      labels =
+          Labels.of(
+              "group",
+              Integer.toString(replica.group()),
+              "index",
+              Integer.toString(replica.index()));
+    }
+
+    void addFlag(String name, String help, boolean value) {
+      addGauge(name, help, value ? 1 : 0);
+    }
+
+    void addGauge(String name, String help, Number value) {
+      GaugeDataPointSnapshot point =
+          GaugeDataPointSnapshot.builder().labels(labels).value(value.doubleValue()).build();
+      metrics.metricSnapshot(
+          GaugeSnapshot.builder().name(PREFIX + name).help(help).dataPoint(point).build());
+    }
+
+    void addCounter(String name, String help, Number value) {
+      CounterDataPointSnapshot point =
+          CounterDataPointSnapshot.builder().labels(labels).value(value.doubleValue()).build();
+      metrics.metricSnapshot(
+          CounterSnapshot.builder().name(PREFIX + name).help(help).dataPoint(point).build());
+    }
+  }
+}

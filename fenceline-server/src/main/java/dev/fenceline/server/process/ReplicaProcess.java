@@ -1,0 +1,143 @@
+package dev.fenceline.server.process;
+
+import dev.fenceline.consensus.WriteAheadLog;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.runtime.Endpoint;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.Evidence;
+import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.server.replica.Replica;
+import dev.fenceline.server.replica.ReplicaObserver;
+import dev.fenceline.server.storage.StateStore;
+import dev.fenceline.server.storage.StorageException;
+import dev.fenceline.transport.NettyNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one replica as this JVM's only job. SIGTERM hands over the leadership and exits with 0. Any
+ * failure halts the JVM with 1, because a restart recovers from disk and memory may be
+ * inconsistent.
+ */
+public final class ReplicaProcess {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaProcess.class);
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(5);
+
+  /** A replica, the receiver of its network events, and the action that starts both. */
+  public record Node(Replica replica, Endpoint endpoint, Runnable start) {}
+
+  /** Creates the node, on the event loop. */
+  public interface NodeFactory {
+    Node createNode(
+        Environment environment, WriteAheadLog log, StateStore store, ReplicaObserver observer);
+  }
+
+  private final NettyNode network;
+  private final ReplicaStorage storage;
+  private final Replica replica;
+
+  private ReplicaProcess(NettyNode network, ReplicaStorage storage, Replica replica) {
+    this.network = network;
+    this.storage = storage;
+    this.replica = replica;
+  }
+
+  /** Throws if the replica cannot start. Otherwise it never returns. */
+  public static void run(ClusterDirectory directory, Principal principal)
+      throws IOException, InterruptedException {
+    run(
+        directory,
+        principal,
+        (environment, log, store, observer) -> {
+          Replica replica = new Replica(environment, log, store, observer);
+          return new Node(replica, replica, replica::start);
+        });
+  }
+
+  /** Like {@link #run(ClusterDirectory, Principal)}, with the node that {@code factory} creates. */
+  public static void run(ClusterDirectory directory, Principal principal, NodeFactory factory)
+      throws IOException, InterruptedException {
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
+    NettyNode network = new NettyNode(directory, principal);
+    network.setFailureHandler(ReplicaProcess::haltProcess);
+    ReplicaStorage storage =
+        ReplicaStorage.open(
+            directory.getDataDirectory(principal),
+            network.getEnvironment(),
+            ReplicaProcess::haltProcess);
+    ReplicaProcess process =
+        new ReplicaProcess(network, storage, startReplica(network, storage, factory));
+    network.listen();
+    ClusterConfig.Member member = directory.getConfig().getMember(principal);
+    LOGGER.info("{} listens on port {}", principal, member.port());
+    if (member.metricsPort() != 0) {
+      MonitoringServer.start(
+          NettyNode.getListenAddress(member.host(), member.metricsPort()),
+          process::requestStatus,
+          new ReplicaMetrics(principal, storage));
+    }
+    Runtime.getRuntime().addShutdownHook(new Thread(process::stopGracefully, "shutdown"));
+    new CountDownLatch(1).await();
+  }
+
+  private static Replica startReplica(
+      NettyNode network, ReplicaStorage storage, NodeFactory factory) throws IOException {
+    EvidenceStore evidence =
+        new EvidenceStore(storage.directory().getEvidencePath(), network.getEnvironment());
+    List<Evidence> savedEvidence = evidence.loadEvidence();
+    return network.call(
+        () -> {
+          Node node =
+              factory.createNode(
+                  network.getEnvironment(), storage.log(), storage.store(), evidence);
+          network.start(_ -> node.endpoint);
+          node.start.run();
+          savedEvidence.forEach(node.replica::addEvidence);
+          return node.replica;
+        });
+  }
+
+  private CompletableFuture<ReplicaStatus> requestStatus() {
+    return CompletableFuture.supplyAsync(() -> replica.getStatus(false), network::execute);
+  }
+
+  private void stopGracefully() {
+    try {
+      handOverLeadership();
+      network.close();
+      storage.close();
+      LOGGER.info("stopped");
+      Runtime.getRuntime().halt(0);
+    } catch (IOException | InterruptedException exception) {
+      haltProcess(exception);
+    }
+  }
+
+  private void handOverLeadership() throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
+    network.execute(replica::startHandover);
+    while (requestStatus().join().getIsLeader() && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(HANDOVER_POLL_INTERVAL);
+    }
+  }
+
+  private static void haltProcess(Throwable failure) {
+    try {
+      if (failure instanceof StorageException) {
+        LOGGER.error("stopping after a storage failure: {}", failure.getMessage());
+      } else {
+        LOGGER.error("stopping after an internal error", failure);
+      }
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+}

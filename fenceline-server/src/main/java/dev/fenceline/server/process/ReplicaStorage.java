@@ -1,0 +1,43 @@
+package dev.fenceline.server.process;
+
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.server.storage.DataDirectory;
+import dev.fenceline.server.storage.log.FileLog;
+import dev.fenceline.server.storage.rocks.RocksStateStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+
+/** The open data directory of a replica, with its log and its state. */
+record ReplicaStorage(DataDirectory directory, FileLog log, RocksStateStore store)
+    implements AutoCloseable {
+  static ReplicaStorage open(Path path, Environment environment, Consumer<Throwable> onFailure)
+      throws IOException {
+    ClusterConfig config = environment.config();
+    DataDirectory directory =
+        DataDirectory.open(path, config.clusterId(), environment.keyring().getPrincipal());
+    FileLog.Options logOptions =
+        new FileLog.Options(
+            FileLog.DEFAULT_SEGMENT_BYTES, (int) config.getSetting(Setting.LOG_INLINE_SYNC_BYTES));
+    RocksStateStore.Options storeOptions =
+        new RocksStateStore.Options(
+            config.getSetting(Setting.ROCKSDB_CACHE_BYTES),
+            config.getSetting(Setting.STATE_FLUSH_INTERVAL_MS),
+            config.getSetting(Setting.MIN_FREE_DISK_BYTES));
+    return new ReplicaStorage(
+        directory,
+        FileLog.open(directory, logOptions, environment.scheduler()::execute, onFailure),
+        RocksStateStore.open(directory, storeOptions, environment.scheduler()::execute, onFailure));
+  }
+
+  /** Flushes the state first, so that the next start has little to execute again. */
+  @Override
+  public void close() throws IOException {
+    store.flushCheckpoints();
+    store.close();
+    log.close();
+    directory.close();
+  }
+}
