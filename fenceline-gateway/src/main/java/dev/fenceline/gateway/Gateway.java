@@ -10,6 +10,8 @@ import dev.fenceline.gateway.effects.EffectRoutes;
 import dev.fenceline.gateway.http.HttpServer;
 import dev.fenceline.gateway.http.Response;
 import dev.fenceline.gateway.http.Router;
+import dev.fenceline.gateway.status.BranchLog;
+import dev.fenceline.gateway.status.StatusRoutes;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
@@ -33,6 +35,7 @@ public final class Gateway implements AutoCloseable {
   private final FencelineClient client;
   private final LedgerClient ledger;
   private final EffectRoutes effectRoutes;
+  private final StatusRoutes statusRoutes;
   private final Router router;
   private final HttpServer server;
 
@@ -50,7 +53,10 @@ public final class Gateway implements AutoCloseable {
     client = NettyClients.startClient(node, directory.getRoot(), ClientOptions.DEFAULTS);
     ledger = new LedgerClient(directory, coordinator, ClientOptions.DEFAULTS.timeout());
     effectRoutes = new EffectRoutes(directory, coordinator, client.getOperations()::reportEvidence);
-    new DecisionRoutes(client, ledger, node).addRoutes(router);
+    var branchLog = new BranchLog();
+    statusRoutes = new StatusRoutes(directory, coordinator, client, branchLog);
+    statusRoutes.addRoutes(router);
+    new DecisionRoutes(client, ledger, node, branchLog).addRoutes(router);
     new ResourceRoutes(client).addRoutes(router);
     effectRoutes.addRoutes(router);
     addDocument("/livez", "text/plain", "ok\n".getBytes(StandardCharsets.UTF_8));
@@ -82,6 +88,7 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void closeClients() {
+    statusRoutes.close();
     effectRoutes.close();
     ledger.close();
     client.close();

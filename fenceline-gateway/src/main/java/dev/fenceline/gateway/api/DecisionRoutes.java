@@ -15,6 +15,7 @@ import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.gateway.http.Request;
 import dev.fenceline.gateway.http.Response;
 import dev.fenceline.gateway.http.Router;
+import dev.fenceline.gateway.status.BranchLog;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.json.JsonFields;
 import dev.fenceline.protocol.runtime.Scheduler;
@@ -29,9 +30,12 @@ public final class DecisionRoutes {
   private final FencelineClient client;
   private final LedgerClient ledger;
   private final LaunchRegistry launches;
+  private final BranchLog branchLog;
 
   /** {@code client} must complete its futures on the thread of {@code scheduler}. */
-  public DecisionRoutes(FencelineClient client, LedgerClient ledger, Scheduler scheduler) {
+  public DecisionRoutes(
+      FencelineClient client, LedgerClient ledger, Scheduler scheduler, BranchLog branchLog) {
+    this.branchLog = branchLog;
     this.client = client;
     this.ledger = ledger;
     launches = new LaunchRegistry(scheduler);
@@ -56,8 +60,10 @@ public final class DecisionRoutes {
   private CompletableFuture<Response> launchDecision(Request request) {
     JsonFields body = request.parseBody();
     Decision launch =
-        client.launch(parseDecisionId(body, "branches"), RequestJson.parseBranches(body));
+        client.launch(
+            parseDecisionId(body, "branches"), RequestJson.parseBranches(body), branchLog);
     launches.addLaunch(launch);
+    branchLog.addLaunch(launch);
     return awaitSpeculations(launch)
         .whenComplete(
             (response, failure) -> {

@@ -1,0 +1,174 @@
+// Verifies a Fenceline certificate as docs/certificates.md specifies, with Node.js alone.
+import { createHash, createPublicKey, verify } from "node:crypto";
+import { isDeepStrictEqual } from "node:util";
+import { Message } from "./protobuf.mjs";
+
+/**
+ * @typedef {object} Cluster The parts of cluster.json that verification uses.
+ * @property {string} cluster_id
+ * @property {{group: number, index: number, public_key: string}[]} replicas
+ * @property {Record<string, {groups: number[], zone_overrides?: Record<string, number>}>} terminals
+ */
+
+const TAG = { LEAF: 0, NODE: 1, RECEIPT: 2 };
+const RESULTS = ["VERDICT", "VOTE", "APPLIED", "READ", "WATERMARK", "ACKNOWLEDGED", "REFUSED"];
+const OUTCOMES = ["COMMITTED", "REJECTED", "ABORTED"];
+
+/**
+ * Returns the certified fields, or throws an error that names the failed step.
+ * @param {Cluster} cluster
+ * @param {Record<string, unknown>} json
+ * @returns {Record<string, unknown>}
+ */
+export function verifyCertificate(cluster, { bytes, ...readableFields }) {
+  const certificate = new Message(Buffer.from(String(bytes), "base64"));
+  checkCondition(certificate.getInteger(1) === 1, "format_version is not 1");
+  const included = certificate.getMessage(2);
+  const proof = certificate.getMessage(3);
+  const receipt = verifyReceiptChain(cluster, proof.listBytes(1));
+  const group = receipt.getInteger(2);
+  const signers = verifySignatures(cluster, group, proof);
+  verifyMerklePath(included, receipt);
+  const result = included.getMessage(1);
+  const fields = {
+    format_version: 1,
+    cluster_id: receipt.getBytes(1).toString("hex"),
+    group,
+    result: RESULTS[result.listFieldNumbers()[0] - 1],
+    ...(result.listBytes(1).length > 0 ? readVerdict(cluster, group, result.getMessage(1)) : {}),
+    receipt: { sequence: receipt.getInteger(3), epoch: receipt.getInteger(4) },
+    signers,
+  };
+  checkCondition(
+    isDeepStrictEqual(readableFields, fields),
+    "a readable field disagrees with the bytes",
+  );
+  return fields;
+}
+
+/** @type {(cluster: Cluster, receipts: Buffer[]) => Message} */
+function verifyReceiptChain(cluster, receipts) {
+  checkCondition(
+    receipts.length >= 1 && receipts.length <= 256,
+    "the receipt count is not 1 to 256",
+  );
+  const first = new Message(receipts[0]);
+  for (const [index, bytes] of receipts.entries()) {
+    const receipt = new Message(bytes);
+    checkCondition(
+      receipt.getBytes(1).equals(Buffer.from(cluster.cluster_id, "hex")),
+      "the receipt is of another cluster",
+    );
+    checkCondition(
+      receipt.getInteger(2) === first.getInteger(2) &&
+        receipt.getInteger(3) === first.getInteger(3) + index &&
+        (index === 0 || receipt.getBytes(8).equals(computeHash(TAG.RECEIPT, receipts[index - 1]))),
+      `the receipt at index ${index} does not extend its predecessor`,
+    );
+  }
+  return first;
+}
+
+/** @type {(cluster: Cluster, group: number, proof: Message) => number[]} */
+function verifySignatures(cluster, group, proof) {
+  const signatures = proof.listBytes(2).map((bytes) => new Message(bytes));
+  const signers = signatures.map((signature) => signature.getInteger(1));
+  checkCondition(
+    signers.length === 5 &&
+      signers.every((signer, index) => index === 0 || signer > signers[index - 1]),
+    "the signers are not 5 replicas in ascending order",
+  );
+  const content = Buffer.concat([
+    Buffer.from("fenceline/1/commit\0"),
+    Buffer.from(cluster.cluster_id, "hex"),
+    ...proof.listBytes(1).slice(-1),
+  ]);
+  for (const [position, index] of signers.entries()) {
+    const replica = cluster.replicas.find((each) => each.group === group && each.index === index);
+    checkCondition(replica !== undefined, `replica-${group}-${index} is not in the cluster file`);
+    const x = Buffer.from(replica.public_key, "hex").toString("base64url");
+    const key = createPublicKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", x } });
+    checkCondition(
+      verify(null, content, key, signatures[position].getBytes(2)),
+      `invalid signature of replica-${group}-${index}`,
+    );
+  }
+  return signers;
+}
+
+/** @type {(included: Message, receipt: Message) => void} */
+function verifyMerklePath(included, receipt) {
+  const path = included.getBytes(3);
+  let index = included.getInteger(2);
+  let hash = computeHash(TAG.LEAF, included.getBytes(1));
+  let offset = 0;
+  checkCondition(index < receipt.getInteger(7), "the result's index is not below result_count");
+  for (let last = receipt.getInteger(7) - 1; last > 0; last >>>= 1, index >>>= 1) {
+    if ((index ^ 1) <= last) {
+      const sibling = path.subarray(offset, offset + 32);
+      hash = computeHash(TAG.NODE, ...(index % 2 === 0 ? [hash, sibling] : [sibling, hash]));
+      offset += 32;
+    }
+  }
+  checkCondition(
+    offset === path.length && hash.equals(receipt.getBytes(6)),
+    "the Merkle path does not lead to results_root",
+  );
+}
+
+/** @type {(cluster: Cluster, group: number, verdict: Message) => Record<string, unknown>} */
+function readVerdict(cluster, group, verdict) {
+  const key = verdict.getMessage(1);
+  const home = key.getBytes(1).toString();
+  checkCondition(
+    findGroup(cluster, home) === group,
+    `group=${group} is not the decision's home group`,
+  );
+  if (verdict.listBytes(3).length === 0) return {};
+  const outcome = verdict.getMessage(3);
+  const kind = OUTCOMES[outcome.getInteger(1) - 1];
+  return {
+    decision: {
+      home,
+      date: key.getInteger(2),
+      name: key.getBytes(3).toString(),
+      is_compensation: key.getInteger(4) !== 0,
+    },
+    outcome: kind,
+    ...(kind === "COMMITTED"
+      ? { branch_id: outcome.getBytes(3).toString("hex"), commit_timestamp: outcome.getInteger(6) }
+      : {}),
+    epoch: outcome.getInteger(7),
+    sequence: outcome.getInteger(8),
+  };
+}
+
+/** @type {(cluster: Cluster, home: string) => number | undefined} */
+export function findGroup(cluster, home) {
+  const [terminal, zone] = home.split("/");
+  if (!Object.hasOwn(cluster.terminals, terminal)) return undefined;
+  const { groups, zone_overrides: overrides = {} } = cluster.terminals[terminal];
+  if (Object.hasOwn(overrides, zone)) return overrides[zone];
+  const digits = /[0-9]{0,9}$/.exec(zone)?.[0] ?? "";
+  let hash = 0;
+  for (let index = 0; index < zone.length - digits.length; index++) {
+    hash = (Math.imul(hash, 31) + zone.charCodeAt(index)) | 0;
+  }
+  return groups.at((hash + Number(digits)) % groups.length);
+}
+
+/** @type {(tag: number, ...parts: Buffer[]) => Buffer} */
+function computeHash(tag, ...parts) {
+  return createHash("sha256")
+    .update(Buffer.concat([Buffer.of(tag), ...parts]))
+    .digest();
+}
+
+/**
+ * @param {boolean} condition
+ * @param {string} message
+ * @returns {asserts condition}
+ */
+function checkCondition(condition, message) {
+  if (!condition) throw new Error(message);
+}

@@ -1,0 +1,246 @@
+package dev.fenceline.cli.ledger;
+
+import static dev.fenceline.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.fenceline.cli.CommandResult;
+import dev.fenceline.cli.cluster.LocalCluster;
+import dev.fenceline.client.ledger.LedgerClient;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.evidence.EvidenceFiles;
+import dev.fenceline.protocol.json.Json;
+import dev.fenceline.protocol.wire.CommandState;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.testkit.fixture.Forgery;
+import dev.fenceline.testkit.fixture.SampleBranch;
+import dev.fenceline.testkit.fixture.SigningGroup;
+import dev.fenceline.testkit.fixture.StreamSource;
+import dev.fenceline.transport.NettyNode;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The service as a real process, streaming from replicas whose blocks and lies the test chooses.
+ */
+final class ExternalServiceIT {
+  private static final Principal SHARD = Principal.ofConsumer(0);
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final String ACCOUNT = "T01/quay/account";
+
+  @TempDir Path root;
+  private LocalCluster cluster;
+  private ClusterDirectory directory;
+  private SigningGroup group;
+  private LedgerClient operator;
+  private final List<NettyNode> nodes = new ArrayList<>();
+  private final List<StreamSource> sources = new ArrayList<>();
+
+  @BeforeEach
+  void startCluster() throws IOException, InterruptedException {
+    runCommand(
+            "cluster",
+            "init",
+            "--directory",
+            root,
+            "--groups",
+            1,
+            "--terminals",
+            2,
+            "--coordinators",
+            2,
+            "--base-port",
+            0,
+            "--grant",
+            "1=T02")
+        .getOutput();
+    directory = ClusterDirectory.open(root);
+    cluster = new LocalCluster(directory);
+    group = new SigningGroup(directory, 0);
+    for (Principal replica : directory.getConfig().getPrincipals(Principal.Role.REPLICA)) {
+      nodes.add(new NettyNode(directory, replica));
+      sources.add(
+          nodes.getLast().start(environment -> new StreamSource(environment.scheduler(), group)));
+      nodes.getLast().listen();
+    }
+    cluster.start(List.of(SHARD));
+    operator = new LedgerClient(directory, Principal.OPERATOR, TIMEOUT);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    operator.close();
+    cluster.close();
+    nodes.forEach(NettyNode::close);
+  }
+
+  @Test
+  void appliesEachEffectOnceAcrossSigkill() throws Exception {
+    for (int killCount = 0; killCount < 3; killCount++) {
+      for (int count = 0; count < 200; count++) {
+        commitLine(group, 1);
+        Thread.sleep(1);
+      }
+      cluster.killMember(SHARD);
+      commitLine(group, 1);
+      cluster.start(List.of(SHARD));
+    }
+    awaitDelivery();
+    assertThat(
+            runCommand("external", "read", "--directory", root, ACCOUNT)
+                .parseOutput()
+                .get("balance")
+                .asLong())
+        .isEqualTo(603);
+    assertThat(
+            runCommand("external", "record", "--directory", root, "--group", 0).getOutput().lines())
+        .map(
+            line ->
+                Json.parseValue(line.getBytes(StandardCharsets.UTF_8))
+                    .at("/effects/0/version")
+                    .asLong())
+        .isEqualTo(LongStream.rangeClosed(1, 603).boxed().toList());
+    List<Long> ages = new ArrayList<>();
+    operator
+        .readDeliveries(
+            0, 0, (_, timeMicros) -> ages.add(System.currentTimeMillis() - timeMicros / 1000))
+        .join();
+    assertThat(ages).hasSize(603).allMatch(ageMs -> ageMs >= -1_000 && ageMs < 600_000);
+  }
+
+  @Test
+  void rejectsEachForgeryWithoutAnAlarm() {
+    sources.forEach(source -> source.setPageFilter(_ -> null));
+    commitLine(group, 1);
+    for (Forgery forgery : Forgery.values()) {
+      AtomicInteger pageCount = new AtomicInteger();
+      for (StreamSource source : sources) {
+        source.setPageFilter(
+            _ -> {
+              pageCount.incrementAndGet();
+              return forgery.forgePage(group, 1);
+            });
+      }
+      await().atMost(TIMEOUT).until(() -> pageCount.get() >= 2);
+      assertThat(operator.readStatus(0).join())
+          .as("%s", forgery)
+          .isEqualTo(LedgerStatus.getDefaultInstance());
+    }
+    sources.forEach(source -> source.setPageFilter(page -> page));
+    awaitDelivery();
+    assertThat(runCommand("audit", "--directory", root).getOutput()).startsWith("No conflict");
+  }
+
+  @Test
+  void refusesCommandsWhileTheOperatorMarksTheResourceDown() {
+    runCommand("external", "set-down", "--directory", root, "--reason", "hoist fault", ACCOUNT)
+        .getOutput();
+    DecisionKey refused = commitEffect(group, new Effect.ExternalCommand(ACCOUNT, "move"));
+    awaitDelivery();
+    runCommand("external", "set-up", "--directory", root, ACCOUNT).getOutput();
+    DecisionKey executed = commitEffect(group, new Effect.ExternalCommand(ACCOUNT, "move"));
+    awaitDelivery();
+    try (LedgerClient planner = new LedgerClient(directory, Principal.ofCoordinator(0), TIMEOUT)) {
+      assertThat(planner.readCommandState(ACCOUNT, refused, 1).join().getRefusals(0).getReason())
+          .isEqualTo("hoist fault");
+      assertThat(planner.readCommandState(ACCOUNT, executed, 2).join().getState())
+          .isEqualTo(CommandState.COMMAND_EXECUTED);
+      assertThatThrownBy(planner.setOutage(ACCOUNT, true, "")::join)
+          .hasMessageContaining("has no grant");
+    }
+    for (List<Object> arguments :
+        List.<List<Object>>of(List.of("read", ACCOUNT), List.of("record", "--group=0"))) {
+      assertThat(
+              runCommand(
+                      "external",
+                      arguments.get(0),
+                      arguments.get(1),
+                      "--directory",
+                      root,
+                      "--coordinator",
+                      1)
+                  .errors())
+          .contains("coordinator-1 has no grant");
+    }
+  }
+
+  @Test
+  void stopsAtAForkAndStaysStoppedAfterARestart() throws Exception {
+    commitLine(group, 1);
+    SigningGroup fork = group.createFork(1);
+    commitLine(group, 1);
+    awaitDelivery();
+    commitLine(fork, 1_000);
+    sources.get(5).setGroup(fork);
+    Path evidenceDirectory =
+        directory.getDataDirectory(SHARD).resolve(EvidenceFiles.DIRECTORY_NAME);
+    await().atMost(TIMEOUT).until(() -> !EvidenceFiles.listFiles(evidenceDirectory).isEmpty());
+
+    sources.get(5).setGroup(group);
+    cluster.killMember(SHARD);
+    commitLine(group, 1);
+    cluster.start(List.of(SHARD));
+    await()
+        .during(Duration.ofMillis(500))
+        .atMost(TIMEOUT)
+        .until(() -> operator.readStatus(0).join().getSequence() == 2);
+    assertThat(runCommand("external", "status", "--directory", root).exitCode()).isEqualTo(1);
+    CommandResult audit = runCommand("audit", "--directory", root, "--offline");
+    assertThat(audit.exitCode()).isEqualTo(1);
+    assertThat(audit.output()).contains("sequence=2", "replica-0-0", "replica-0-4");
+  }
+
+  @Test
+  void auditFindsAForkBetweenReplicasWhoseHeadsAreFarApart() throws Exception {
+    cluster.killMember(SHARD);
+    SigningGroup fork = group.createFork(0);
+    commitLine(fork, 1_000);
+    for (int count = 0; count < 300; count++) {
+      commitLine(group, 1);
+    }
+    sources.get(6).setGroup(fork);
+    assertThat(runCommand("audit", "--directory", root).output())
+        .startsWith("ALARM: fork in group=0");
+    Path saved = EvidenceFiles.listFiles(root.resolve(EvidenceFiles.DIRECTORY_NAME)).getFirst();
+    Path copy = Files.move(saved, root.resolve("copy.json"));
+    assertThat(runCommand("audit", "--directory", root, "--offline").exitCode()).isZero();
+    assertThat(runCommand("audit", "--directory", root, "--offline", "--evidence", copy).output())
+        .contains("sequence=1");
+  }
+
+  private void commitLine(SigningGroup target, long amount) {
+    commitEffect(target, new Effect.PostLedgerLine(ACCOUNT, amount, 0, ""));
+  }
+
+  /** Block N gives the account version N, at timestamp N. */
+  private DecisionKey commitEffect(SigningGroup target, Effect effect) {
+    long sequence = target.getHeadSequence() + 1;
+    DecisionKey decision =
+        SampleBranch.createDecision(directory.getConfig(), 0, "decision-" + sequence);
+    SampleBranch branch = new SampleBranch(directory.getConfig(), decision, List.of(effect));
+    target.appendBlock(
+        branch.createVerdict(sequence, sequence), branch.createApplied(0, sequence, sequence));
+    return decision;
+  }
+
+  private void awaitDelivery() {
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> operator.readStatus(0).join().getSequence() == group.getHeadSequence());
+  }
+}

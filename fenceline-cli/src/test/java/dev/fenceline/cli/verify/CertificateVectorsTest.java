@@ -1,0 +1,98 @@
+package dev.fenceline.cli.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.fenceline.cli.CommandResult;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.json.Json;
+import dev.fenceline.testkit.fixture.Forgery;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The published vectors fix the format: a change that breaks them invalidates saved certificates.
+ */
+final class CertificateVectorsTest {
+  private static final Path VECTOR_DIRECTORY = Path.of("../docs/certificate-vectors");
+
+  @TempDir Path root;
+  private JsonNode vectors;
+
+  @BeforeEach
+  void readVectors() throws IOException {
+    vectors = Json.parseValue(Files.readAllBytes(VECTOR_DIRECTORY.resolve("vectors.json")));
+  }
+
+  @Test
+  void acceptsEachValidVector() throws IOException {
+    assertThat(vectors.get("valid").size()).isGreaterThan(4);
+    for (JsonNode certificate : vectors.get("valid")) {
+      assertThat(verifyText(certificate.toString()).getOutput()).startsWith("VALID");
+    }
+  }
+
+  @Test
+  void rejectsEachInvalidVector() throws IOException {
+    assertThat(vectors.get("invalid").size()).isGreaterThan(Forgery.values().length);
+    for (Map.Entry<String, JsonNode> vector : vectors.get("invalid").properties()) {
+      assertThat(verifyText(vector.getValue().toString()).exitCode())
+          .as(vector.getKey())
+          .isEqualTo(1);
+    }
+  }
+
+  @Test
+  void mapsEachZoneToItsGroup() {
+    ClusterConfig config = ClusterDirectory.open(VECTOR_DIRECTORY).getConfig();
+    assertThat(vectors.get("zone_groups").properties())
+        .isNotEmpty()
+        .allMatch(zone -> config.getGroup(zone.getKey()) == zone.getValue().intValue());
+  }
+
+  @Test
+  void checksTheClaimsOfAnEnclosingResponse() throws IOException {
+    ObjectNode response =
+        Json.MAPPER
+            .createObjectNode()
+            .put("outcome", "COMMITTED")
+            .set("certificate", vectors.at("/valid/committed"));
+    assertThat(verifyText(response.toString()).exitCode()).isZero();
+    response.set("certificate", vectors.at("/valid/committed/bytes"));
+    assertThat(verifyText(response.toString()).exitCode()).isZero();
+    assertThat(verifyText(response.put("outcome", "ABORTED").toString()).output())
+        .startsWith("INVALID")
+        .contains("outcome");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "[]",
+        "{",
+        "{\"bytes\": 1}",
+        "{\"bytes\": \"*\"}",
+        "{\"bytes\": \"\"}",
+        "{\"certificate\": \"*\"}"
+      })
+  void reportsAMalformedFileAsInvalid(String text) throws IOException {
+    CommandResult result = verifyText(text);
+    assertThat(result.output()).startsWith("INVALID: ");
+    assertThat(result.exitCode()).isEqualTo(1);
+  }
+
+  private CommandResult verifyText(String text) throws IOException {
+    Path file = Files.writeString(root.resolve("certificate.json"), text);
+    return CommandResult.runCommand("certificate", "verify", "--directory", VECTOR_DIRECTORY, file);
+  }
+}

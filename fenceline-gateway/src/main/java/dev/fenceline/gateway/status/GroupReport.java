@@ -1,0 +1,94 @@
+package dev.fenceline.gateway.status;
+
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.wire.Evidence;
+import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.ReplicaState;
+import dev.fenceline.protocol.wire.ReplicaStatus;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * One poll of one group. Replica reports have no proof, so each figure is the median of the active
+ * replicas' figures, which 2 liars among 5 cannot move outside the honest range.
+ *
+ * @param replicas by index; empty for a replica that did not answer
+ */
+record GroupReport(
+    int group,
+    long timeNanos,
+    List<Optional<ReplicaStatus>> replicas,
+    Optional<LedgerStatus> ledger) {
+  enum Health {
+    HEALTHY,
+    DEGRADED,
+    NO_QUORUM,
+    FORKED
+  }
+
+  List<ReplicaStatus> listActive() {
+    return replicas.stream()
+        .flatMap(Optional::stream)
+        .filter(status -> status.getState() == ReplicaState.ACTIVE)
+        .toList();
+  }
+
+  long computeMedian(ToLongFunction<ReplicaStatus> figure) {
+    return selectMedian(listActive().stream().mapToLong(figure));
+  }
+
+  int getLeaderIndex() {
+    return Quorums.getLeaderIndex(computeMedian(ReplicaStatus::getEpoch));
+  }
+
+  /** Returns the leader's report, or else any active replica's. */
+  ReplicaStatus selectDetails() {
+    return replicas
+        .get(getLeaderIndex())
+        .or(() -> listActive().stream().findFirst())
+        .orElse(ReplicaStatus.getDefaultInstance());
+  }
+
+  Health getHealth(boolean isForked) {
+    int activeCount = listActive().size();
+    if (isForked) {
+      return Health.FORKED;
+    }
+    if (activeCount < Quorums.QUORUM) {
+      return Health.NO_QUORUM;
+    }
+    return activeCount < Quorums.GROUP_SIZE ? Health.DEGRADED : Health.HEALTHY;
+  }
+
+  /** Returns commits a second since {@code previous}, without the replicas that restarted. */
+  long computeCommitRate(GroupReport previous) {
+    LongStream.Builder counts = LongStream.builder();
+    for (int index = 0; index < replicas.size(); index++) {
+      if (replicas.get(index).isPresent() && previous.replicas.get(index).isPresent()) {
+        counts.add(
+            replicas.get(index).orElseThrow().getCommittedDecisionCount()
+                - previous.replicas.get(index).orElseThrow().getCommittedDecisionCount());
+      }
+    }
+    return Math.round(
+        selectMedian(counts.build().filter(count -> count >= 0))
+            * 1e9
+            / (timeNanos - previous.timeNanos));
+  }
+
+  Stream<Evidence> streamEvidence() {
+    return Stream.concat(
+        replicas.stream()
+            .flatMap(Optional::stream)
+            .flatMap(status -> status.getEvidenceList().stream().limit(4)),
+        ledger.filter(LedgerStatus::hasEvidence).map(LedgerStatus::getEvidence).stream());
+  }
+
+  private static long selectMedian(LongStream values) {
+    long[] sorted = values.sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+  }
+}

@@ -1,0 +1,142 @@
+package dev.fenceline.gateway.status;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.evidence.ForkDetector;
+import dev.fenceline.protocol.json.Json;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The body of {@code GET /v1/status}. */
+final class StatusJson {
+  private static final int MAX_LIST_SIZE = 10;
+
+  private StatusJson() {}
+
+  /** {@code previous} is the last poll, or empty. */
+  static ObjectNode formatStatus(
+      ClusterConfig config,
+      List<GroupReport> reports,
+      List<GroupReport> previous,
+      ForkDetector forks) {
+    ObjectNode json =
+        Json.MAPPER
+            .createObjectNode()
+            .put("cluster_id", Digests.formatHex(config.clusterId()))
+            .put("time_ms", System.currentTimeMillis());
+    ArrayNode groups = json.putArray("groups");
+    ArrayNode alarms = json.putArray("alarms");
+    forks.listForks().forEach(fork -> alarms.add(fork.formatAlarm()));
+    for (GroupReport report : reports) {
+      ObjectNode group = formatGroup(report, forks.isForked(report.group()));
+      groups.add(
+          group.put(
+              "commits_per_second",
+              previous.isEmpty() ? null : report.computeCommitRate(previous.get(report.group()))));
+      listAlarms(report).forEach(alarms::add);
+    }
+    json.putArray("hot_resources")
+        .addAll(
+            selectLargest(reports.stream().flatMap(StatusJson::formatHotResources), "hold_count"));
+    json.putArray("waiting_reservations")
+        .addAll(selectLargest(reports.stream().flatMap(StatusJson::formatReservations), "age_ms"));
+    return json;
+  }
+
+  private static ObjectNode formatGroup(GroupReport report, boolean isForked) {
+    long sequence = report.computeMedian(ReplicaStatus::getCommittedSequence);
+    ObjectNode json =
+        Json.MAPPER
+            .createObjectNode()
+            .put("group", report.group())
+            .put("health", report.getHealth(isForked).name())
+            .put("epoch", report.computeMedian(ReplicaStatus::getEpoch))
+            .put("leader_index", report.getLeaderIndex())
+            .put("committed_sequence", sequence)
+            .put("order_latency_p50_ms", report.selectDetails().getOrderLatencyP50Us() / 1000.0)
+            .put("order_latency_p99_ms", report.selectDetails().getOrderLatencyP99Us() / 1000.0)
+            .put(
+                "provisional_entry_count",
+                report.computeMedian(ReplicaStatus::getProvisionalEntryCount))
+            .put("reservation_count", report.computeMedian(ReplicaStatus::getReservationCount))
+            .put(
+                "consumer_lag_blocks",
+                report
+                    .ledger()
+                    .map(status -> Math.max(0, sequence - status.getSequence()))
+                    .orElse(null));
+    ArrayNode states = json.putArray("replica_states");
+    report
+        .replicas()
+        .forEach(
+            replica -> states.add(replica.map(status -> status.getState().name()).orElse("DOWN")));
+    return json;
+  }
+
+  private static List<String> listAlarms(GroupReport report) {
+    List<String> alarms = new ArrayList<>();
+    LedgerStatus ledger = report.ledger().orElse(LedgerStatus.getDefaultInstance());
+    if (ledger.getViolationsCount() > 0) {
+      alarms.add(
+          "the external service skipped effects of group=%d: %s"
+              .formatted(report.group(), ledger.getViolations(0)));
+    }
+    if (!ledger.getStreamError().isEmpty() && !ledger.hasEvidence()) {
+      alarms.add(
+          "delivery of group=%d waits: %s".formatted(report.group(), ledger.getStreamError()));
+    }
+    if (report.computeMedian(ReplicaStatus::getPruningPausedAtSequence) > 0) {
+      alarms.add(
+          "group=%d has paused pruning after a forward clock jump".formatted(report.group()));
+    }
+    return alarms;
+  }
+
+  private static Stream<ObjectNode> formatHotResources(GroupReport report) {
+    return report.selectDetails().getHotResourcesList().stream()
+        .limit(MAX_LIST_SIZE)
+        .map(
+            hot ->
+                Json.MAPPER
+                    .createObjectNode()
+                    .put("group", report.group())
+                    .put("resource", hot.getResource())
+                    .put("hold_count", hot.getProvisionalHoldCount()));
+  }
+
+  private static Stream<ObjectNode> formatReservations(GroupReport report) {
+    return report.selectDetails().getWaitingReservationsList().stream()
+        .limit(MAX_LIST_SIZE)
+        .map(
+            waiting ->
+                formatDecision(waiting.getDecision())
+                    .put("group", report.group())
+                    .put("home_group", waiting.getHomeGroup())
+                    .put("age_ms", waiting.getAgeMs())
+                    .put(
+                        "resource",
+                        waiting.getResourcesCount() == 0 ? "" : waiting.getResources(0)));
+  }
+
+  static ObjectNode formatDecision(DecisionKey decision) {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("home", decision.getHome())
+        .put("date", decision.getDate())
+        .put("name", decision.getName());
+  }
+
+  private static List<ObjectNode> selectLargest(Stream<ObjectNode> rows, String field) {
+    return rows.sorted(
+            Comparator.comparingLong((ObjectNode row) -> row.path(field).asLong()).reversed())
+        .limit(MAX_LIST_SIZE)
+        .toList();
+  }
+}

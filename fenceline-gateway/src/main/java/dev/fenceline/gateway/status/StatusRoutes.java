@@ -1,0 +1,99 @@
+package dev.fenceline.gateway.status;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.gateway.api.RequestJson;
+import dev.fenceline.gateway.http.Request;
+import dev.fenceline.gateway.http.Response;
+import dev.fenceline.gateway.http.Router;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.certificate.CertificateJson;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.json.Json;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** The read-only status page. Its files are public, and its data needs the gateway's token. */
+public final class StatusRoutes implements AutoCloseable {
+  private static final String SECURITY_POLICY =
+      "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'";
+
+  private final FencelineClient client;
+  private final BranchLog branchLog;
+  private final StatusPoller poller;
+
+  public StatusRoutes(
+      ClusterDirectory directory,
+      Principal coordinator,
+      FencelineClient client,
+      BranchLog branchLog) {
+    this.client = client;
+    this.branchLog = branchLog;
+    this.poller = new StatusPoller(directory, coordinator);
+  }
+
+  public void addRoutes(Router router) throws IOException {
+    addFile(router, "/", "index.html", "text/html");
+    addFile(router, "/status", "index.html", "text/html");
+    addFile(router, "/status/style.css", "style.css", "text/css");
+    for (String script : List.of("main.js", "elements.js", "cluster.js", "decision.js")) {
+      addFile(router, "/status/" + script, script, "text/javascript");
+    }
+    router.addRoute("GET", "/v1/status", _ -> readStatus());
+    router.addRoute("GET", "/v1/status/decision", this::readDecision);
+  }
+
+  @Override
+  public void close() {
+    poller.close();
+  }
+
+  private CompletableFuture<Response> readStatus() {
+    return poller
+        .readStatus()
+        .thenApply(
+            status -> {
+              ObjectNode json = Json.MAPPER.createObjectNode().setAll(status);
+              json.putArray("recent_decisions").addAll(branchLog.formatRecentDecisions());
+              return Response.ofJson(200, json);
+            });
+  }
+
+  private CompletableFuture<Response> readDecision(Request request) {
+    DecisionId id = RequestJson.parseDecisionId(request.parseQuery("date"));
+    return client
+        .explainDecision(id)
+        .thenApply(
+            explanation -> {
+              ObjectNode json = Json.MAPPER.createObjectNode();
+              explanation.reasons().forEach(json.putArray("reasons")::add);
+              json.set("runs", branchLog.formatRuns(id));
+              explanation
+                  .outcome()
+                  .ifPresent(
+                      outcome ->
+                          json.set(
+                              "certificate",
+                              CertificateJson.formatCertificate(outcome.certificate())));
+              return Response.ofJson(200, json);
+            });
+  }
+
+  private static void addFile(Router router, String path, String name, String mediaType)
+      throws IOException {
+    try (InputStream input =
+        Objects.requireNonNull(StatusRoutes.class.getResourceAsStream(name), name)) {
+      byte[] content = input.readAllBytes();
+      router.addPublicRoute(
+          path,
+          _ ->
+              CompletableFuture.completedFuture(
+                  Response.ofBytes(200, mediaType + "; charset=utf-8", content)
+                      .withHeader("Content-Security-Policy", SECURITY_POLICY)));
+    }
+  }
+}

@@ -1,0 +1,97 @@
+import { createElement, createTable, getElement, setContent } from "./elements.js";
+
+/**
+ * @typedef {{home: string, date: number, name: string}} DecisionKey
+ * @typedef {{branch_id: string, feasibility: string, failure: string | null, epochs: Record<string, number>}} BranchRun
+ * @typedef {{time_ms: number, cause: string, branches: BranchRun[]}} Run
+ * @typedef {{outcome: string, branch_id?: string, group: number, epoch: number, signers: number[]}} Certificate
+ * @typedef {{reasons: string[], runs: Run[], certificate?: Certificate}} DecisionStatus
+ */
+
+/** @type {Record<string, string>} */
+const CAUSES = {
+  LAUNCHED: "Launched",
+  EPOCH_CHANGED: "Rerun after a leader change",
+  EXPIRED: "Rerun after expiry",
+};
+
+/**
+ * @param {DecisionKey} key
+ * @returns {HTMLElement}
+ */
+export function createDecisionLink(key) {
+  const link = createElement("button", "link", key.name);
+  link.dataset.key = `${key.home}/${key.name}`;
+  link.addEventListener("click", () => {
+    const form = /** @type {HTMLFormElement} */ (getElement("decision-form"));
+    for (const field of /** @type {const} */ (["home", "date", "name"])) {
+      /** @type {HTMLInputElement} */ (form.elements.namedItem(field)).value = String(key[field]);
+    }
+    form.requestSubmit();
+  });
+  return link;
+}
+
+/** @param {DecisionStatus} decision */
+export function renderDecision({ reasons, runs, certificate }) {
+  const summary = certificate
+    ? ` in epoch ${certificate.epoch} of group ${certificate.group}, signed by replicas ${certificate.signers.join(", ")}.`
+    : ".";
+  const branchIds = [
+    ...new Set(runs.flatMap((run) => run.branches.map((branch) => branch.branch_id))),
+  ];
+  /** @type {import("./elements.js").Column<string>[]} */
+  const columns = [
+    { title: "Branch", getContent: (id) => createElement("code", "", id.slice(0, 12)) },
+    ...runs.map((run, runIndex) => ({
+      title: `${CAUSES[run.cause]}, ${new Date(run.time_ms).toLocaleTimeString("en-GB")}`,
+      getContent: (/** @type {string} */ id) => describeRun(runs, runIndex, id),
+    })),
+    { title: "Result", getContent: (id) => describeResult(certificate, id) },
+  ];
+  setContent(
+    "decision",
+    createElement("p", "", createElement("b", "", certificate?.outcome ?? "UNDECIDED"), summary),
+    ...reasons.map((reason) => createElement("p", "muted", reason)),
+    createTable(
+      branchIds,
+      columns,
+      "Branches are listed for recent launches on this gateway, and this is not one.",
+    ),
+  );
+}
+
+/**
+ * @param {Run[]} runs
+ * @param {number} runIndex
+ * @param {string} branchId
+ * @returns {HTMLElement}
+ */
+function describeRun(runs, runIndex, branchId) {
+  const branch = runs[runIndex].branches.find((candidate) => candidate.branch_id === branchId);
+  if (!branch) {
+    return createElement("span", "muted", "–");
+  }
+  const laterBranches = runs.slice(runIndex + 1).flatMap((run) => run.branches);
+  const epochs = Object.entries(branch.epochs).map(([group, epoch]) => {
+    const isFenced = laterBranches.some((later) => later.epochs[group] > epoch);
+    return createElement(
+      "span",
+      isFenced ? "warning" : "",
+      `group ${group} epoch ${epoch}${isFenced ? " (fenced)" : ""}, `,
+    );
+  });
+  return createElement("span", "", ...epochs, branch.failure ?? branch.feasibility.toLowerCase());
+}
+
+/**
+ * @param {Certificate | undefined} certificate
+ * @param {string} branchId
+ * @returns {HTMLElement}
+ */
+function describeResult(certificate, branchId) {
+  if (certificate?.branch_id === branchId) {
+    return createElement("b", "good", "committed");
+  }
+  return createElement("span", "muted", certificate ? "discarded" : "provisional");
+}

@@ -1,0 +1,161 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { chromium } from "playwright-core";
+
+const LAUNCHER = fileURLToPath(new URL("../../../../bin/fenceline", import.meta.url));
+const HOSTILE_NAME = "<img src=x onerror=alert(1)>";
+const directory = mkdtempSync(join(tmpdir(), "fenceline-status-"));
+const browser = await chromium.launch({
+  executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium",
+});
+
+/** @type {(...words: string[]) => string} */
+const runCommand = (...words) =>
+  execFileSync(LAUNCHER, [...words, "--directory", directory], { encoding: "utf8" });
+
+let gatewayUrl = "";
+let token = "";
+
+before(() => {
+  runCommand(..."cluster init --groups 2 --terminals 1 --coordinators 1 --base-port 0".split(" "));
+  runCommand("cluster", "start");
+  const status = JSON.parse(runCommand("cluster", "status", "--json"));
+  gatewayUrl = status.gateway_url;
+  token = readFileSync(status.gateway_token_file, "utf8").trim();
+});
+
+after(async () => {
+  await browser.close();
+  runCommand("cluster", "stop", "--force");
+  rmSync(directory, { recursive: true });
+});
+
+/** @type {(path: string, body: object) => Promise<any>} */
+async function postJson(path, body) {
+  const response = await fetch(gatewayUrl + path, {
+    method: "POST",
+    headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
+    body: JSON.stringify(body),
+  });
+  assert.equal(response.status, 200);
+  return response.json();
+}
+
+/** @type {(context: import("node:test").TestContext, pageToken: string, status?: object) => Promise<import("playwright-core").Page>} */
+async function openPage(context, pageToken, status) {
+  const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
+  /** @type {Error[]} */
+  const errors = [];
+  page.on("pageerror", (error) => errors.push(error));
+  context.after(async () => {
+    await page.close();
+    assert.deepEqual(errors, []);
+  });
+  if (status) {
+    await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
+  }
+  page.setDefaultTimeout(60_000);
+  await page.goto(`${gatewayUrl}/status`);
+  await page.getByLabel("Gateway token").fill(pageToken);
+  await page.getByRole("button", { name: "Show the status" }).click();
+  return page;
+}
+
+test("shows nothing without the right token", async (context) => {
+  const page = await openPage(context, "wrong");
+  await page.getByText("does not accept this token").waitFor();
+  assert.equal(await page.locator("#content").isVisible(), false);
+  assert.equal(await page.getByLabel("Gateway token").isVisible(), true);
+});
+
+test("follows a decision's branches across a leader change", async (context) => {
+  const page = await openPage(context, token);
+  await page.getByText("14 of 14").waitFor();
+  const decision = {
+    home: "T01/quay-1",
+    date: new Date().toISOString().slice(0, 10),
+    name: HOSTILE_NAME,
+  };
+  const branches = ["T01/quay-1/berth-1", "T01/quay-2/berth-1"].map((resource) => ({
+    effects: [{ op: "acquire_lease", resource, start: 0, end: 60, holder: "call-1" }],
+  }));
+  const launch = await postJson("/v1/decisions/launch", { ...decision, branches });
+  await page.getByRole("button", { name: HOSTILE_NAME }).click();
+  await page.locator("#decision").getByText("UNDECIDED", { exact: true }).waitFor();
+
+  /** @type {{group: number, is_leader: boolean, pid: number}[]} */
+  const replicas = JSON.parse(runCommand("cluster", "status", "--json")).replicas;
+  const leader = replicas.find((replica) => replica.group === 0 && replica.is_leader);
+  assert.ok(leader);
+  process.kill(leader.pid, "SIGKILL");
+  await page.getByRole("button", { name: "Group 0: degraded" }).waitFor();
+  await page.getByText("(fenced)").first().waitFor();
+
+  await postJson("/v1/decisions/commit", {
+    ...decision,
+    branch_ids: [launch.branches[1].branch_id],
+  });
+  await page.locator("#decision").getByText("COMMITTED", { exact: true }).waitFor();
+  assert.deepEqual(await page.locator("#decision td:last-child").allTextContents(), [
+    "discarded",
+    "committed",
+  ]);
+  assert.equal(await page.locator("img").count(), 0);
+});
+
+test("fits 200 groups on one screen, and lists the unhealthy ones first", async (context) => {
+  /** @type {Record<number, [string, number]>} */
+  const faults = { 17: ["DEGRADED", 1], 140: ["NO_QUORUM", 3], 188: ["FORKED", 0] };
+  const groups = Array.from({ length: 200 }, (_, group) => ({
+    group,
+    health: faults[group]?.[0] ?? "HEALTHY",
+    epoch: group % 23,
+    leader_index: (group % 23) % 7,
+    replica_states: Array.from({ length: 7 }, (_, index) =>
+      index < (faults[group]?.[1] ?? 0) ? "DOWN" : "ACTIVE",
+    ),
+    committed_sequence: 1_000_000 + group,
+    commits_per_second: 150,
+    order_latency_p50_ms: 4,
+    order_latency_p99_ms: 9 + group / 100,
+    provisional_entry_count: 20_000,
+    reservation_count: 2,
+    consumer_lag_blocks: 5,
+  }));
+  const page = await openPage(context, token, {
+    cluster_id: "0".repeat(32),
+    time_ms: 0,
+    groups,
+    alarms: [`fork in group=188: ${HOSTILE_NAME}`],
+    hot_resources: [{ group: 3, resource: `T02/quay-1/${HOSTILE_NAME}`, hold_count: 500 }],
+    waiting_reservations: [
+      {
+        home: "T42/quay-1",
+        date: 0,
+        name: "call-7",
+        group: 141,
+        home_group: 140,
+        age_ms: 9000,
+        resource: "T42/quay-2/berth-1",
+      },
+    ],
+    recent_decisions: [],
+  });
+  await page.getByText("197 of 200").waitFor();
+  const grid = await page.locator("#group-grid").boundingBox();
+  assert.ok(grid && grid.y + grid.height < 900);
+  const firstColumn = page.locator("#group-table td:first-child");
+  assert.deepEqual((await firstColumn.allTextContents()).slice(0, 4), ["188", "140", "17", "199"]);
+  assert.match(await page.getByRole("alert").innerText(), /fork in group=188: <img/);
+  assert.equal(await page.locator("img").count(), 0);
+  if (process.env.SCREENSHOT_FILE) {
+    await page.screenshot({ path: process.env.SCREENSHOT_FILE, fullPage: true });
+  }
+  await page.getByRole("button", { name: "Group 5:" }).click();
+  assert.equal(await firstColumn.first().innerText(), "5");
+});
