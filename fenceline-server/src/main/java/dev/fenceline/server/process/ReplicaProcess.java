@@ -93,16 +93,17 @@ public final class ReplicaProcess {
     EvidenceStore evidence =
         new EvidenceStore(storage.directory().getEvidencePath(), network.getEnvironment());
     List<Evidence> savedEvidence = evidence.loadEvidence();
-    return network.call(
-        () -> {
-          Node node =
-              factory.createNode(
-                  network.getEnvironment(), storage.log(), storage.store(), evidence);
-          network.start(_ -> node.endpoint);
+    CompletableFuture<Replica> started = new CompletableFuture<>();
+    network.start(
+        environment -> {
+          Node node = factory.createNode(environment, storage.log(), storage.store(), evidence);
+
           node.start.run();
           savedEvidence.forEach(node.replica::addEvidence);
-          return node.replica;
+          started.complete(node.replica);
+          return node.endpoint;
         });
+    return started.join();
   }
 
   private CompletableFuture<ReplicaStatus> requestStatus() {
