@@ -21,6 +21,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -124,7 +125,10 @@ public final class NettyNode implements Scheduler, Network, AutoCloseable {
 
   /** Runs {@code task} on the node's thread, waits for it and returns or rethrows its result. */
   public <T> T call(Callable<T> task) {
-    return eventLoop.submit(task).syncUninterruptibly().getNow();
+    if (!isOnLoop()) {
+      return eventLoop.submit(task).syncUninterruptibly().getNow();
+    }
+    return ImmediateEventExecutor.INSTANCE.submit(task).syncUninterruptibly().getNow();
   }
 
   /** Returns whether the caller is the node's thread, which must never block. */
