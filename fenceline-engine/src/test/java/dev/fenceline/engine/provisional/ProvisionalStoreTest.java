@@ -1,0 +1,133 @@
+package dev.fenceline.engine.provisional;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.wire.HotResource;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ProvisionalStoreTest {
+  private static final long SECOND = 1_000_000_000L;
+  private static final long QUOTA_BYTES = 4 << 20;
+  private static final String BERTH = "T01/quay-1/berth-1";
+
+  private final ProvisionalStore store =
+      new ProvisionalStore(
+          new ClusterConfig(
+              ByteString.EMPTY,
+              "",
+              1,
+              Map.of(),
+              Map.of(),
+              Map.of(
+                  Setting.PROVISIONAL_TTL_MS, 4000L, Setting.PROVISIONAL_QUOTA_BYTES, QUOTA_BYTES)),
+          0,
+          7);
+
+  @Test
+  void findsPartOnlyUnderItsEpochCoordinatorAndDigest() {
+    storeBranch(0, 1);
+    assertThat(findPart(0, 0, 1)).isEqualTo(createPart(1));
+    assertThat(findPart(1, 0, 1)).isNull();
+    assertThat(findPart(0, 1, 1)).isNull();
+    assertThat(store.findPart(0, 0, createBranchId(1), createBranchId(2))).isNull();
+  }
+
+  @Test
+  void fencesAtOnceAndReclaimsLater() {
+    for (int branch = 0; branch < 20_000; branch++) {
+      storeBranch(0, branch);
+    }
+    for (int branch = 0; branch < 20_000; branch++) {
+      assertThat(findPart(0, 0, branch)).isEqualTo(createPart(branch));
+    }
+    long byteCount = store.getByteCount();
+    store.enterEpoch(1);
+    assertThat(findPart(0, 0, 5)).isNull();
+    assertThat(findPart(1, 0, 5)).isNull();
+    assertThat(store.getEntryCount()).isZero();
+    assertThat(store.getFencedEntryCount()).isEqualTo(20_000);
+    assertThat(store.getByteCount()).isEqualTo(byteCount);
+    store.reclaim(0);
+    assertThat(store.getByteCount()).isZero();
+    assertThat(storeBranch(0, 1)).isZero();
+  }
+
+  @Test
+  void expiresEntriesAndTheirHolds() {
+    storeBranch(0, 1);
+    store.reclaim(4 * SECOND);
+    assertThat(findPart(0, 0, 1)).isNotNull();
+    assertThat(storeBranch(1, 2)).isEqualTo(1);
+    store.reclaim(5 * SECOND);
+    assertThat(findPart(0, 0, 1)).isNull();
+    assertThat(storeBranch(1, 3)).isEqualTo(1);
+    store.reclaim(1000 * SECOND);
+    store.reclaim(1000 * SECOND);
+    assertThat(store.getEntryCount()).isZero();
+    assertThat(store.getByteCount()).isZero();
+    assertThat(storeBranch(1, 4)).isZero();
+  }
+
+  @Test
+  void countsNeitherWithdrawnBranchesNorItsOwnEarlierCopyAsRivals() {
+    storeBranch(0, 1);
+    assertThat(storeBranch(0, 1)).isZero();
+    assertThat(storeBranch(1, 2)).isEqualTo(1);
+    store.withdrawBranch(1, createBranchId(1));
+    assertThat(store.getEntryCount()).isEqualTo(2);
+    store.withdrawBranch(0, createBranchId(1));
+    assertThat(findPart(0, 0, 1)).isNull();
+    assertThat(storeBranch(1, 2)).isZero();
+  }
+
+  @Test
+  void refusesOnlyTheCoordinatorThatExceedsItsQuota() throws RefusalException {
+    assertThatThrownBy(
+            () -> {
+              for (int branch = 0; branch < 1_000_000; branch++) {
+                store.checkQuota(0);
+                storeBranch(0, branch);
+              }
+            })
+        .isInstanceOf(RefusalException.class)
+        .hasMessageContaining("provisional_quota_bytes");
+    assertThat(store.getByteCount()).isBetween(QUOTA_BYTES, QUOTA_BYTES * 9 / 8);
+    store.checkQuota(1);
+    assertThat(store.listHotResources(5))
+        .extracting(HotResource::getResource)
+        .containsExactly(BERTH);
+  }
+
+  private int storeBranch(int coordinator, int branch) {
+    return store
+        .storeLaunch(coordinator, List.of(createBranchId(branch)), List.of(createPart(branch)))[0];
+  }
+
+  private byte[] findPart(long epoch, int coordinator, int branch) {
+    return store.findPart(
+        epoch,
+        coordinator,
+        createBranchId(branch),
+        Digests.computeDigest(Digests.Domain.PART, createPart(branch)));
+  }
+
+  private static ByteString createBranchId(int branch) {
+    return Digests.computeDigest(
+        Digests.Domain.BRANCH, ByteString.copyFromUtf8("branch-" + branch));
+  }
+
+  private static byte[] createPart(int branch) {
+    return PartCodec.encodePart(
+        List.of(new Effect.AcquireLease(BERTH, branch, branch + 1L, "call")));
+  }
+}
