@@ -34,6 +34,7 @@ public final class ConsensusNode implements Consensus {
   private EpochState epoch;
   private boolean isStarted;
   private long countedSequence;
+  private long releasedSequence;
 
   public ConsensusNode(Environment environment, WriteAheadLog log, Application application) {
     context = new NodeContext(environment, log, application, this::runStep);
@@ -134,7 +135,10 @@ public final class ConsensusNode implements Consensus {
 
   @Override
   public void releaseBlocksThrough(long sequence) {
-    context.scheduler.execute(() -> context.chain.truncateLog(sequence));
+    if (sequence > releasedSequence) {
+      releasedSequence = sequence;
+      context.scheduler.execute(() -> context.chain.truncateLog(sequence));
+    }
   }
 
   @Override
