@@ -8,6 +8,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Replica {{ $labels.index }} of group {{ $labels.group }} holds conflicting certificates."
+      - alert: FencelineDeliveryFault
+        expr: fenceline_ledger_stopped > 0 or fenceline_ledger_violations_total > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The external service has stopped or skipped effects of group {{ $labels.group }}."
       - alert: FencelineLogDamaged
         expr: fenceline_log_damaged_reads_total > 0
         labels: {severity: warning}

@@ -8,6 +8,7 @@ import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.evidence.EvidenceFiles;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.transport.NettyNode;
+import io.prometheus.metrics.exporter.httpserver.HTTPServer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +22,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /** One running shard of the simulated lease-and-ledger service. */
 public final class LedgerService implements Closeable {
@@ -30,6 +32,7 @@ public final class LedgerService implements Closeable {
   private final ExecutorService snapshotWriter = createExecutor("ledger-snapshot");
   private final Map<Integer, GroupWorker> workers = new TreeMap<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private @Nullable HTTPServer metricsServer;
 
   private LedgerService(ClusterDirectory directory, Principal principal) {
     node = new NettyNode(directory, principal);
@@ -51,6 +54,13 @@ public final class LedgerService implements Closeable {
           environment ->
               new LedgerEndpoint(
                   environment, service.workers, evidenceDirectory, service.recordReader));
+      ClusterConfig.Member member = directory.getConfig().getMember(principal);
+      if (member.metricsPort() != 0) {
+        service.metricsServer =
+            LedgerMetrics.startServer(
+                NettyNode.getListenAddress(member.host(), member.metricsPort()),
+                service::readStatuses);
+      }
       service.node.listen();
       return service;
     } catch (IOException | RuntimeException exception) {
@@ -64,8 +74,7 @@ public final class LedgerService implements Closeable {
     return termination;
   }
 
-  /** Returns each group's status. */
-  public CompletableFuture<Map<Integer, LedgerStatus>> readStatuses() {
+  private CompletableFuture<Map<Integer, LedgerStatus>> readStatuses() {
     Map<Integer, LedgerStatus> statuses = Collections.synchronizedMap(new TreeMap<>());
     CompletableFuture<Map<Integer, LedgerStatus>> result = new CompletableFuture<>();
     workers.forEach(
@@ -84,6 +93,9 @@ public final class LedgerService implements Closeable {
   public synchronized void close() {
     if (recordReader.isShutdown()) {
       return;
+    }
+    if (metricsServer != null) {
+      metricsServer.close();
     }
     node.close();
     workers.values().forEach(worker -> worker.submitTask(GroupLedger::close));

@@ -18,7 +18,7 @@ final class RequestAuthorizer {
       boolean isGranted =
           switch (request.getKindCase()) {
             case CLOCK -> true;
-            case STATUS, RECORD -> isGroupGranted(config, sender, request.getGroup());
+            case STATUS, RECORD -> config.isGrantedGroup(sender, request.getGroup());
             case RESOURCE -> {
               checkLeaseLimit(request.getResource().getLeaseLimit());
               yield isResourceGranted(config, sender, request, request.getResource().getResource());
@@ -42,16 +42,6 @@ final class RequestAuthorizer {
     } catch (IllegalArgumentException exception) {
       throw new RefusalException(exception);
     }
-  }
-
-  private static boolean isGroupGranted(ClusterConfig config, Principal sender, int group) {
-    return sender.role() == Principal.Role.COORDINATOR
-        && config.terminals().entrySet().stream()
-            .filter(
-                terminal ->
-                    terminal.getValue().groups().contains(group)
-                        || terminal.getValue().zoneOverrides().containsValue(group))
-            .allMatch(terminal -> config.isGranted(sender, terminal.getKey()));
   }
 
   private static boolean isResourceGranted(

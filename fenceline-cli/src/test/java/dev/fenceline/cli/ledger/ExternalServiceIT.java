@@ -22,6 +22,8 @@ import dev.fenceline.testkit.fixture.SigningGroup;
 import dev.fenceline.testkit.fixture.StreamSource;
 import dev.fenceline.transport.NettyNode;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -115,6 +117,16 @@ final class ExternalServiceIT {
                     .at("/effects/0/version")
                     .asLong())
         .isEqualTo(LongStream.rangeClosed(1, 603).boxed().toList());
+    URI metrics =
+        URI.create(
+            "http://127.0.0.1:"
+                + directory.getConfig().getMember(SHARD).metricsPort()
+                + "/metrics");
+    try (InputStream input = metrics.toURL().openStream()) {
+      assertThat(input)
+          .asString(StandardCharsets.UTF_8)
+          .contains("fenceline_ledger_effects_total{group=\"0\"} 603");
+    }
     List<Long> ages = new ArrayList<>();
     operator
         .readDeliveries(

@@ -72,6 +72,17 @@ public record ClusterConfig(
         && member.grantedTerminals().contains(terminal);
   }
 
+  /** Returns whether {@code principal} is a coordinator with every terminal that uses a group. */
+  public boolean isGrantedGroup(Principal principal, int group) {
+    return principal.role() == Principal.Role.COORDINATOR
+        && terminals.entrySet().stream()
+            .filter(
+                terminal ->
+                    terminal.getValue().groups().contains(group)
+                        || terminal.getValue().zoneOverrides().containsValue(group))
+            .allMatch(terminal -> isGranted(principal, terminal.getKey()));
+  }
+
   /**
    * Returns the group of a zone ({@code terminal/zone}) or a resource ({@code terminal/zone/name}).
    * Without an override, zones that differ only in a trailing number go to consecutive groups.

@@ -82,13 +82,7 @@ final class StreamService {
               case REPLICA -> reader.group() == group;
               case OPERATOR -> true;
               case CONSUMER -> config.getMember(reader).consumedGroups().contains(group);
-              case COORDINATOR ->
-                  config.terminals().entrySet().stream()
-                      .filter(
-                          terminal ->
-                              terminal.getValue().groups().contains(group)
-                                  || terminal.getValue().zoneOverrides().containsValue(group))
-                      .allMatch(terminal -> config.isGranted(reader, terminal.getKey()));
+              case COORDINATOR -> config.isGrantedGroup(reader, group);
             });
   }
 
