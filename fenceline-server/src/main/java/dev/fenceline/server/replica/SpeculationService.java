@@ -194,6 +194,10 @@ final class SpeculationService {
     private int[] rivalHoldCounts = {};
     private long evaluatedSequence;
     private int clearedCount;
+
+    /** The parts that ran while a reservation on their resources was unsettled. */
+    private int delayedMask;
+
     private boolean areHintsSent;
 
     WaitingLaunch(long launchId, List<byte[]> parts, ReplyBuffer buffer) {
@@ -207,6 +211,7 @@ final class SpeculationService {
     void runParts(StateMachine engine) throws RefusalException {
       for (int index = 0; index < speculations.length; index++) {
         speculations[index] = engine.speculate(connection.getPeer(), parts.get(index));
+        delayedMask |= speculations[index].barrier().isCleared() ? 0 : 1 << index;
       }
       evaluatedSequence = chain.getExecutedSequence();
       clearedCount = 0;
@@ -228,7 +233,23 @@ final class SpeculationService {
           && speculations[clearedCount].barrier().isCleared()) {
         clearedCount++;
       }
-      return clearedCount == speculations.length;
+      if (clearedCount < speculations.length) {
+        return false;
+      }
+      // The awaited reservations include the planner's own last commit, which the hints must see.
+      for (; delayedMask != 0; delayedMask &= delayedMask - 1) {
+        runPart(engine, Integer.numberOfTrailingZeros(delayedMask));
+      }
+      return true;
+    }
+
+    /** Runs a part that {@link #onLaunchBatch} has already found valid. */
+    private void runPart(StateMachine engine, int index) {
+      try {
+        speculations[index] = engine.speculate(connection.getPeer(), parts.get(index));
+      } catch (RefusalException exception) {
+        throw new IllegalStateException("launchId=" + launchId + " was valid at first", exception);
+      }
     }
 
     @Override
