@@ -155,7 +155,7 @@ public final class Replica implements Endpoint {
   @Override
   public void onConnected(Connection connection) {
     Principal peer = connection.getPeer();
-    if (peer.isReplicaOf(self.group())) {
+    if (isOtherMember(peer)) {
       consensus.onPeerConnected(peer.index());
     } else if (peer.role() != Principal.Role.REPLICA) {
       clients.add(connection);
@@ -167,7 +167,7 @@ public final class Replica implements Endpoint {
   public void onDisconnected(Connection connection) {
     clients.remove(connection);
     streamService.onDisconnected(connection);
-    if (connection.getPeer().isReplicaOf(self.group())) {
+    if (isOtherMember(connection.getPeer())) {
       consensus.onPeerDisconnected(connection.getPeer().index());
     }
   }
@@ -175,7 +175,7 @@ public final class Replica implements Endpoint {
   @Override
   public void onFrame(Connection connection, Frame frame) {
     Principal peer = connection.getPeer();
-    boolean isMember = peer.isReplicaOf(self.group()) && !peer.equals(self);
+    boolean isMember = isOtherMember(peer);
     switch (frame.getKindCase()) {
       case CONSENSUS -> {
         if (isMember) {
@@ -212,6 +212,11 @@ public final class Replica implements Endpoint {
         Frame.newBuilder()
             .setStatusReply(status.toBuilder().setRequestId(request.getRequestId()))
             .build());
+  }
+
+  /** A status query on a replica's own host connects with that replica's identity. */
+  private boolean isOtherMember(Principal peer) {
+    return peer.isReplicaOf(self.group()) && !peer.equals(self);
   }
 
   private void sendEpochNotice(Connection connection) {
