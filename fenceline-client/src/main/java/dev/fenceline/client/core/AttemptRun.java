@@ -1,5 +1,6 @@
 package dev.fenceline.client.core;
 
+import dev.fenceline.protocol.config.ClusterConfig;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.protocol.config.Setting;
@@ -73,10 +74,7 @@ final class AttemptRun {
     this.home = context.getLink(liveDecision.homeGroup);
     this.candidates = selection.getCandidates();
     this.ageProof = ageProof;
-    long lifetimeMs =
-        Math.min(
-            context.config.getSetting(Setting.ATTEMPT_LIFETIME_MS),
-            context.config.getSetting(Setting.MAX_ATTEMPT_LIFETIME_MS) * 3 / 4);
+    long lifetimeMs = computeLifetimeMs(context.config);
     this.expiryNanos = context.getNowNanos() + ClientContext.toNanos(lifetimeMs);
     Attempt.Builder attempt =
         Attempt.newBuilder()
@@ -99,6 +97,13 @@ final class AttemptRun {
     }
     this.bytes = attempt.build().toByteString();
     this.id = Digests.computeDigest(Digests.Domain.ATTEMPT, bytes);
+  }
+
+  /** The replicas report clocks that may be {@code clock_tolerance_ms} ahead of the leader's. */
+  private static long computeLifetimeMs(ClusterConfig config) {
+    long capMs = config.getSetting(Setting.MAX_ATTEMPT_LIFETIME_MS);
+    long safeMs = Math.max(capMs - config.getSetting(Setting.CLOCK_TOLERANCE_MS), capMs / 4);
+    return Math.min(config.getSetting(Setting.ATTEMPT_LIFETIME_MS), safeMs);
   }
 
   void start(Owner newOwner) {
