@@ -159,6 +159,7 @@ public final class Replica implements Endpoint {
       consensus.onPeerConnected(peer.index());
     } else if (peer.role() != Principal.Role.REPLICA) {
       clients.add(connection);
+ forkDetector.listForks().forEach(fork -> sendEvidence(connection, fork));
       sendEpochNotice(connection);
     }
   }
@@ -259,6 +260,12 @@ public final class Replica implements Endpoint {
   private void raiseAlarm(Fork fork) {
     LOGGER.error("{}", fork.formatAlarm());
     observer.onEvidence(fork.evidence());
+    clients.forEach(client -> sendEvidence(client, fork));
+  }
+
+  /** A client on one side of a fork sees no conflict by itself, and would go on trusting the group. */
+  private static void sendEvidence(Connection client, Fork fork) {
+    client.send(Frame.newBuilder().setEvidence(fork.evidence()).build());
   }
 
   private final class ConsensusListener implements Application {
