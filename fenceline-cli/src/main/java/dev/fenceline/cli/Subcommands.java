@@ -53,6 +53,8 @@ final class Subcommands {
     classes.add(AuditCommand.class);
 
     // Simulation.
+    classes.add(SimulateCommand.class);
+    classes.add(FaultyReplicaCommand.class);
 
     return List.copyOf(classes);
   }

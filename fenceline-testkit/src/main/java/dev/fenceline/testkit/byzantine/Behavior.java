@@ -1,0 +1,43 @@
+package dev.fenceline.testkit.byzantine;
+
+/** A misbehavior of a replica. */
+public enum Behavior {
+  /** Proposes rival blocks to different followers, and votes for every proposal. */
+  EQUIVOCATE,
+  /** Acknowledges launches that it never ran. */
+  CLAIM_EFFECTS,
+  /** Denies launches that it ran and batches that committed. */
+  HIDE_EFFECTS,
+  /** Withholds certificates, and reports none in a leader change. */
+  HIDE_CERTIFICATES,
+  /** Reports a forged, newer certificate in a leader change. */
+  FORGE_CERTIFICATES,
+  /** Gives clients forged or misplaced certificates, and false evidence. */
+  FALSE_REPLIES,
+  /** Inverts feasibility, and misreports contention, the epoch and the clock. */
+  FALSE_HINTS,
+  /** Answers reads with the initial state. */
+  STALE_READS,
+  /** Gives a recovering peer a false epoch, height, blocks and snapshots. */
+  FALSE_SNAPSHOTS,
+  /** Leaves results out of a consumer's stream, or starves it. */
+  OMIT_RESULTS,
+  /** Changes the ranking in coordinators' attempts. */
+  PICK_WINNER,
+  /** Ignores the batches of coordinator 0. */
+  CENSOR,
+  /** Delays agreement by less than the leader timeout. */
+  SLOW,
+  /** Sends nothing. */
+  SILENT,
+  /** Sends nothing to a changing subset of peers and clients. */
+  SELECTIVE,
+  /** Sends votes for distant epochs and sequences, suspects and handover requests. */
+  FLOOD,
+  /** Repeats old frames. */
+  REPLAY,
+  /** Alters random fields of its frames. */
+  CORRUPT,
+  /** Runs two copies with one key, each connected to a changing part of the cluster. */
+  TWINS
+}

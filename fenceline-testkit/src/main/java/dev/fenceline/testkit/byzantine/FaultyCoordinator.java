@@ -1,0 +1,146 @@
+package dev.fenceline.testkit.byzantine;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.client.ClientEndpoint;
+import dev.fenceline.client.ClientOptions;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.protocol.batch.Batches;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Endpoint;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.Attempt;
+import dev.fenceline.protocol.wire.BranchPart;
+import dev.fenceline.protocol.wire.CommitRequest;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.Launch;
+import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.RequestBatch;
+import dev.fenceline.protocol.wire.ReserveRequest;
+import dev.fenceline.protocol.wire.ResolveRequest;
+import dev.fenceline.protocol.wire.SignedBatch;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The production client behind lies that a compromised coordinator can tell with its own key. */
+public final class FaultyCoordinator {
+  /** A misbehavior of a coordinator. Crashes and races need no wrapper. */
+  public enum Behavior {
+    /** Repeats old launches and batches. */
+    REPLAY,
+    /** Sends each replica different parts for one branch. */
+    SPLIT_PARTS,
+    /** Reserves, and often withholds the commit or the finalization. */
+    STRAND_RESERVATIONS,
+    /** Signs altered copies of its requests, and races its commits with cancellations. */
+    TAMPER_REQUESTS,
+    /** Alters fields of its frames. */
+    CORRUPT_FRAMES
+  }
+
+  private final Interceptor interceptor;
+  private final ClientEndpoint client;
+
+  public FaultyCoordinator(
+      Environment environment, ClientOptions options, Set<Behavior> behaviors) {
+    interceptor =
+        new Interceptor(
+            environment,
+            behaviors.stream().sorted().map(behavior -> createLie(behavior, environment)).toList());
+    client = interceptor.createNode(intercepted -> ClientEndpoint.create(intercepted, options));
+  }
+
+  public FencelineClient getClient() {
+    return client;
+  }
+
+  /** Returns the receiver of the node's network events. */
+  public Endpoint getEndpoint() {
+    return interceptor;
+  }
+
+  private static Lie createLie(Behavior behavior, Environment environment) {
+    return switch (behavior) {
+      case REPLAY -> new DeliveryLies.Replay(environment);
+      case SPLIT_PARTS -> new SplitParts(environment.random());
+      case STRAND_RESERVATIONS -> new StrandReservations();
+      case TAMPER_REQUESTS -> new TamperRequests(environment);
+      case CORRUPT_FRAMES -> new DeliveryLies.Corruption(environment);
+    };
+  }
+
+  private static List<Request> parseRequests(Frame frame) {
+    return Forgeries.parseTrusted(RequestBatch.parser(), frame.getSubmit().getBatch().getBody())
+        .getRequestsList();
+  }
+
+  private record SplitParts(RandomGenerator random) implements Lie {
+    @Override
+    public Frame rewriteOutbound(Connection connection, Frame frame) {
+      Frame.Builder altered = frame.toBuilder();
+      if (frame.hasLaunch() && random.nextBoolean()) {
+        for (Launch.Builder launch : altered.getLaunchBuilder().getLaunchesBuilderList()) {
+          List<BranchPart> rivals = launch.getPartsList();
+          for (BranchPart.Builder part : launch.getPartsBuilderList()) {
+            ByteString rival = Forgeries.selectRandom(rivals, random).getPart();
+            part.setPart(random.nextBoolean() ? rival : Forgeries.flipBit(rival, random));
+          }
+        }
+      } else if (frame.hasSubmit() && random.nextBoolean()) {
+        altered.getSubmitBuilder().clearParts();
+      }
+      return altered.build();
+    }
+  }
+
+  private static final class StrandReservations implements Lie {
+    @Override
+    public @Nullable Frame rewriteOutbound(Connection connection, Frame frame) {
+      // The choice depends on the batch alone, so that a withheld batch stays withheld.
+      boolean isWithheld =
+          frame.hasSubmit()
+              && frame.getSubmit().getBatch().getBody().hashCode() % 3 != 0
+              && parseRequests(frame).stream().noneMatch(Request::hasReserve);
+      return isWithheld ? null : frame;
+    }
+  }
+
+  private record TamperRequests(Environment environment) implements Lie {
+    @Override
+    public Frame rewriteOutbound(Connection connection, Frame frame) {
+      if (frame.hasSubmit() && environment.random().nextBoolean()) {
+        List<Request> requests = parseRequests(frame).stream().map(this::alterRequest).toList();
+        SignedBatch batch =
+            Batches.signBatch(environment.keyring(), connection.getPeer().group(), requests)
+                .batch();
+        connection.send(
+            Frame.newBuilder().setSubmit(frame.getSubmit().toBuilder().setBatch(batch)).build());
+      }
+      return frame;
+    }
+
+    private Request alterRequest(Request request) {
+      RandomGenerator random = environment.random();
+      ByteString attempt =
+          request.hasCommit()
+              ? request.getCommit().getAttempt()
+              : request.getReserve().getAttempt();
+      if (attempt.isEmpty()) {
+        return Forgeries.mutateField(request, random);
+      }
+      ByteString altered =
+          Forgeries.mutateField(Forgeries.parseTrusted(Attempt.parser(), attempt), random)
+              .toByteString();
+      Request.Builder builder = Request.newBuilder();
+      return switch (random.nextInt(6)) {
+        case 0 -> builder.setResolve(ResolveRequest.newBuilder().setAttempt(attempt)).build();
+        case 1 -> builder.setCommit(CommitRequest.newBuilder().setAttempt(attempt)).build();
+        case 2 -> builder.setCommit(request.getCommit().toBuilder().setAttempt(altered)).build();
+        case 3 -> builder.setReserve(ReserveRequest.newBuilder().setAttempt(altered)).build();
+        case 4 -> builder.setReserve(ReserveRequest.newBuilder().setAttempt(attempt)).build();
+        default -> Forgeries.mutateField(request, random);
+      };
+    }
+  }
+}

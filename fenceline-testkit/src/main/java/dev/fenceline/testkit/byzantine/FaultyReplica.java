@@ -1,0 +1,128 @@
+package dev.fenceline.testkit.byzantine;
+
+import dev.fenceline.consensus.WriteAheadLog;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Endpoint;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.server.replica.Replica;
+import dev.fenceline.server.replica.ReplicaObserver;
+import dev.fenceline.server.storage.MemoryStateStore;
+import dev.fenceline.server.storage.StateStore;
+import dev.fenceline.testkit.simulation.world.SimulatedLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An unmodified replica behind lies. It has the replica's key and needs only an {@link
+ * Environment}, so it runs in the simulator and in a real process.
+ */
+public final class FaultyReplica implements Endpoint {
+  private static final long TWIN_SYNC_NANOS = 300_000;
+
+  private final Environment environment;
+  private final FaultyBehavior behavior;
+  private final List<Interceptor> interceptors = new ArrayList<>();
+  private final Replica primary;
+  private final @Nullable Replica twin;
+
+  /** A twin keeps its log and state in memory, so each process starts it without any votes. */
+  public FaultyReplica(
+      Environment environment,
+      WriteAheadLog log,
+      StateStore store,
+      ReplicaObserver observer,
+      FaultyBehavior behavior) {
+    this.environment = environment;
+    this.behavior = behavior;
+    boolean hasTwin = behavior.behaviors().contains(Behavior.TWINS);
+    PeerSubset twinPeers = new PeerSubset(environment);
+    PeerSubset sharedPeers = new PeerSubset(environment);
+    primary =
+        createReplica(
+            log, store, observer, hasTwin ? createRouter(0, twinPeers, sharedPeers) : new Lie() {});
+    if (hasTwin) {
+      SimulatedLog twinLog = new SimulatedLog(() -> TWIN_SYNC_NANOS);
+      twinLog.open(environment.scheduler(), () -> {});
+      StateStore twinStore = new MemoryStateStore(environment.scheduler(), environment.random());
+      twin = createReplica(twinLog, twinStore, observer, createRouter(1, twinPeers, sharedPeers));
+    } else {
+      twin = null;
+    }
+  }
+
+  /** Returns the copy that uses the given log and store. */
+  public Replica getPrimary() {
+    return primary;
+  }
+
+  public void start() {
+    primary.start();
+    if (twin != null) {
+      twin.start();
+    }
+  }
+
+  private Lie createRouter(int side, PeerSubset twinPeers, PeerSubset sharedPeers) {
+    int group = environment.keyring().getPrincipal().group();
+    Predicate<Principal> isOnSide =
+        behavior.colluders().isEmpty()
+            ? peer -> sharedPeers.containsPeer(peer) || twinPeers.containsPeer(peer) == (side == 1)
+            : peer -> peer.index() % 2 == side;
+    return new TwinRouter(
+        side,
+        isOnSide,
+        peer -> peer.isReplicaOf(group) && behavior.colluders().contains(peer.index()));
+  }
+
+  private Replica createReplica(
+      WriteAheadLog log, StateStore store, ReplicaObserver observer, Lie router) {
+    List<Lie> lies = new ArrayList<>(List.of(router));
+    behavior.behaviors().stream().sorted().map(this::createLie).forEach(lies::add);
+    Interceptor interceptor = new Interceptor(environment, lies);
+    interceptors.add(interceptor);
+    return interceptor.createNode(intercepted -> new Replica(intercepted, log, store, observer));
+  }
+
+  private Lie createLie(Behavior kind) {
+    return switch (kind) {
+      case EQUIVOCATE -> new Equivocation(environment);
+      case CLAIM_EFFECTS -> new SpeculationLies.ClaimEffects(environment);
+      case HIDE_EFFECTS -> new SpeculationLies.HideEffects(environment);
+      case HIDE_CERTIFICATES -> new LeaderChangeLies.HideCertificates(environment);
+      case FORGE_CERTIFICATES -> new LeaderChangeLies.ForgeCertificates(environment);
+      case FALSE_REPLIES -> new ReadLies.FalseCertificates(environment);
+      case FALSE_HINTS -> new SpeculationLies.FalseHints(environment);
+      case STALE_READS -> new ReadLies.StaleReads();
+      case FALSE_SNAPSHOTS -> new LeaderChangeLies.FalseSnapshots(environment);
+      case OMIT_RESULTS -> new ReadLies.OmitResults(environment);
+      case PICK_WINNER -> new LeaderLies.PickWinner(environment);
+      case CENSOR -> new LeaderLies.Censorship();
+      case SLOW -> new LeaderLies.Slowness(environment);
+      case SILENT -> new DeliveryLies.Silence();
+      case SELECTIVE -> new DeliveryLies.SelectiveSilence(environment);
+      case FLOOD -> new Flood(environment, behavior.floodVotesPerSecond());
+      case REPLAY -> new DeliveryLies.Replay(environment);
+      case CORRUPT -> new DeliveryLies.Corruption(environment);
+      case TWINS -> new Lie() {};
+    };
+  }
+
+  @Override
+  public void onConnected(Connection connection) {
+    interceptors.forEach(interceptor -> interceptor.onConnected(connection));
+  }
+
+  @Override
+  public void onFrame(Connection connection, Frame frame) {
+    interceptors.forEach(interceptor -> interceptor.onFrame(connection, frame));
+  }
+
+  @Override
+  public void onDisconnected(Connection connection) {
+    interceptors.forEach(interceptor -> interceptor.onDisconnected(connection));
+  }
+}

@@ -1,0 +1,127 @@
+package dev.fenceline.testkit.byzantine;
+
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.batch.Batches;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.AbortRequest;
+import dev.fenceline.protocol.wire.Attempt;
+import dev.fenceline.protocol.wire.Block;
+import dev.fenceline.protocol.wire.BlockData;
+import dev.fenceline.protocol.wire.BlockPayload;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.RequestBatch;
+import dev.fenceline.protocol.wire.SignedBatch;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Abuses of the leader's power over what is ordered, and when. */
+final class LeaderLies {
+  private LeaderLies() {}
+
+  /**
+   * Reverses the ranking of each attempt, or aborts its decision if it has one candidate. It
+   * proposes the altered batches as the leader, and forwards them as a follower.
+   */
+  static final class PickWinner implements Lie {
+    private final Environment environment;
+
+    PickWinner(Environment environment) {
+      this.environment = environment;
+    }
+
+    @Override
+    public Frame rewriteOutbound(Connection connection, Frame frame) {
+      Frame.Builder altered = frame.toBuilder();
+      if (frame.hasSubmit()) {
+        altered.getSubmitBuilder().setBatch(alterBatch(frame.getSubmit().getBatch()));
+      } else if (frame.getConsensus().hasProposal()) {
+        BlockData.Builder data =
+            altered.getConsensusBuilder().getProposalBuilder().getDataBuilder();
+        Block block = Forgeries.parseOrDefault(Block.getDefaultInstance(), data.getBlock());
+        BlockPayload.Builder payload = BlockPayload.newBuilder();
+        Forgeries.parseOrDefault(BlockPayload.getDefaultInstance(), block.getPayload())
+            .getBatchesList()
+            .forEach(batch -> payload.addBatches(alterBatch(batch)));
+        data.setBlock(
+            block.toBuilder().setPayload(payload.build().toByteString()).build().toByteString());
+      }
+      return altered.build();
+    }
+
+    /** Keeps the coordinator's signature, or signs with this replica's key, by the batch's hash. */
+    private SignedBatch alterBatch(SignedBatch signed) {
+      RequestBatch body =
+          Forgeries.parseOrDefault(RequestBatch.getDefaultInstance(), signed.getBody());
+      List<Request> requests =
+          body.getRequestsList().stream().map(PickWinner::alterRequest).toList();
+      if (signed.getBody().hashCode() % 2 == 0) {
+        return Batches.signBatch(environment.keyring(), body.getGroup(), requests).batch();
+      }
+      return signed.toBuilder()
+          .setBody(body.toBuilder().clearRequests().addAllRequests(requests).build().toByteString())
+          .build();
+    }
+
+    private static Request alterRequest(Request request) {
+      if (!request.hasCommit()) {
+        return request;
+      }
+      Attempt attempt =
+          Forgeries.parseOrDefault(Attempt.getDefaultInstance(), request.getCommit().getAttempt());
+      if (attempt.getCandidatesCount() < 2) {
+        return Request.newBuilder()
+            .setAbort(AbortRequest.newBuilder().setDecision(attempt.getDecision()))
+            .build();
+      }
+      Attempt reversed =
+          attempt.toBuilder()
+              .clearCandidates()
+              .addAllCandidates(attempt.getCandidatesList().reversed())
+              .build();
+      return Request.newBuilder()
+          .setCommit(request.getCommit().toBuilder().setAttempt(reversed.toByteString()))
+          .build();
+    }
+  }
+
+  /** Ignores the batches of coordinator 0, and serves everyone else. */
+  static final class Censorship implements Lie {
+    @Override
+    public @Nullable Frame rewriteInbound(Connection connection, Frame frame) {
+      if (!frame.hasSubmit()) {
+        return frame;
+      }
+      RequestBatch body =
+          Forgeries.parseOrDefault(
+              RequestBatch.getDefaultInstance(), frame.getSubmit().getBatch().getBody());
+      return body.getSender() == Principal.ofCoordinator(0).encode() ? null : frame;
+    }
+  }
+
+  /** Delays its agreement messages by less than the leader timeout. */
+  static final class Slowness implements Lie {
+    private final Scheduler scheduler;
+    private final long delayNanos;
+
+    Slowness(Environment environment) {
+      this.scheduler = environment.scheduler();
+      this.delayNanos =
+          TimeUnit.MILLISECONDS.toNanos(environment.config().getSetting(Setting.LEADER_TIMEOUT_MS))
+              / 3;
+    }
+
+    @Override
+    public @Nullable Frame rewriteOutbound(Connection connection, Frame frame) {
+      if (!frame.hasConsensus()) {
+        return frame;
+      }
+      scheduler.schedule(delayNanos, () -> connection.send(frame));
+      return null;
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package dev.fenceline.testkit.simulation;
+
+import dev.fenceline.client.Branch;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.testkit.simulation.invariant.CommittedState;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Draws branches that contend for a few resources, with every kind of effect. */
+final class BranchGenerator {
+  private static final int WINDOW_SECONDS = 10;
+
+  private final Dice dice;
+  private final CommittedState state;
+  private final int groupCount;
+  private final int resourcesPerKind;
+  private final int windowCount;
+  private final int expectationPercent;
+  private int effectCount;
+
+  BranchGenerator(Dice dice, CommittedState state, int groupCount) {
+    this.dice = dice;
+    this.state = state;
+    this.groupCount = groupCount;
+    resourcesPerKind = dice.selectOne(1, 1, 2, 4);
+    windowCount = dice.selectOne(3, 10, 40);
+    expectationPercent = dice.selectOne(0, 3, 15);
+  }
+
+  String drawZone() {
+    return ClusterPlan.getZone(dice.drawIndex(groupCount));
+  }
+
+  String drawResource() {
+    return drawResource(dice.selectOne("berth", "berth", "account", "account", "crane"));
+  }
+
+  private String drawResource(String kind) {
+    return drawZone() + "/" + kind + "-" + dice.drawIndex(resourcesPerKind);
+  }
+
+  List<Branch> drawBranches() {
+    Set<Branch> branches = new LinkedHashSet<>();
+    for (int remaining = dice.selectOne(1, 2, 3, 4); remaining > 0; remaining--) {
+      List<Effect> effects = new ArrayList<>();
+      for (int index = dice.selectOne(1, 2, 2, 3, 4); index > 0; index--) {
+        effects.add(drawEffect(drawResource()));
+      }
+      branches.add(new Branch(effects));
+    }
+    return List.copyOf(branches);
+  }
+
+  /** Returns an effect that is always feasible and conflicts with no lease or ledger line. */
+  Effect createCommand(String resource) {
+    return new Effect.ExternalCommand(resource, "command-" + effectCount++);
+  }
+
+  private Effect drawEffect(String resource) {
+    if (dice.drawPercent(expectationPercent)) {
+      return new Effect.ExpectVersion(
+          resource, state.getLatestVersion(resource) + dice.selectOne(0, 0, 1));
+    }
+    if (resource.contains("berth")) {
+      return drawLeaseEffect(resource);
+    }
+    return resource.contains("account") ? drawLedgerLine(resource) : createCommand(resource);
+  }
+
+  private Effect drawLeaseEffect(String resource) {
+    List<Effect.AcquireLease> leases = state.listLeases(resource);
+    if (!leases.isEmpty() && dice.drawPercent(35)) {
+      Effect.AcquireLease lease = dice.selectItem(leases);
+      return new Effect.ReleaseLease(
+          resource, lease.start(), dice.drawPercent(90) ? lease.holder() : drawHolder());
+    }
+    long start = (long) dice.drawIndex(windowCount) * WINDOW_SECONDS;
+    return dice.drawPercent(5)
+        ? new Effect.ReleaseLease(resource, start, drawHolder())
+        : new Effect.AcquireLease(resource, start, start + dice.selectOne(5, 10, 15), drawHolder());
+  }
+
+  private String drawHolder() {
+    return dice.selectOne("vessel-a", "vessel-b");
+  }
+
+  private Effect drawLedgerLine(String resource) {
+    long amount = dice.drawPercent(1) ? Long.MAX_VALUE - 5 : dice.drawIndex(19) - 10;
+    long minimum = amount > 0 || dice.drawPercent(20) ? Effect.PostLedgerLine.NO_MINIMUM : -10;
+    return new Effect.PostLedgerLine(resource, amount, minimum, "line-" + effectCount++);
+  }
+}

@@ -1,0 +1,169 @@
+package dev.fenceline.testkit.simulation;
+
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.ClientEndpoint;
+import dev.fenceline.client.ClientOptions;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.HistoryPage;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.client.ResourceState;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.runtime.Endpoint;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.testkit.byzantine.FaultyCoordinator;
+import dev.fenceline.testkit.simulation.invariant.ClientMonitor;
+import dev.fenceline.testkit.simulation.invariant.Violations;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A coordinator or the operator, on the production client. It has no disk. */
+public final class ClientNode extends Node {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+
+  private @Nullable FencelineClient client;
+  private ClientOptions options;
+  private int startCount;
+
+  ClientNode(SimulatedCluster cluster, Principal principal) {
+    super(cluster, principal);
+    options =
+        ClientOptions.DEFAULTS
+            .withTimeout(CALL_TIMEOUT)
+            .withEvidenceListener(evidence -> cluster.recordAlarm(principal, evidence));
+    if (isFaulty()) {
+      cluster.getMonitor().getClients().recordFaultyCoordinator(principal.index());
+    }
+  }
+
+  @Override
+  Endpoint createEndpoint(Environment environment) {
+    startCount++;
+    if (isFaulty()) {
+      FaultyCoordinator faulty =
+          new FaultyCoordinator(environment, options, cluster.getPlan().faultyCoordinator());
+      client = faulty.getClient();
+      return faulty.getEndpoint();
+    }
+    ClientEndpoint endpoint = ClientEndpoint.create(environment, options);
+    client = endpoint;
+    return endpoint;
+  }
+
+  public boolean isFaulty() {
+    return getPrincipal().role() == Principal.Role.COORDINATOR
+        && cluster.getPlan().isFaultyCoordinator(getPrincipal().index());
+  }
+
+  public FencelineClient getClient() {
+    return Objects.requireNonNull(client);
+  }
+
+  /** Returns a number that identifies the current process among all clients. */
+  int getClientId() {
+    return startCount * cluster.getPlan().coordinatorCount() + getPrincipal().index();
+  }
+
+  /** Restarts the client with changed options. */
+  void changeOptions(Function<ClientOptions, ClientOptions> change) {
+    options = change.apply(options);
+    kill();
+    start();
+  }
+
+  /** Launches branches, and returns a decision whose calls the monitor checks. */
+  public MonitoredDecision launch(DecisionId id, List<Branch> branches) {
+    return new MonitoredDecision(this, id, branches);
+  }
+
+  /** Reads a resource, and checks the answer. */
+  public CompletableFuture<ResourceState> readResource(String resource) {
+    ClientMonitor monitor = cluster.getMonitor().getClients();
+    ClientMonitor.Start start = monitor.recordStart();
+    return checkResult(
+        getClient().readResource(resource), read -> monitor.checkResourceRead(start, read));
+  }
+
+  /** Reads a resource's history from its first version, and checks the answer. */
+  public CompletableFuture<HistoryPage> readHistory(String resource, int limit) {
+    ClientMonitor monitor = cluster.getMonitor().getClients();
+    ClientMonitor.Start start = monitor.recordStart();
+    return checkResult(
+        getClient().readHistory(resource, 1, limit),
+        page -> monitor.checkHistoryRead(start, page, mayPrune()));
+  }
+
+  /** Looks up a decision, and checks the answer. */
+  public CompletableFuture<Optional<Outcome.Certified>> readOutcome(DecisionId id) {
+    ClientMonitor monitor = cluster.getMonitor().getClients();
+    ClientMonitor.Start start = monitor.recordStart();
+    return checkResult(
+        getClient().readOutcome(id),
+        outcome ->
+            outcome.ifPresentOrElse(
+                this::checkOutcome, () -> monitor.checkUndecided(start, id.toKey())));
+  }
+
+  void checkOutcome(Outcome outcome) {
+    cluster
+        .getTrace()
+        .recordEvent(
+            () ->
+                "%s receives %s for %s"
+                    .formatted(
+                        getPrincipal(),
+                        outcome instanceof Outcome.Unknown
+                            ? outcome
+                            : outcome.getClass().getSimpleName(),
+                        outcome.decision().name()));
+    cluster.getMonitor().getClients().checkOutcome(getClientId(), outcome);
+  }
+
+  boolean mayPrune() {
+    return cluster.getPlan().settings().containsKey(Setting.RETENTION_SECONDS);
+  }
+
+  /** Passes a call's result to {@code check}. A failure must be one that an honest call can get. */
+  <T> CompletableFuture<T> checkResult(CompletableFuture<T> call, Consumer<T> check) {
+    return call.whenComplete(
+        (result, failure) -> {
+          try {
+            if (failure == null) {
+              check.accept(result);
+            } else {
+              checkFailure(
+                  failure instanceof java.util.concurrent.CompletionException
+                      ? Objects.requireNonNull(failure.getCause())
+                      : failure);
+            }
+          } catch (RuntimeException exception) {
+            cluster.getMonitor().getViolations().reportException(exception);
+          }
+        });
+  }
+
+  private void checkFailure(Throwable failure) {
+    cluster.getTrace().recordEvent(() -> getPrincipal() + " receives " + failure);
+    Violations violations = cluster.getMonitor().getViolations();
+    if (failure instanceof FencelineException refusal) {
+      violations.check(
+          refusal.isRetryable()
+              || isFaulty()
+              || (refusal.getCode() == FencelineException.Code.DATE_OUT_OF_RETENTION && mayPrune()),
+          Violations.Invariant.CLIENT_OUTCOME,
+          "a valid call of %s failed with %s",
+          getPrincipal(),
+          refusal);
+    } else {
+      violations.reportException(failure);
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package dev.fenceline.testkit.simulation;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.testkit.byzantine.FaultyBehavior;
+import dev.fenceline.testkit.byzantine.FaultyCoordinator;
+import dev.fenceline.testkit.simulation.world.NetworkProfile;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * The fixed properties of one simulated cluster. Zone {@code T01/z-G} is in group G.
+ *
+ * @param faultyCoordinator the behaviors of the last coordinator; empty if it is honest
+ * @param maxSyncNanos the upper bound of a log sync's usual duration
+ */
+public record ClusterPlan(
+    int groupCount,
+    int coordinatorCount,
+    Map<Setting, Long> settings,
+    NetworkProfile network,
+    long maxSyncNanos,
+    Map<Principal, FaultyBehavior> liars,
+    Set<FaultyCoordinator.Behavior> faultyCoordinator) {
+  public static final String TERMINAL = "T01";
+
+  /** Returns a plan with default settings and no liars. */
+  public static ClusterPlan createDefault(int groupCount) {
+    return new ClusterPlan(
+        groupCount, 3, Map.of(), NetworkProfile.DEFAULT, 500_000, Map.of(), Set.of());
+  }
+
+  public ClusterPlan withSetting(Setting setting, long value) {
+    Map<Setting, Long> changed = new TreeMap<>(settings);
+    changed.put(setting, value);
+    return new ClusterPlan(
+        groupCount, coordinatorCount, changed, network, maxSyncNanos, liars, faultyCoordinator);
+  }
+
+  public ClusterPlan withLiar(Principal replica, FaultyBehavior behavior) {
+    Map<Principal, FaultyBehavior> changed = new LinkedHashMap<>(liars);
+    changed.put(replica, behavior);
+    return new ClusterPlan(
+        groupCount, coordinatorCount, settings, network, maxSyncNanos, changed, faultyCoordinator);
+  }
+
+  public static String getZone(int group) {
+    return TERMINAL + "/z-" + group;
+  }
+
+  public boolean isFaultyCoordinator(int index) {
+    return !faultyCoordinator.isEmpty() && index == coordinatorCount - 1;
+  }
+
+  ClusterConfig createConfig() {
+    List<Integer> groups = IntStream.range(0, groupCount).boxed().toList();
+    Map<Principal, ClusterConfig.Member> members = new LinkedHashMap<>();
+    Map<String, Integer> zones = new HashMap<>();
+    for (int group : groups) {
+      zones.put("z-" + group, group);
+      for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
+        members.put(Principal.ofReplica(group, index), createMember(Set.of(), List.of()));
+      }
+    }
+    for (int index = 0; index < coordinatorCount; index++) {
+      members.put(Principal.ofCoordinator(index), createMember(Set.of(TERMINAL), List.of()));
+    }
+    members.put(Principal.ofConsumer(0), createMember(Set.of(), groups));
+    members.put(Principal.OPERATOR, createMember(Set.of(), List.of()));
+    settings.forEach(Setting::checkValue);
+    return new ClusterConfig(
+        ByteString.copyFromUtf8("simulated-system"),
+        "",
+        groupCount,
+        members,
+        Map.of(TERMINAL, new ClusterConfig.Terminal(groups, zones)),
+        settings);
+  }
+
+  private static ClusterConfig.Member createMember(Set<String> terminals, List<Integer> groups) {
+    return new ClusterConfig.Member(ByteString.EMPTY, "simulated", 0, 0, terminals, groups);
+  }
+}

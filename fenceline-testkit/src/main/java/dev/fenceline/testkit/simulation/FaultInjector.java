@@ -1,0 +1,191 @@
+package dev.fenceline.testkit.simulation;
+
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.server.storage.MemoryStateStore;
+import dev.fenceline.testkit.simulation.world.SimulatedLog;
+import dev.fenceline.testkit.simulation.world.SimulatedNetwork;
+import dev.fenceline.testkit.simulation.world.SimulatedProcess;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Applies one fault to a cluster, and keeps each group within 2 lying or forgetful members. */
+final class FaultInjector {
+  private static final long HOUR_MS = 3_600_000;
+
+  private final SimulatedCluster cluster;
+  private final SimulatedNetwork network;
+  private final Dice dice;
+  private final List<Principal> principals;
+
+  FaultInjector(SimulatedCluster cluster, Dice dice) {
+    this.cluster = cluster;
+    this.dice = dice;
+    network = cluster.getNetwork();
+    principals = List.copyOf(cluster.getConfig().members().keySet());
+  }
+
+  /**
+   * Returns the action that ends the fault, or null if it does not apply now.
+   *
+   * @param client the coordinator to prefer for {@link Fault#CLIENT_CRASH}
+   */
+  @Nullable Runnable injectFault(Fault fault, ReplicaNode victim, @Nullable Principal client) {
+    if (!victim.isRunning()) {
+      return null;
+    }
+    List<Principal> target = List.of(victim.getPrincipal());
+    List<ReplicaNode> members = cluster.listReplicas(victim.getPrincipal().group());
+    return switch (fault) {
+      case KILL -> stopNodes(List.of(victim), Node::kill);
+      case POWER_LOSS -> stopNodes(List.of(victim), Node::cutPower);
+      case GROUP_POWER_LOSS ->
+          stopNodes(dice.selectItems(members, dice.selectOne(3, 5, 7, 7)), Node::cutPower);
+      case PAUSE -> pauseProcess(victim.getProcess());
+      case ISOLATION -> blockLinks(target, principals);
+      case PARTITION -> partitionRandomly();
+      case PARTIAL_PARTITION -> partitionPartially(victim, members);
+      case SLOW_LINKS ->
+          network.delayLinks(drawPrincipals(), drawPrincipals(), dice.drawNanos(5, 500));
+      case SOCKET_RESET -> resetSockets(target);
+      case FRAME_LOSS -> loseFrames();
+      case CLOCK_JUMP -> jumpClocks(List.of(victim));
+      case GROUP_CLOCK_JUMP -> jumpClocks(members);
+      case SLOW_DISK -> slowDisks(dice.selectItems(members, dice.selectOne(1, 3, 7)));
+      case NEARLY_FULL_DISK -> markNearlyFull(dice.selectItems(members, dice.selectOne(1, 3, 7)));
+      case FULL_DISK -> fillDisk(victim);
+      case CORRUPT_LOG -> mayForgetVotes(victim) ? corruptLog(victim) : null;
+      case WIPED_DISK ->
+          mayForgetVotes(victim) ? stopNodes(List.of(victim), ReplicaNode::wipeDisk) : null;
+      case ROLLED_BACK_DISK -> rollBackDiskLater(victim);
+      case HANDOVER -> startHandover(cluster.getLeader(victim.getPrincipal().group()));
+      case CLIENT_CRASH -> crashClient(client);
+    };
+  }
+
+  private boolean mayForgetVotes(ReplicaNode victim) {
+    return cluster.listReplicas(victim.getPrincipal().group()).stream()
+            .filter(member -> member.isFaulty() || member.equals(victim))
+            .count()
+        <= 2;
+  }
+
+  private List<Principal> drawPrincipals() {
+    return dice.selectItems(principals, 1 + dice.drawIndex(principals.size()));
+  }
+
+  private static <T extends Node> Runnable stopNodes(List<T> nodes, Consumer<T> stop) {
+    nodes.forEach(stop);
+    return () -> nodes.forEach(Node::start);
+  }
+
+  private static Runnable pauseProcess(SimulatedProcess process) {
+    process.pause();
+    return process::resume;
+  }
+
+  private Runnable blockLinks(List<Principal> first, List<Principal> second) {
+    cluster.getTrace().recordEvent(() -> "  between " + first + " and " + second);
+    return switch (dice.drawIndex(4)) {
+      case 0 -> network.blockLinks(first, second);
+      case 1 -> network.blockLinks(second, first);
+      default -> network.partitionHosts(first, second);
+    };
+  }
+
+  private Runnable partitionRandomly() {
+    List<Principal> side = drawPrincipals();
+    return blockLinks(
+        side, principals.stream().filter(principal -> !side.contains(principal)).toList());
+  }
+
+  private Runnable partitionPartially(ReplicaNode victim, List<ReplicaNode> members) {
+    List<Principal> group = members.stream().map(Node::getPrincipal).toList();
+    return dice.drawPercent(70)
+        ? blockLinks(List.of(victim.getPrincipal()), dice.selectItems(group, 2 + dice.drawIndex(5)))
+        : blockLinks(
+            group, principals.stream().filter(principal -> !group.contains(principal)).toList());
+  }
+
+  private Runnable resetSockets(List<Principal> target) {
+    network.resetSockets(dice.drawPercent(70) ? target : principals, drawPrincipals());
+    return () -> {};
+  }
+
+  private Runnable loseFrames() {
+    int percent = dice.selectOne(2, 10, 40);
+    SimulatedNetwork.FrameFilter filter = (_, _, _) -> !dice.drawPercent(percent);
+    network.addFilter(filter);
+    return () -> network.removeFilter(filter);
+  }
+
+  private Runnable jumpClocks(List<ReplicaNode> nodes) {
+    long jumpMs = dice.selectOne(1_500L, 10_000L, HOUR_MS, 48 * HOUR_MS) * dice.selectOne(1, -1);
+    cluster.getTrace().recordEvent(() -> "  by " + jumpMs + " ms");
+    nodes.forEach(node -> node.getHost().moveClock(jumpMs));
+    return () -> nodes.forEach(node -> node.getHost().moveClock(-jumpMs));
+  }
+
+  private Runnable slowDisks(List<ReplicaNode> nodes) {
+    long nanos = dice.drawNanos(5, 500);
+    nodes.forEach(node -> node.addSyncDelay(nanos));
+    return () -> nodes.forEach(node -> node.addSyncDelay(-nanos));
+  }
+
+  private static Runnable markNearlyFull(List<ReplicaNode> nodes) {
+    List<MemoryStateStore> stores =
+        nodes.stream().filter(Node::isRunning).map(ReplicaNode::getStore).toList();
+    stores.forEach(store -> store.setNearlyFull(true));
+    return () -> stores.forEach(store -> store.setNearlyFull(false));
+  }
+
+  private static Runnable fillDisk(ReplicaNode victim) {
+    SimulatedLog log = victim.getLog();
+    log.setFull(true);
+    return () -> {
+      log.setFull(false);
+      victim.start();
+    };
+  }
+
+  private static Runnable corruptLog(ReplicaNode victim) {
+    victim.corruptLog();
+    return () -> {
+      victim.kill();
+      victim.start();
+    };
+  }
+
+  private Runnable rollBackDiskLater(ReplicaNode victim) {
+    ReplicaNode.DiskImage image = victim.copyDisk();
+    return () -> {
+      if (victim.isRunning() && mayForgetVotes(victim)) {
+        cluster
+            .getTrace()
+            .recordEvent(() -> "the disk of " + victim.getPrincipal() + " is rolled back");
+        victim.rollBackDisk(image);
+        victim.start();
+      }
+    };
+  }
+
+  private static @Nullable Runnable startHandover(ReplicaNode leader) {
+    if (!leader.isRunning()) {
+      return null;
+    }
+    leader.getProcess().execute(leader.getReplica()::startHandover);
+    return () -> {};
+  }
+
+  private Runnable crashClient(@Nullable Principal client) {
+    Node node =
+        client != null && client.role() == Principal.Role.COORDINATOR
+            ? cluster.getCoordinator(client.index())
+            : dice.selectOne(
+                cluster.getConsumer(), cluster.getCoordinator(0), cluster.getCoordinator(1));
+    if (node.isRunning() && dice.drawPercent(25)) {
+      return pauseProcess(node.getProcess());
+    }
+    return stopNodes(List.of(node), dice.drawPercent(50) ? Node::kill : Node::cutPower);
+  }
+}

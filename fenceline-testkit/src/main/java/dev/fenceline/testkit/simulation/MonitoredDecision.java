@@ -1,0 +1,57 @@
+package dev.fenceline.testkit.simulation;
+
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.Decision;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.testkit.simulation.invariant.ClientMonitor;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A launched decision whose calls and results the monitor checks. */
+public final class MonitoredDecision {
+  private final ClientNode coordinator;
+  private final ClientMonitor monitor;
+  private final Decision decision;
+  private final List<Branch> branches;
+  private final ClientMonitor.Start launchStart;
+
+  MonitoredDecision(ClientNode coordinator, DecisionId id, List<Branch> branches) {
+    this.coordinator = coordinator;
+    this.branches = branches;
+    monitor = coordinator.cluster.getMonitor().getClients();
+    launchStart = monitor.recordStart();
+    coordinator
+        .cluster
+        .getTrace()
+        .recordEvent(() -> coordinator.getPrincipal() + " launches " + id + " " + branches);
+    decision = coordinator.getClient().launch(id, branches);
+  }
+
+  public Decision getDecision() {
+    return decision;
+  }
+
+  /** Commits the first feasible branch in launch order. */
+  public CompletableFuture<Outcome> commit(Duration timeout) {
+    coordinator
+        .cluster
+        .getTrace()
+        .recordEvent(() -> coordinator.getPrincipal() + " chooses " + decision.getId().name());
+    monitor.recordChoice(
+        new ClientMonitor.Choice(
+            decision.getId().toKey(),
+            coordinator.getPrincipal().index(),
+            coordinator.getClientId(),
+            branches,
+            launchStart,
+            monitor.recordStart()));
+    return coordinator.checkResult(
+        decision.commit(decision.getBranchIds(), timeout), coordinator::checkOutcome);
+  }
+
+  public CompletableFuture<Outcome> abort() {
+    return coordinator.checkResult(decision.abort(), coordinator::checkOutcome);
+  }
+}

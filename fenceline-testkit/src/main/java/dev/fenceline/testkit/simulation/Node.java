@@ -1,0 +1,71 @@
+package dev.fenceline.testkit.simulation;
+
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.runtime.Endpoint;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.testkit.simulation.world.Host;
+import dev.fenceline.testkit.simulation.world.SimulatedProcess;
+import java.util.Objects;
+
+/** One principal of a simulated cluster, across the restarts of its process. */
+public abstract class Node {
+  final SimulatedCluster cluster;
+  private final Principal principal;
+
+  Node(SimulatedCluster cluster, Principal principal) {
+    this.cluster = cluster;
+    this.principal = principal;
+  }
+
+  /** Creates the node's logic in a new process, and returns the receiver of its network events. */
+  abstract Endpoint createEndpoint(Environment environment);
+
+  public final Principal getPrincipal() {
+    return principal;
+  }
+
+  public final Host getHost() {
+    return cluster.getNetwork().getHost(principal);
+  }
+
+  public final boolean isRunning() {
+    return getHost().getProcess() != null;
+  }
+
+  /** Throws {@link NullPointerException} if the node is not running. */
+  public final SimulatedProcess getProcess() {
+    return Objects.requireNonNull(getHost().getProcess(), () -> principal + " is not running");
+  }
+
+  /** Starts a process, unless one is running. */
+  public final void start() {
+    if (!isRunning()) {
+      cluster.getTrace().recordEvent(() -> principal + " starts");
+      SimulatedProcess process = cluster.getNetwork().startProcess(principal);
+      process.setEndpoint(
+          createEndpoint(
+              new Environment(
+                  cluster.getConfig(),
+                  cluster.createKeyring(principal),
+                  process,
+                  process,
+                  cluster.splitRandom())));
+    }
+  }
+
+  /** Ends the process as SIGKILL does: its sockets close, and its writes reach the disk. */
+  public final void kill() {
+    if (isRunning()) {
+      cluster.getTrace().recordEvent(() -> principal + " is killed");
+      getProcess().crash(true);
+    }
+  }
+
+  /** Ends the process without closing its sockets, and drops unsynced writes. */
+  public void cutPower() {
+    if (isRunning()) {
+      cluster.getTrace().recordEvent(() -> principal + " loses power");
+      getProcess().crash(false);
+    }
+  }
+}

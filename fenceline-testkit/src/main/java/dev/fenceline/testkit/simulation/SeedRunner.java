@@ -1,0 +1,70 @@
+package dev.fenceline.testkit.simulation;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+
+/** Runs a range of seeds on several threads, and sums their reports. */
+public final class SeedRunner {
+  /** The totals of a range. {@code failures} are in seed order. */
+  public record Summary(
+      long seedCount, List<Simulation.Report> failures, Map<String, Long> counts) {}
+
+  private final long firstSeed;
+  private final long seedCount;
+  private final int maxFailureCount;
+  private final Consumer<Simulation.Report> listener;
+  private final List<Simulation.Report> failures = new ArrayList<>();
+  private final Map<String, Long> counts = new TreeMap<>();
+  private long startedCount;
+
+  /**
+   * Starts no more seeds after {@code maxFailureCount} failures. {@code listener} runs under a
+   * lock.
+   */
+  public SeedRunner(
+      long firstSeed, long seedCount, int maxFailureCount, Consumer<Simulation.Report> listener) {
+    this.firstSeed = firstSeed;
+    this.seedCount = seedCount;
+    this.maxFailureCount = maxFailureCount;
+    this.listener = listener;
+  }
+
+  public Summary runSeeds(int threadCount) throws InterruptedException, ExecutionException {
+    try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+      for (Future<Object> worker :
+          executor.invokeAll(
+              Collections.nCopies(threadCount, Executors.callable(this::runWorker)))) {
+        worker.get();
+      }
+    }
+    failures.sort(Comparator.comparingLong(Simulation.Report::seed));
+    return new Summary(startedCount, failures, counts);
+  }
+
+  private void runWorker() {
+    for (long index = takeIndex(); index >= 0; index = takeIndex()) {
+      addReport(Simulation.runSeed(firstSeed + index, null));
+    }
+  }
+
+  private synchronized long takeIndex() {
+    return startedCount < seedCount && failures.size() < maxFailureCount ? startedCount++ : -1;
+  }
+
+  private synchronized void addReport(Simulation.Report report) {
+    report.counts().forEach((name, count) -> counts.merge(name, count, Long::sum));
+    if (report.violation() != null) {
+      failures.add(report);
+    }
+    listener.accept(report);
+  }
+}

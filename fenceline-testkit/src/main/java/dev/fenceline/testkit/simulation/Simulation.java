@@ -1,0 +1,102 @@
+package dev.fenceline.testkit.simulation;
+
+import dev.fenceline.testkit.simulation.invariant.CommittedState;
+import dev.fenceline.testkit.simulation.invariant.ViolationException;
+import dev.fenceline.testkit.simulation.invariant.Violations;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One seed: a cluster under a workload and faults, then the repair and a demand for progress. */
+public final class Simulation {
+  /** The simulated time that each step of the recovery may take. Liars keep lying meanwhile. */
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
+
+  /**
+   * The result of one seed.
+   *
+   * @param fingerprint a hash of every event; two runs of one seed and one build have the same
+   * @param counts how often the run reached each notable event
+   */
+  public record Report(
+      long seed,
+      @Nullable ViolationException violation,
+      long fingerprint,
+      Map<String, Long> counts) {}
+
+  private final SimulatedCluster cluster;
+  private final Dice dice;
+  private final Workload workload;
+  private final FaultSchedule faults;
+
+  private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
+    SplittableRandom random = new SplittableRandom(seed);
+    dice = new Dice(random.split());
+    ClusterPlan plan = PlanGenerator.drawPlan(dice);
+    cluster = new SimulatedCluster(plan, random.nextLong(), traceOutput);
+    cluster.getTrace().recordEvent(plan::toString);
+    workload = new Workload(cluster, new Dice(random.split()));
+    faults = new FaultSchedule(cluster, new Dice(random.split()));
+  }
+
+  /** Runs one seed on the calling thread. {@code traceOutput} receives a line for each event. */
+  public static Report runSeed(long seed, @Nullable Consumer<String> traceOutput) {
+    Simulation simulation = new Simulation(seed, traceOutput);
+    Violations violations = simulation.cluster.getMonitor().getViolations();
+    try {
+      simulation.runPhases();
+    } catch (RuntimeException exception) {
+      violations.reportException(exception);
+    }
+    return new Report(
+        seed,
+        violations.getFirst(),
+        simulation.cluster.getTrace().getFingerprint(),
+        simulation.countEvents());
+  }
+
+  private void runPhases() {
+    long durationNanos = dice.selectOne(1, 2, 4) * 1_000_000_000L;
+    workload.scheduleOperations(durationNanos);
+    faults.scheduleFaults(durationNanos);
+    cluster.runFor(Duration.ofNanos(durationNanos));
+    faults.repairFaults();
+    workload.startFinalDecisions();
+    cluster.runUntilClear(PROGRESS_TIMEOUT, workload::findPendingDecision);
+    cluster.runUntilClear(PROGRESS_TIMEOUT, cluster::findUnsettledNode);
+    cluster.getMonitor().checkFinalState();
+  }
+
+  private Map<String, Long> countEvents() {
+    CommittedState state = cluster.getMonitor().getState();
+    Map<String, Long> counts = new TreeMap<>();
+    counts.put("events", cluster.getQueue().getExecutedCount());
+    counts.put("simulated_ms", cluster.getQueue().getNowNanos() / 1_000_000);
+    counts.put("blocks", state.getBlockCount());
+    counts.put("epochs_with_commits", state.getEpochCount());
+    counts.put("reads", (long) workload.getCompletedReadCount());
+    counts.put("snapshots_installed", (long) cluster.getMonitor().getSnapshotCount());
+    state.listOutcomes().forEach(outcome -> addCount(counts, "outcome", outcome.getKind(), 1));
+    state.getReleaseCounts().forEach((reason, count) -> addCount(counts, "release", reason, count));
+    faults.getFaultCounts().forEach((fault, count) -> addCount(counts, "fault", fault, count));
+    cluster
+        .getPlan()
+        .liars()
+        .values()
+        .forEach(liar -> liar.behaviors().forEach(kind -> addCount(counts, "liar", kind, 1)));
+    cluster
+        .getPlan()
+        .faultyCoordinator()
+        .forEach(kind -> addCount(counts, "faulty_coordinator", kind, 1));
+    return counts;
+  }
+
+  private static void addCount(
+      Map<String, Long> counts, String category, Enum<?> kind, long count) {
+    counts.merge(category + "." + kind.name().toLowerCase(Locale.ROOT), count, Long::sum);
+  }
+}

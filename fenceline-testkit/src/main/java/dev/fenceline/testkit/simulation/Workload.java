@@ -1,0 +1,256 @@
+package dev.fenceline.testkit.simulation;
+
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.ClientOptions;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.testkit.simulation.world.SimulatedProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Random planners: commits, races, retries, aborts, abandoned decisions, reads, compensations. */
+final class Workload {
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** A decision that an honest coordinator pursues until it has an outcome. */
+  private static final class Goal {
+    final ClientNode coordinator;
+    final DecisionId id;
+    final List<Branch> branches;
+    int clientId = -1;
+
+    Goal(ClientNode coordinator, DecisionId id, List<Branch> branches) {
+      this.coordinator = coordinator;
+      this.id = id;
+      this.branches = branches;
+    }
+  }
+
+  private final SimulatedCluster cluster;
+  private final Dice dice;
+  private final BranchGenerator generator;
+  private final Set<Goal> pendingGoals = new LinkedHashSet<>();
+  private final List<DecisionId> decisions = new ArrayList<>();
+  private final double maxThinkMs;
+  private final int followUpPercent;
+  private int remainingFollowUpCount;
+  private int completedReadCount;
+
+  Workload(SimulatedCluster cluster, Dice dice) {
+    this.cluster = cluster;
+    this.dice = dice;
+    generator =
+        new BranchGenerator(dice, cluster.getMonitor().getState(), cluster.getPlan().groupCount());
+    maxThinkMs = dice.selectOne(5, 100, 1_000);
+    followUpPercent = dice.selectOne(20, 60);
+    for (int index = 0; index < cluster.getPlan().coordinatorCount(); index++) {
+      ClientOptions.FallbackPolicy policy = dice.selectOne(ClientOptions.FallbackPolicy.values());
+      boolean isSpeculative = dice.drawPercent(90);
+      cluster
+          .getCoordinator(index)
+          .changeOptions(
+              options -> options.withFallbackPolicy(policy).withSpeculationEnabled(isSpeculative));
+    }
+  }
+
+  int getCompletedReadCount() {
+    return completedReadCount;
+  }
+
+  /** Schedules operations in bursts, so that they overlap. */
+  void scheduleOperations(long durationNanos) {
+    int operationCount = dice.selectOne(15, 30, 50);
+    remainingFollowUpCount = operationCount / 2;
+    long burstStartNanos = 0;
+    for (int index = 0; index < operationCount; index++) {
+      burstStartNanos =
+          dice.drawPercent(30) ? dice.drawUniformNanos(durationNanos) : burstStartNanos;
+      cluster
+          .getQueue()
+          .schedule(
+              Math.min(durationNanos, burstStartNanos + dice.drawNanos(0.5, 100)),
+              () -> runOnCoordinator(this::startOperation));
+    }
+  }
+
+  private void runOnCoordinator(Consumer<ClientNode> action) {
+    ClientNode coordinator =
+        cluster.getCoordinator(dice.drawIndex(cluster.getPlan().coordinatorCount()));
+    if (coordinator.isRunning()) {
+      coordinator.getProcess().execute(() -> action.accept(coordinator));
+    }
+  }
+
+  private void startOperation(ClientNode coordinator) {
+    int kind = dice.drawIndex(100);
+    if (kind < 70 || decisions.isEmpty()) {
+      startDecision(coordinator, generator.drawBranches());
+    } else if (kind < 85) {
+      startRead(coordinator, generator.drawResource());
+    } else if (kind < 90) {
+      var _ = coordinator.readOutcome(dice.selectItem(decisions));
+    } else if (kind < 95) {
+      pursueDecision(coordinator, dice.selectItem(decisions), generator.drawBranches());
+    } else {
+      var _ =
+          coordinator.checkResult(
+              coordinator.getClient().compensate(dice.selectItem(decisions)),
+              compensation -> compensation.outcome().ifPresent(coordinator::checkOutcome));
+    }
+  }
+
+  private void startRead(ClientNode coordinator, String resource) {
+    CompletableFuture<?> read =
+        dice.drawPercent(75)
+            ? coordinator.readResource(resource)
+            : coordinator.readHistory(resource, dice.selectOne(3, 1_000));
+    var _ = read.thenRun(() -> completedReadCount++);
+  }
+
+  private DecisionId createDecisionId(String home) {
+    // A planner takes the date from its plan, so a wrong clock on its host does not change it.
+    long seconds =
+        (SimulatedProcess.START_WALL_CLOCK_MS + cluster.getQueue().getNowNanos() / 1_000_000)
+            / 1_000;
+    long date =
+        seconds - seconds % cluster.getConfig().getSetting(Setting.DATE_GRANULARITY_SECONDS);
+    DecisionId id = new DecisionId(home, date, "decision-" + decisions.size());
+    decisions.add(id);
+    return id;
+  }
+
+  private void startDecision(ClientNode coordinator, List<Branch> branches) {
+    DecisionId id = createDecisionId(generator.drawZone());
+    pursueDecision(coordinator, id, branches);
+    if (dice.drawPercent(20)) {
+      List<Branch> rivals = dice.drawPercent(50) ? branches : generator.drawBranches();
+      runOnCoordinator(standby -> pursueDecision(standby, id, rivals));
+    }
+  }
+
+  private void pursueDecision(ClientNode coordinator, DecisionId id, List<Branch> branches) {
+    long thinkNanos = dice.drawPercent(25) ? 0 : dice.drawNanos(1, maxThinkMs);
+    int action = dice.drawIndex(100);
+    if (action < 85) {
+      startGoal(new Goal(coordinator, id, branches), thinkNanos);
+      return;
+    }
+    MonitoredDecision launched = coordinator.launch(id, branches);
+    coordinator
+        .getProcess()
+        .schedule(
+            thinkNanos,
+            () -> {
+              if (action < 93) {
+                var _ = launched.abort();
+              } else if (action < 97) {
+                launched.getDecision().abandon();
+              } else {
+                launched.getDecision().close();
+              }
+            });
+  }
+
+  private void startGoal(Goal goal, long thinkNanos) {
+    if (!goal.coordinator.isFaulty()) {
+      pendingGoals.add(goal);
+    }
+    goal.clientId = goal.coordinator.getClientId();
+    MonitoredDecision launched = goal.coordinator.launch(goal.id, goal.branches);
+    goal.coordinator.getProcess().schedule(thinkNanos, () -> commitGoal(goal, launched));
+  }
+
+  private void commitGoal(Goal goal, MonitoredDecision launched) {
+    SimulatedProcess process = goal.coordinator.getProcess();
+    var _ =
+        launched
+            .commit(Duration.ofNanos(dice.drawNanos(100, 10_000)))
+            .whenComplete(
+                (outcome, failure) ->
+                    process.execute(() -> continueGoal(goal, launched, outcome, failure)));
+  }
+
+  private void continueGoal(
+      Goal goal,
+      MonitoredDecision launched,
+      @Nullable Outcome outcome,
+      @Nullable Throwable failure) {
+    boolean isFinal =
+        outcome instanceof Outcome.Certified
+            || (failure != null
+                && failure.getCause() instanceof FencelineException refusal
+                && !refusal.isRetryable());
+    if (isFinal || goal.coordinator.isFaulty()) {
+      pendingGoals.remove(goal);
+      launched.getDecision().close();
+    } else if (outcome != null) {
+      commitGoal(goal, launched);
+    } else {
+      launched.getDecision().close();
+      goal.coordinator.getProcess().schedule(RETRY_DELAY_NANOS, () -> startGoal(goal, 0));
+    }
+    if (outcome instanceof Outcome.Committed committed && committed.branchIndex().isPresent()) {
+      probeRealTimeOrder(goal.branches.get(committed.branchIndex().getAsInt()));
+    }
+  }
+
+  /**
+   * Right after a certificate, when other groups have not applied it, reads or writes its
+   * resources.
+   */
+  private void probeRealTimeOrder(Branch winner) {
+    if (remainingFollowUpCount == 0 || !dice.drawPercent(followUpPercent)) {
+      return;
+    }
+    remainingFollowUpCount--;
+    String resource = dice.selectItem(winner.effects()).resource();
+    if (dice.drawPercent(50)) {
+      runOnCoordinator(reader -> startRead(reader, resource));
+    } else {
+      List<Branch> branches = List.of(Branch.of(generator.createCommand(resource)));
+      runOnCoordinator(
+          writer ->
+              startGoal(new Goal(writer, createDecisionId(generator.drawZone()), branches), 0));
+    }
+  }
+
+  /**
+   * After the faults: each honest coordinator commits a new decision, and resumes half of those
+   * that its crashes interrupted. The groups must settle the others without it.
+   */
+  void startFinalDecisions() {
+    for (Goal goal : List.copyOf(pendingGoals)) {
+      if (goal.clientId != goal.coordinator.getClientId()) {
+        pendingGoals.remove(goal);
+        if (dice.drawPercent(50)) {
+          startGoal(goal, 0);
+        }
+      }
+    }
+    for (int group = 0; group < cluster.getPlan().groupCount(); group++) {
+      String zone = ClusterPlan.getZone(group);
+      Branch branch =
+          Branch.of(
+              generator.createCommand(zone + "/crane-0"),
+              generator.createCommand(generator.drawResource()));
+      ClientNode coordinator = cluster.getCoordinator(0);
+      startGoal(new Goal(coordinator, createDecisionId(zone), List.of(branch)), 0);
+    }
+  }
+
+  @Nullable String findPendingDecision() {
+    return pendingGoals.stream()
+        .findFirst()
+        .map(goal -> goal.coordinator.getPrincipal() + " has no outcome for " + goal.id.name())
+        .orElse(null);
+  }
+}

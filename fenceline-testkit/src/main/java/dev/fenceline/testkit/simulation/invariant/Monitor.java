@@ -1,0 +1,134 @@
+package dev.fenceline.testkit.simulation.invariant;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.wire.BlockResults;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.testkit.simulation.invariant.Violations.Invariant;
+import dev.fenceline.testkit.simulation.world.SignatureRegistry;
+import dev.fenceline.testkit.simulation.world.SimulatedNetwork;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+
+/** The invariants of one run. The simulated cluster reports every relevant event here. */
+public final class Monitor {
+  private record CheckpointId(int group, long sequence) {}
+
+  private final Violations violations = new Violations();
+  private final RequestMonitor requests;
+  private final CommittedState state;
+  private final ClientMonitor clients;
+  private final VoteMonitor votes;
+  private final Map<CheckpointId, List<byte[]>> checkpointRows = new HashMap<>();
+  private int snapshotCount;
+
+  /** {@code isUnsynced} tells whether a power loss would drop a record from a replica's log. */
+  public Monitor(
+      ClusterConfig config, Set<Principal> liars, BiPredicate<Principal, ByteString> isUnsynced) {
+    requests = new RequestMonitor(config);
+    state = new CommittedState(config, violations, requests);
+    clients = new ClientMonitor(state, violations);
+    votes = new VoteMonitor(violations, liars, isUnsynced);
+  }
+
+  public Violations getViolations() {
+    return violations;
+  }
+
+  public CommittedState getState() {
+    return state;
+  }
+
+  public ClientMonitor getClients() {
+    return clients;
+  }
+
+  public VoteMonitor getVotes() {
+    return votes;
+  }
+
+  public SimulatedNetwork.FrameFilter getFrameObserver() {
+    return requests;
+  }
+
+  public int getSnapshotCount() {
+    return snapshotCount;
+  }
+
+  public void observeStatement(SignatureRegistry.Statement statement) {
+    try {
+      votes.observeStatement(statement);
+    } catch (InvalidProtocolBufferException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Checks a committed block, and returns its receipt. */
+  public Receipt observeBlock(Principal replica, BlockResults block) {
+    try {
+      Receipt receipt = Receipt.parseFrom(block.getReceipt());
+      state.observeBlock(replica, receipt, block);
+      votes.observeCertifiableReceipt(replica.group(), receipt.getSequence(), block.getReceipt());
+      return receipt;
+    } catch (InvalidProtocolBufferException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Checks that every replica has the same rows at one checkpoint. */
+  public void observeState(
+      Principal replica, long sequence, StateReader reader, boolean isSnapshot) {
+    snapshotCount += isSnapshot ? 1 : 0;
+    List<byte[]> rows = new ArrayList<>();
+    // A memory store allows one scan across key spaces.
+    reader.scan(
+        new byte[0],
+        new byte[] {StateReader.PROOF_SPACE},
+        (key, value) -> rows.add(key) && rows.add(value));
+    List<byte[]> expected =
+        checkpointRows.putIfAbsent(new CheckpointId(replica.group(), sequence), rows);
+    violations.check(
+        expected == null || Arrays.deepEquals(expected.toArray(), rows.toArray()),
+        Invariant.AGREEMENT,
+        "the state of %s at sequence=%d differs from a peer's",
+        replica,
+        sequence);
+  }
+
+  /** Checks that a consumer receives the committed block that follows {@code position}. */
+  public void observeDelivery(Principal consumer, long position, StreamBlock block) {
+    Receipt receipt = block.receipt();
+    List<BlockResults> chain = state.getChain(receipt.getGroup());
+    violations.check(
+        receipt.getSequence() == position + 1
+            && position < chain.size()
+            && chain.get((int) position).getResultsList().equals(block.results()),
+        Invariant.VISIBILITY,
+        "after sequence=%d of group=%d, %s received sequence=%d, which is not the next committed block",
+        position,
+        receipt.getGroup(),
+        consumer,
+        receipt.getSequence());
+  }
+
+  public void observeAlarm(Principal principal) {
+    violations.check(false, Invariant.FALSE_ALARM, "%s reported a fork", principal);
+  }
+
+  /** Runs the checks that need every committed effect to be applied. */
+  public void checkFinalState() {
+    state.checkReadOnlyExpectations();
+    clients.checkChoices();
+    violations.throwFirst();
+  }
+}

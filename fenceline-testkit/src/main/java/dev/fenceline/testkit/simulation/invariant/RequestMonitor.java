@@ -1,0 +1,96 @@
+package dev.fenceline.testkit.simulation.invariant;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.batch.ParsedAttempt;
+import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.wire.Candidate;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.Launch;
+import dev.fenceline.protocol.wire.PartReference;
+import dev.fenceline.protocol.wire.SignedBatch;
+import dev.fenceline.testkit.simulation.world.SimulatedNetwork;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Records the attempts, aborts and parts that coordinators put on the network. */
+final class RequestMonitor implements SimulatedNetwork.FrameFilter {
+  private final ClusterConfig config;
+  private final Map<ByteString, ParsedAttempt> attempts = new HashMap<>();
+  private final Map<ByteString, ByteString> parts = new HashMap<>();
+  private final Set<DecisionKey> abortedDecisions = new HashSet<>();
+  private Frame lastFrame = Frame.getDefaultInstance();
+
+  RequestMonitor(ClusterConfig config) {
+    this.config = config;
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  public boolean acceptFrame(Principal sender, Principal receiver, Frame frame) {
+    if (sender.role() == Principal.Role.COORDINATOR && frame != lastFrame) {
+      lastFrame = frame;
+      for (Launch launch : frame.getLaunch().getLaunchesList()) {
+        launch.getPartsList().forEach(part -> recordPart(part.getPart()));
+      }
+      if (frame.hasSubmit()) {
+        frame.getSubmit().getPartsList().forEach(this::recordPart);
+        recordBatch(receiver.group(), frame.getSubmit().getBatch());
+      }
+    }
+    return true;
+  }
+
+  private void recordPart(ByteString part) {
+    parts.putIfAbsent(Digests.computeDigest(Digests.Domain.PART, part), part);
+  }
+
+  private void recordBatch(int group, SignedBatch signed) {
+    ParsedBatch batch;
+    try {
+      batch = ParsedBatch.parseBatch(config, group, signed);
+    } catch (IllegalArgumentException exception) {
+      // A malformed batch from a faulty coordinator authorizes nothing.
+      return;
+    }
+    for (ParsedBatch.ParsedRequest request : batch.requests()) {
+      ParsedAttempt attempt = request.attempt();
+      if (attempt != null) {
+        attempts.putIfAbsent(attempt.id(), attempt);
+      } else if (request.request().hasAbort()) {
+        abortedDecisions.add(request.request().getAbort().getDecision());
+      }
+    }
+  }
+
+  @Nullable ParsedAttempt findAttempt(ByteString attemptId) {
+    return attempts.get(attemptId);
+  }
+
+  boolean isAbortRequested(DecisionKey decision) {
+    return abortedDecisions.contains(decision);
+  }
+
+  /** Returns a branch's effects, or null if no coordinator sent one of its parts. */
+  @Nullable List<Effect> findEffects(Candidate branch) {
+    List<Effect> effects = new ArrayList<>();
+    for (PartReference reference : branch.getPartsList()) {
+      ByteString part = parts.get(reference.getDigest());
+      if (part == null) {
+        return null;
+      }
+      effects.addAll(PartCodec.decodePart(part.toByteArray()));
+    }
+    return effects;
+  }
+}

@@ -1,0 +1,106 @@
+package dev.fenceline.testkit.simulation.invariant;
+
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.DecisionKey;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The reference model of one resource: its state at every version. It shares no engine code. */
+final class ResourceHistory {
+  /** The state that a branch's {@code effects} produced. Version 0 has no decision. */
+  record Version(
+      long number,
+      DecisionKey decision,
+      long commitTimestamp,
+      long blockIndex,
+      List<Effect> effects,
+      long balance,
+      NavigableMap<Long, Effect.AcquireLease> leases) {
+
+    /** Returns the next version, or null if {@code nextEffects} are infeasible on this one. */
+    @Nullable Version applyEffects(
+        DecisionKey nextDecision, long timestamp, long nextBlockIndex, List<Effect> nextEffects) {
+      long nextBalance = balance;
+      NavigableMap<Long, Effect.AcquireLease> nextLeases = new TreeMap<>(leases);
+      for (Effect effect : nextEffects) {
+        boolean isFeasible =
+            switch (effect) {
+              case Effect.AcquireLease lease -> acquireLease(nextLeases, lease);
+              case Effect.ReleaseLease release -> {
+                Effect.AcquireLease lease = nextLeases.remove(release.start());
+                yield lease != null && lease.holder().equals(release.holder());
+              }
+              case Effect.PostLedgerLine line -> {
+                long previous = nextBalance;
+                nextBalance += line.amount();
+                boolean overflows = (nextBalance < previous) != (line.amount() < 0);
+                yield !overflows && nextBalance >= line.minBalance();
+              }
+              case Effect.ExpectVersion expectation -> expectation.version() == number;
+              case Effect.ExternalCommand _ -> true;
+            };
+        if (!isFeasible) {
+          return null;
+        }
+      }
+      return new Version(
+          number + 1,
+          nextDecision,
+          timestamp,
+          nextBlockIndex,
+          nextEffects,
+          nextBalance,
+          nextLeases);
+    }
+
+    private static boolean acquireLease(
+        NavigableMap<Long, Effect.AcquireLease> leases, Effect.AcquireLease lease) {
+      Map.Entry<Long, Effect.AcquireLease> previous = leases.lowerEntry(lease.end());
+      leases.put(lease.start(), lease);
+      return previous == null || previous.getValue().end() <= lease.start();
+    }
+  }
+
+  private final List<Version> versions =
+      new ArrayList<>(
+          List.of(
+              new Version(
+                  0, DecisionKey.getDefaultInstance(), 0, -1, List.of(), 0, new TreeMap<>())));
+  private final Map<DecisionKey, Long> versionsByDecision = new HashMap<>();
+
+  Version getLatest() {
+    return versions.getLast();
+  }
+
+  List<Version> getVersions() {
+    return versions;
+  }
+
+  /** Returns the version that {@code decision} produced, or {@code Long.MAX_VALUE} if none yet. */
+  long findVersion(DecisionKey decision) {
+    return versionsByDecision.getOrDefault(decision, Long.MAX_VALUE);
+  }
+
+  void appendVersion(Version version) {
+    versions.add(version);
+    versionsByDecision.put(version.decision(), version.number());
+  }
+
+  static boolean changesResource(List<Effect> effects) {
+    return effects.stream().anyMatch(effect -> !(effect instanceof Effect.ExpectVersion));
+  }
+
+  /** Groups effects by resource, in list order. Feasibility is independent between resources. */
+  static Map<String, List<Effect>> groupByResource(List<Effect> effects) {
+    Map<String, List<Effect>> grouped = new TreeMap<>();
+    for (Effect effect : effects) {
+      grouped.computeIfAbsent(effect.resource(), _ -> new ArrayList<>()).add(effect);
+    }
+    return grouped;
+  }
+}

@@ -1,0 +1,78 @@
+package dev.fenceline.testkit.simulation.world;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.crypto.Keyring;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Signatures without cryptography. A signature is the index of an entry that only the signer's
+ * {@link Keyring} can create, so it verifies if and only if that principal signed that message.
+ */
+public final class SignatureRegistry {
+  /** A signed message. */
+  public record Statement(Principal signer, Keyring.Domain domain, ByteString message) {}
+
+  private record Entry(Statement statement, ByteString signature) {}
+
+  private static final int SIGNATURE_BYTES = 64;
+
+  private final List<Entry> entries = new ArrayList<>();
+  private final Map<Statement, ByteString> signatures = new HashMap<>();
+  private final Consumer<Statement> listener;
+
+  /** {@code listener} receives each statement when it is first signed. */
+  public SignatureRegistry(Consumer<Statement> listener) {
+    this.listener = listener;
+  }
+
+  public Keyring createKeyring(Principal principal) {
+    return new Keyring() {
+      @Override
+      public Principal getPrincipal() {
+        return principal;
+      }
+
+      @Override
+      public ByteString sign(Domain domain, ByteString message) {
+        return signStatement(new Statement(principal, domain, message));
+      }
+
+      @Override
+      public boolean verify(
+          Principal signer, Domain domain, ByteString message, ByteString signature) {
+        return verifyStatement(new Statement(signer, domain, message), signature);
+      }
+    };
+  }
+
+  private ByteString signStatement(Statement statement) {
+    ByteString signature = signatures.get(statement);
+    if (signature == null) {
+      signature =
+          UnsafeByteOperations.unsafeWrap(
+              ByteBuffer.allocate(SIGNATURE_BYTES).putInt(entries.size()).array());
+      signatures.put(statement, signature);
+      entries.add(new Entry(statement, signature));
+      listener.accept(statement);
+    }
+    return signature;
+  }
+
+  private boolean verifyStatement(Statement statement, ByteString signature) {
+    if (signature.size() != SIGNATURE_BYTES) {
+      return false;
+    }
+    int index = signature.asReadOnlyByteBuffer().getInt();
+    return index >= 0
+        && index < entries.size()
+        && entries.get(index).signature().equals(signature)
+        && entries.get(index).statement().equals(statement);
+  }
+}

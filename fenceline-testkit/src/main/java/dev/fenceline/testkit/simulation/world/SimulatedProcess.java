@@ -1,0 +1,154 @@
+package dev.fenceline.testkit.simulation.world;
+
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.runtime.Endpoint;
+import dev.fenceline.protocol.runtime.Network;
+import dev.fenceline.protocol.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a node, from its start to its crash. */
+public final class SimulatedProcess implements Scheduler, Network {
+  /** The wall clock at simulated time 0: 2027-01-01T12:00:00Z. */
+  public static final long START_WALL_CLOCK_MS = 1_798_804_800_000L;
+
+  private final SimulatedNetwork network;
+  private final EventQueue queue;
+  private final Host host;
+  private final long monotonicOriginNanos;
+  private final Map<Principal, SimulatedConnection> dialedConnections = new HashMap<>();
+  private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
+  private final List<EventQueue.Event> deferredEvents = new ArrayList<>();
+  private @Nullable Endpoint endpoint;
+  private boolean isPaused;
+  private boolean isAlive = true;
+
+  SimulatedProcess(SimulatedNetwork network, Host host, long monotonicOriginNanos) {
+    this.network = network;
+    this.queue = network.getQueue();
+    this.host = host;
+    this.monotonicOriginNanos = monotonicOriginNanos;
+  }
+
+  public void setEndpoint(Endpoint endpoint) {
+    this.endpoint = endpoint;
+  }
+
+  Endpoint getEndpoint() {
+    return Objects.requireNonNull(endpoint);
+  }
+
+  Host getHost() {
+    return host;
+  }
+
+  public boolean isAlive() {
+    return isAlive;
+  }
+
+  public boolean isPaused() {
+    return isPaused;
+  }
+
+  /** Defers the process's events, as SIGSTOP does. */
+  public void pause() {
+    isPaused = true;
+  }
+
+  public void resume() {
+    isPaused = false;
+    for (EventQueue.Event event : deferredEvents) {
+      queue.scheduleAt(queue.getNowNanos(), this, event::runTask);
+    }
+    deferredEvents.clear();
+  }
+
+  /**
+   * Ends the process.
+   *
+   * @param closesSockets true as for SIGKILL; false as for a power loss, which peers detect only by
+   *     a timeout
+   */
+  public void crash(boolean closesSockets) {
+    isAlive = false;
+    host.setProcess(null);
+    deferredEvents.clear();
+    for (SimulatedConnection connection : List.copyOf(connections)) {
+      connection.breakSocket(closesSockets);
+    }
+  }
+
+  void dispatchEvent(EventQueue.Event event) {
+    if (isAlive && isPaused) {
+      deferredEvents.add(event);
+    } else if (isAlive) {
+      event.runTask();
+    }
+  }
+
+  Collection<SimulatedConnection> getConnections() {
+    return connections;
+  }
+
+  /** Returns the object on which this process receives a socket that {@code peer} dialed. */
+  SimulatedConnection acceptConnection(Host peer) {
+    if (isGroupPeer(peer.getPrincipal())) {
+      return getConnection(peer.getPrincipal());
+    }
+    SimulatedConnection connection =
+        new SimulatedConnection(network, this, peer, SimulatedConnection.Kind.INBOUND);
+    connections.add(connection);
+    return connection;
+  }
+
+  void removeConnection(SimulatedConnection connection) {
+    connections.remove(connection);
+    dialedConnections.remove(connection.getPeer(), connection);
+  }
+
+  @Override
+  public SimulatedConnection getConnection(Principal replica) {
+    SimulatedConnection connection = dialedConnections.get(replica);
+    if (connection == null) {
+
+      connection =
+          new SimulatedConnection(
+              network, this, network.getHost(replica), SimulatedConnection.Kind.DIALING);
+      dialedConnections.put(replica, connection);
+      connections.add(connection);
+    }
+    return connection;
+  }
+
+  private boolean isGroupPeer(Principal peer) {
+    return peer.role() == Principal.Role.REPLICA && host.getPrincipal().isReplicaOf(peer.group());
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return monotonicOriginNanos + queue.getNowNanos();
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return START_WALL_CLOCK_MS + host.getClockOffsetMs() + queue.getNowNanos() / 1_000_000;
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
+    long boundedDelayNanos = Math.min(delayNanos, Long.MAX_VALUE / 2);
+    return queue.scheduleAt(queue.getNowNanos() + boundedDelayNanos, this, task);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    queue.scheduleAt(queue.getNowNanos(), this, task);
+  }
+}
