@@ -7,6 +7,10 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>fenceline-cli</artifactId>
+  <properties>
+    <!-- In a short test, the optimizing compilers of 16 JVMs would use most of the CPU. -->
+    <it.server.options>-XX:TieredStopAtLevel=1</it.server.options>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.fenceline</groupId>
@@ -93,6 +97,9 @@
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <environmentVariables>
+            <FENCELINE_SERVER_JAVA_OPTIONS>${it.server.options}</FENCELINE_SERVER_JAVA_OPTIONS>
+          </environmentVariables>
         </configuration>
         <executions>
           <execution>

@@ -33,6 +33,7 @@ import org.HdrHistogram.Histogram;
 final class GatewayBenchmark {
   private static final int BRANCH_COUNT = 4;
   private static final int EFFECTS_PER_BRANCH = 15;
+  private static final long FAILURE_NANOS = TimeUnit.HOURS.toNanos(1);
   private static final long THINK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** Launches a decision, and returns the call that commits it and tells whether it committed. */
@@ -50,6 +51,18 @@ final class GatewayBenchmark {
     int rate = Integer.parseInt(arguments[1]);
     int decisionCount = rate * Integer.parseInt(arguments[2]);
     try (FencelineClient client = FencelineClient.open(root, 0)) {
+      for (int warmUpRate : new int[] {rate / 8, rate / 3, rate}) {
+        runLoad(
+            client,
+            warmUpRate,
+            10 * warmUpRate,
+            (id, branches) -> launchWithGateway(gateway, id, branches));
+        runLoad(
+            client,
+            warmUpRate,
+            10 * warmUpRate,
+            (id, branches) -> launchWithClient(client, id, branches));
+      }
       for (int pair = 0; pair < Integer.parseInt(arguments[3]); pair++) {
         printLatencies(
             "client",
@@ -127,7 +140,8 @@ final class GatewayBenchmark {
     }
     var histogram = new Histogram(3);
     for (Future<Long> latency : latencies) {
-      histogram.recordValue(latency.get());
+      histogram.recordValue(
+          latency.state() == Future.State.SUCCESS ? latency.resultNow() : FAILURE_NANOS);
     }
     return histogram;
   }
@@ -159,7 +173,7 @@ final class GatewayBenchmark {
 
   private static void printLatencies(String name, Histogram nanos) {
     System.out.printf(
-        "%-8s commits=%d p50=%.2f ms p90=%.2f ms p99=%.2f ms%n",
+        "%-8s decisions=%d p50=%.2f ms p90=%.2f ms p99=%.2f ms%n",
         name,
         nanos.getTotalCount(),
         nanos.getValueAtPercentile(50) / 1e6,
