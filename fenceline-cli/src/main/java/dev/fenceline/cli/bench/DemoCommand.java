@@ -33,8 +33,8 @@ public final class DemoCommand implements Callable<Integer> {
   private static final int GROUP_COUNT = 2;
   private static final int TERMINAL_COUNT = 2;
   private static final int COORDINATOR_COUNT = 2;
-  private static final int RATE_PER_CORE = 20;
-  private static final int MAX_RATE = 300;
+  private static final int RATE_PER_CORE = 10;
+  private static final int MAX_RATE = 100;
   private static final double WARMUP_SECONDS = 8;
   private static final double KILL_SECONDS = 12.5;
   private static final double RESTART_SECONDS = 17.5;
@@ -54,6 +54,8 @@ public final class DemoCommand implements Callable<Integer> {
                 "Starting 2 groups of 7 replicas and the external service in "
                     + scratch.getPath()
                     + ".");
+        // In so short a run, the optimizing compiler would use more CPU than the replicas do.
+        cluster.addJvmOption("-XX:TieredStopAtLevel=1");
         cluster.startWithoutGateway();
         isPassed = runDemo(cluster);
       }

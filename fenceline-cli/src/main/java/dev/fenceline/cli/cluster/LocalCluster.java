@@ -94,6 +94,11 @@ public final class LocalCluster implements AutoCloseable {
     return host.matches("127(\\.\\d+){3}") ? host : ClusterLayout.LOOPBACK_HOST;
   }
 
+  /** Adds an option for the processes started from now on. The environment's options still win. */
+  public void addJvmOption(String option) {
+    launcher.addJvmOption(option);
+  }
+
   public ClusterDirectory getDirectory() {
     return directory;
   }

@@ -22,6 +22,7 @@ final class ProcessLauncher {
 
   private final ClusterDirectory directory;
   private final boolean isDetached;
+  private final List<String> addedJvmOptions = new ArrayList<>();
 
   /** A detached process gets its own session, so that it outlives this one's terminal. */
   ProcessLauncher(ClusterDirectory directory, boolean isDetached) {
@@ -49,6 +50,10 @@ final class ProcessLauncher {
     };
   }
 
+  void addJvmOption(String option) {
+    addedJvmOptions.add(option);
+  }
+
   Process startProcess(Principal member, List<String> arguments) throws IOException {
     List<String> command = new ArrayList<>();
     if (isDetached) {
@@ -73,7 +78,7 @@ final class ProcessLauncher {
     return builder.start();
   }
 
-  private static List<String> getJvmOptions(Principal member) throws IOException {
+  private List<String> getJvmOptions(Principal member) throws IOException {
     Path optionDirectory = findOptionDirectory();
     List<String> options = new ArrayList<>();
     options.add("@" + optionDirectory.resolve("common.options"));
@@ -81,6 +86,7 @@ final class ProcessLauncher {
     if (member.role() == Principal.Role.CONSUMER) {
       options.add("@" + optionDirectory.resolve("ledger.options"));
     }
+    options.addAll(addedJvmOptions);
     for (String variable : OPTION_VARIABLES) {
       WHITESPACE
           .splitAsStream(System.getenv().getOrDefault(variable, ""))

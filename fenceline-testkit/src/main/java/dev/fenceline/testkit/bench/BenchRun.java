@@ -1,9 +1,9 @@
 package dev.fenceline.testkit.bench;
 
-import dev.fenceline.client.ClientEndpoint;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.core.NettyClients;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
@@ -109,7 +109,7 @@ public final class BenchRun implements AutoCloseable {
   private void openCoordinator(int index, ClientOptions options) {
     NettyNode node = new NettyNode(directory, Principal.ofCoordinator(index));
     node.setFailureHandler(completion::completeExceptionally);
-    FencelineClient client = node.start(environment -> ClientEndpoint.create(environment, options));
+    FencelineClient client = NettyClients.startClient(node, directory.getRoot(), options);
     coordinators.add(new Coordinator(index, node, client));
   }
 
