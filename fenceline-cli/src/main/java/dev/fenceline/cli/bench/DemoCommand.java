@@ -34,11 +34,11 @@ public final class DemoCommand implements Callable<Integer> {
   private static final int TERMINAL_COUNT = 2;
   private static final int COORDINATOR_COUNT = 2;
   private static final int RATE_PER_CORE = 10;
-  private static final int MAX_RATE = 100;
-  private static final double WARMUP_SECONDS = 8;
-  private static final double KILL_SECONDS = 12.5;
-  private static final double RESTART_SECONDS = 17.5;
-  private static final double END_SECONDS = 25;
+  private static final int MAX_RATE = 150;
+  private static final double WARMUP_SECONDS = 11;
+  private static final double KILL_SECONDS = 14.5;
+  private static final double RESTART_SECONDS = 19.5;
+  private static final double END_SECONDS = 27;
 
   @Spec CommandSpec command;
 
@@ -70,7 +70,9 @@ public final class DemoCommand implements Callable<Integer> {
 
   private boolean runDemo(LocalCluster cluster) throws Exception {
     ClusterDirectory directory = cluster.getDirectory();
-    int rate = Math.min(MAX_RATE, RATE_PER_CORE * Runtime.getRuntime().availableProcessors());
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    // The first core carries the idle cost of 16 JVMs.
+    int rate = Math.clamp(RATE_PER_CORE * (coreCount - 1L), RATE_PER_CORE, MAX_RATE);
     String runId = RunDescription.createRunId();
     var description =
         new RunDescription(
@@ -94,7 +96,10 @@ public final class DemoCommand implements Callable<Integer> {
     getOutput().println(check.output());
     var reference =
         ReferenceFigures.computeFigures(description, workload, measurements.getCoordinators());
-    getOutput().println("\nAfter the warm-up, with the leader failure included:");
+    getOutput()
+        .printf(
+            "%nThe figures include the leader failure, with 16 newly started JVMs on %d cores:%n",
+            coreCount);
     getOutput()
         .println(Summary.formatReport(Report.createReport(measurements, reference, List.of())));
     getOutput()
