@@ -57,7 +57,7 @@ public final class ConsensusNode implements Consensus {
     beginEpoch(context.config.getSetting(Setting.LEADER_STARTUP_GRACE_MS) * 1_000_000);
     if (isRestart && isLeader()) {
       // It may have sent a proposal that its log lost.
-      epoch.abdicate("it restarted");
+      epoch.abdicate("the leader restarted");
     }
     context.timeouts.startClock(context.getNowNanos());
     context.scheduler.schedule(context.timeouts.getTickNanos(), this::runTick);
@@ -118,14 +118,15 @@ public final class ConsensusNode implements Consensus {
 
   @Override
   public void startHandover() {
-    epoch.startHandover("it handed over");
+    epoch.startHandover("the leader hands over");
   }
 
   @Override
   public void onSnapshotInstalled(Receipt base) {
     context.chain.resetBase(base);
     if (base.getEpoch() > getEpoch()) {
-      enterEpoch(EpochProof.newBuilder().setEpoch(base.getEpoch()).build());
+      enterEpoch(
+          EpochProof.newBuilder().setEpoch(base.getEpoch()).build(), "a snapshot is from it");
     }
     context.chain.executeHighest();
     epoch.monitor.restartTimers();
@@ -232,7 +233,7 @@ public final class ConsensusNode implements Consensus {
     }
     if (proof.getEpoch() > getEpoch()) {
       context.signatures.verifyEpochProof(proof);
-      enterEpoch(proof);
+      enterEpoch(proof, "a peer proved it");
     }
   }
 
@@ -265,7 +266,7 @@ public final class ConsensusNode implements Consensus {
     peer.claimedProof = null;
     if (peer.index == context.getLeaderIndex()) {
       inbox.clearDeferred();
-      epoch.suspicion.addCause("it sent an invalid message");
+      epoch.suspicion.addCause("the leader sent an invalid message");
     }
   }
 
@@ -278,7 +279,7 @@ public final class ConsensusNode implements Consensus {
     updateActivity();
     EpochProof nextEpoch = isRunning() ? epoch.checkLeader() : null;
     if (nextEpoch != null) {
-      enterEpoch(nextEpoch);
+      enterEpoch(nextEpoch, epoch.suspicion.getCause());
     }
   }
 
@@ -308,7 +309,7 @@ public final class ConsensusNode implements Consensus {
   private void updateActivity() {
     boolean isActive = isStarted && recovery.updateProgress();
     if (isStarted && isLeader() && recovery.hasForgottenVotes()) {
-      epoch.abdicate("it may have forgotten votes");
+      epoch.abdicate("the leader may have forgotten votes");
     }
     if (isActive != context.isActive) {
       if (isActive) {
@@ -320,14 +321,13 @@ public final class ConsensusNode implements Consensus {
     }
   }
 
-  private void enterEpoch(EpochProof proof) {
+  private void enterEpoch(EpochProof proof, String cause) {
     LOGGER.info(
-        "Group {} enters epoch={} with leader {}. Replica {} was replaced because {}.",
+        "Group {} enters epoch={} with leader {}: {}.",
         context.group,
         proof.getEpoch(),
         Quorums.getLeaderIndex(proof.getEpoch()),
-        context.getLeaderIndex(),
-        epoch.suspicion.getCause());
+        cause);
     context.state.raiseEpoch(proof);
     context.chain.pruneForksBefore(proof.getEpoch() - FORK_LIFETIME_EPOCHS);
     inbox.clearDeferred();

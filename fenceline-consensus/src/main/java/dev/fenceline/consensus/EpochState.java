@@ -113,11 +113,11 @@ final class EpochState {
 
   private @Nullable String findOwnFault() {
     if (isDraining && proposer.isDrained()) {
-      abdicate("it handed over");
+      abdicate("the leader hands over");
     } else if (proposer.isFarBehind()) {
-      abdicate("it is catching up");
+      abdicate("the leader is catching up");
     } else if (proposer.isSuperseded()) {
-      abdicate("it did not propose the epoch's blocks");
+      abdicate("the leader did not propose the epoch's blocks");
     }
     return abdicationReason;
   }

@@ -58,13 +58,13 @@ final class LeaderMonitor {
       return null;
     }
     if (!leader.connection.isConnected()) {
-      return "the connection is closed";
+      return "the connection to the leader is closed";
     }
     long silenceNanos = timeouts.getActiveNanos() - leader.lastHeardNanos;
     long timeoutNanos = timeouts.getSilenceTimeoutNanos();
     if (silenceNanos > timeoutNanos
         && (epochAgeNanos > timeoutNanos || silenceNanos > PEER_DOWN_NANOS)) {
-      return "it is silent";
+      return "the leader is silent";
     }
     long epochGap = context.getEpoch() - context.chain.getCommitted().rank.epoch();
     if (epochGap > 0) {

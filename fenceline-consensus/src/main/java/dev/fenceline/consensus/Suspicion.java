@@ -23,7 +23,7 @@ final class Suspicion {
   private final int[] remainingTicks = new int[Quorums.GROUP_SIZE];
   private int remainingCauseTicks;
   private int ticksUntilResend;
-  private String cause = "its peers moved on";
+  private String cause = "";
 
   Suspicion(NodeContext context) {
     this.context = context;
@@ -65,7 +65,7 @@ final class Suspicion {
       return null;
     }
     if (remainingCauseTicks == 0) {
-      cause = isHandover ? "it handed over" : "3 peers suspect it";
+      cause = isHandover ? "the leader hands over" : "3 peers suspect the leader";
     }
     if (signatures[context.ownIndex] == null) {
       signatures[context.ownIndex] = context.signatures.sign(Keyring.Domain.SUSPECT, statement);
