@@ -25,5 +25,10 @@
       <artifactId>netty-transport-native-epoll</artifactId>
       <classifier>${native.classifier}</classifier>
     </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-boringssl-static</artifactId>
+      <classifier>${native.classifier}</classifier>
+    </dependency>
   </dependencies>
 </project>

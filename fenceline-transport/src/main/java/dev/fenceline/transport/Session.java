@@ -199,8 +199,7 @@ final class Session extends ByteToMessageDecoder {
 
   private void enqueueBytes(byte[] bytes) {
     if (output == null) {
-      // The JDK's TLS engine works on heap arrays.
-      output = channel.alloc().heapBuffer(Math.max(bytes.length, 2 << 10));
+      output = channel.alloc().directBuffer(Math.max(bytes.length, 2 << 10));
       loop.requestFlush(this);
     }
     output.writeBytes(bytes);

@@ -3,46 +3,52 @@ package dev.fenceline.transport;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.crypto.Pem;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import java.io.IOException;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
+import io.netty.handler.ssl.SslProvider;
+import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.concurrent.Executor;
-import javax.net.ssl.KeyManagerFactory;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
-import javax.net.ssl.TrustManagerFactory;
 
-/** Mutual TLS 1.3 for one principal, trusting only the cluster's certificate authority. */
+/**
+ * Mutual TLS 1.3 for one principal, trusting only the cluster's certificate authority. It uses
+ * BoringSSL, which, unlike the JDK's engine, is fast before the optimizing compiler has run.
+ */
 final class TlsContext {
   private static final String PROTOCOL = "TLSv1.3";
-  private static final String CIPHER_SUITE = "TLS_AES_128_GCM_SHA256";
   private static final String SUBJECT_PREFIX = "CN=";
 
-  private final SSLContext context;
+  private record Contexts(SslContext client, SslContext server) {}
+
+  private final Contexts contexts;
 
   TlsContext(ClusterDirectory directory, Principal principal) {
     X509Certificate authority = Pem.parseCertificate(directory.getConfig().certificateAuthority());
-    context =
+    contexts =
         ClusterDirectory.parseKeyFile(
             directory.getTlsFile(principal),
-            text -> createContext(checkIdentity(text, authority, principal), authority));
-  }
-
-  SSLEngine createEngine(boolean isClient) {
-    SSLEngine engine = context.createSSLEngine();
-    engine.setUseClientMode(isClient);
-    engine.setNeedClientAuth(true);
-    engine.setEnabledProtocols(new String[] {PROTOCOL});
-    engine.setEnabledCipherSuites(new String[] {CIPHER_SUITE});
-    return engine;
+            text -> {
+              X509Certificate certificate =
+                  Pem.parseCertificate(checkIdentity(text, authority, principal));
+              PrivateKey key = Pem.parsePrivateKey(text, "EC");
+              return new Contexts(
+                  createContext(
+                      SslContextBuilder.forClient().keyManager(key, certificate), authority),
+                  createContext(SslContextBuilder.forServer(key, certificate), authority));
+            });
   }
 
   /** The public-key operations of the handshake run on {@code handshakeExecutor}. */
   SslHandler createHandler(boolean isClient, Executor handshakeExecutor) {
-    var handler = new SslHandler(createEngine(isClient), handshakeExecutor);
+    var handler =
+        (isClient ? contexts.client() : contexts.server())
+            .newHandler(ByteBufAllocator.DEFAULT, handshakeExecutor);
     // Session has one timeout for the handshake and the greeting together.
     handler.setHandshakeTimeoutMillis(0);
     return handler;
@@ -65,29 +71,17 @@ final class TlsContext {
     return identity;
   }
 
-  static SSLContext createContext(String identity, X509Certificate authority) {
-    X509Certificate certificate = Pem.parseCertificate(identity);
+  private static SslContext createContext(SslContextBuilder builder, X509Certificate authority) {
     try {
-      // In memory only. PKCS12 would spend start-up time on password-based key derivation.
-      KeyStore keys = KeyStore.getInstance("JKS");
-      char[] password = new char[0];
-      keys.load(null, password);
-      keys.setKeyEntry(
-          "member",
-          Pem.parsePrivateKey(identity, "EC"),
-          password,
-          new X509Certificate[] {certificate});
-      KeyStore anchors = KeyStore.getInstance("JKS");
-      anchors.load(null, password);
-      anchors.setCertificateEntry("authority", authority);
-      KeyManagerFactory keyManagers = KeyManagerFactory.getInstance("SunX509");
-      keyManagers.init(keys, password);
-      TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
-      trustManagers.init(anchors);
-      SSLContext context = SSLContext.getInstance(PROTOCOL);
-      context.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
-      return context;
-    } catch (GeneralSecurityException | IOException exception) {
+      return builder
+          .sslProvider(SslProvider.OPENSSL)
+          .protocols(PROTOCOL)
+          .trustManager(authority)
+          .clientAuth(ClientAuth.REQUIRE)
+          // Callers compare the peer's name with the expected principal; host names play no part.
+          .endpointIdentificationAlgorithm(null)
+          .build();
+    } catch (SSLException exception) {
       throw new IllegalArgumentException("cannot initialize TLS: " + exception, exception);
     }
   }

@@ -35,7 +35,7 @@ class AdmissionTest extends TransportFixture {
     ClusterDirectory other = generateCluster("other");
     String identity = Files.readString(other.getTlsFile(COORDINATOR));
     var context =
-        TlsContext.createContext(
+        JdkTls.createContext(
             identity, Pem.parseCertificate(directory.getConfig().certificateAuthority()));
 
     assertThatThrownBy(
@@ -191,7 +191,7 @@ class AdmissionTest extends TransportFixture {
 
   private SSLSocket openTlsSocket() throws IOException {
     var context =
-        TlsContext.createContext(
+        JdkTls.createContext(
             Files.readString(directory.getTlsFile(COORDINATOR)),
             Pem.parseCertificate(directory.getConfig().certificateAuthority()));
     var socket =
