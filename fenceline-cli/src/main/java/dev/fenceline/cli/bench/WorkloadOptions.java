@@ -142,6 +142,12 @@ final class WorkloadOptions {
       description = "Additional new leases per second. preload: 100000.")
   @Nullable Double preloadRate;
 
+  @Option(
+      names = "--extra-start",
+      paramLabel = "S",
+      description = "When the hot, abandoned, flood, fill and preload traffic begins. Default: 0.")
+  double extraStartSeconds;
+
   /** Throws {@link ParameterException} if the options are inconsistent. */
   RunDescription createDescription(String runId) {
     try {
@@ -212,7 +218,8 @@ final class WorkloadOptions {
         thinkMillis == null ? null : new MillisRange(thinkMillis[0], thinkMillis[1]),
         extraRates,
         hotBerthRole,
-        selectValue(fillEntryCount, "fill", 10_000_000L, 0L));
+        selectValue(fillEntryCount, "fill", 10_000_000L, 0L),
+        extraStartSeconds);
   }
 
   private <T> T selectValue(

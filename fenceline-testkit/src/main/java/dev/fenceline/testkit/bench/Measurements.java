@@ -140,8 +140,8 @@ public final class Measurements {
         true,
         figures -> {
           figures.recordLatency(series, nanos);
-          if (isHot) {
-            figures.recordLatency(Series.HOT_RESOURCE, nanos);
+          if (!hotResources.isEmpty()) {
+            figures.recordLatency(isHot ? Series.HOT_RESOURCE : Series.NOT_HOT, nanos);
           }
         });
     if (outcome instanceof Outcome.Certified certified) {
@@ -151,9 +151,7 @@ public final class Measurements {
       recordEvent(decision, Counter.COMPLETED_COMMITS, nowNanos);
     }
     if (isTimed(decision)) {
-      if (!isHot && description.isMeasured(decision)) {
-        total.recordLatency(Series.NOT_HOT, nanos);
-      }
+
       recordProgress(openStallTracker(homeGroup), outcome, nowNanos);
     }
   }

@@ -32,9 +32,7 @@ public final class Report {
     report.put(
         "longest_commit_gap_ms", roundValue((double) measurements.longestCommitGapNanos / 1e6));
     report.put("longest_stall_ms", roundValue((double) measurements.longestStallNanos / 1e6));
-    ObjectNode commitLatency = formatCommitLatency(total);
-    commitLatency.set("not_hot", formatLatency(total.getLatency(Series.NOT_HOT)));
-    report.set("commit_latency_ms", commitLatency);
+    report.set("commit_latency_ms", formatCommitLatency(total));
     for (Series series :
         List.of(Series.LAUNCH, Series.DELIVERY, Series.READ, Series.REFUSAL, Series.DRIVER_LAG)) {
       report.set(formatKey(series) + "_latency_ms", formatLatency(total.getLatency(series)));
@@ -146,7 +144,8 @@ public final class Report {
   private static ObjectNode formatCommitLatency(Figures figures) {
     ObjectNode latency = Json.MAPPER.createObjectNode();
     latency.set("all", formatLatency(figures.getCommitLatency()));
-    for (Series series : List.of(Series.SINGLE_GROUP, Series.MULTI_GROUP, Series.HOT_RESOURCE)) {
+    for (Series series :
+        List.of(Series.SINGLE_GROUP, Series.MULTI_GROUP, Series.HOT_RESOURCE, Series.NOT_HOT)) {
       latency.set(formatKey(series), formatLatency(figures.getLatency(series)));
     }
     return latency;

@@ -23,7 +23,8 @@ abstract class Generator implements DecisionSource {
       String namePrefix,
       long seed,
       double rate,
-      double seconds,
+      double startSeconds,
+      double endSeconds,
       RateSchedule schedule,
       long leaseOrigin,
       PlannedDecision.Category category) {}
@@ -41,6 +42,7 @@ abstract class Generator implements DecisionSource {
 
   Generator(Context context) {
     this.context = context;
+    nowSeconds = context.startSeconds();
     random = new SplittableRandom(context.seed());
     burstWeight =
         context.schedule().getBurstWeight(context.coordinatorIndex(), context.coordinatorCount());
@@ -50,7 +52,7 @@ abstract class Generator implements DecisionSource {
   public final @Nullable PlannedDecision readDecision() {
     double rate = context.rate() * context.schedule().getFactor(nowSeconds, burstWeight);
     nowSeconds += random.nextExponential() * context.coordinatorCount() / rate;
-    return nowSeconds < context.seconds()
+    return nowSeconds < context.endSeconds()
         ? generateDecision(context.namePrefix() + decisionCount++)
         : null;
   }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param thinkTime a uniform think time in place of the log-normal one
  * @param extraRates the other components; an absent one has rate 0
  * @param fillEntryCount the provisional entries that the last coordinator launches and abandons
+ * @param extraStartSeconds when the other components and the fill begin
  */
 public record ProfileOptions(
     double rate,
@@ -21,7 +22,8 @@ public record ProfileOptions(
     @Nullable MillisRange thinkTime,
     Map<Component, Double> extraRates,
     HotBerthRole hotBerthRole,
-    long fillEntryCount) {
+    long fillEntryCount,
+    double extraStartSeconds) {
 
   /** Traffic that runs beside the port mix. */
   public enum Component {
@@ -67,6 +69,7 @@ public record ProfileOptions(
     if (!(seconds > 0 && seconds <= 30 * 86_400)) {
       throw new IllegalArgumentException("seconds=" + seconds + " is outside (0, 30 days]");
     }
+    checkRange("extra start", extraStartSeconds, seconds);
     if (rate == 0 && fillEntryCount == 0 && extraRates.values().stream().noneMatch(r -> r > 0)) {
       throw new IllegalArgumentException("every rate is 0, so the workload is empty");
     }
@@ -75,14 +78,22 @@ public record ProfileOptions(
   /** Returns the plain {@code port} profile. */
   public static ProfileOptions createPort(double rate, double seconds, long seed) {
     return new ProfileOptions(
-        rate, seconds, seed, RateSchedule.STEADY, null, Map.of(), HotBerthRole.MIXED, 0);
+        rate, seconds, seed, RateSchedule.STEADY, null, Map.of(), HotBerthRole.MIXED, 0, 0);
   }
 
   public ProfileOptions withExtraRate(Component component, double extraRate) {
     Map<Component, Double> rates = new TreeMap<>(extraRates);
     rates.put(component, extraRate);
     return new ProfileOptions(
-        rate, seconds, seed, schedule, thinkTime, rates, hotBerthRole, fillEntryCount);
+        rate,
+        seconds,
+        seed,
+        schedule,
+        thinkTime,
+        rates,
+        hotBerthRole,
+        fillEntryCount,
+        extraStartSeconds);
   }
 
   double getExtraRate(Component component) {

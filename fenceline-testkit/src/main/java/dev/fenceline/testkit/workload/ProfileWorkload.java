@@ -103,7 +103,7 @@ public final class ProfileWorkload implements Workload {
               coordinator,
               "fill",
               FILL_DECISIONS_PER_SECOND,
-              Math.min(seconds, options.seconds()),
+              Math.min(options.extraStartSeconds() + seconds, options.seconds()),
               RateSchedule.STEADY,
               false);
       sources.add(new PortGenerator(context, ABANDON_THINK_TIME, 1));
@@ -141,7 +141,7 @@ public final class ProfileWorkload implements Workload {
       int coordinator,
       String label,
       double rate,
-      double seconds,
+      double endSeconds,
       RateSchedule schedule,
       boolean isHot) {
     boolean isDisruptor = coordinator >= wellBehavedCount;
@@ -155,7 +155,8 @@ public final class ProfileWorkload implements Workload {
         runId + "-" + label + coordinator + "-",
         new SplittableRandom(streamHash * 31 + coordinator).nextLong(),
         rate,
-        seconds,
+        label.isEmpty() ? 0 : options.extraStartSeconds(),
+        endSeconds,
         schedule,
         new SplittableRandom(runHash).nextLong(1L << 32, 1L << 52),
         isDisruptor ? Category.DISRUPTIVE : isHot ? Category.HOT : Category.ORDINARY);

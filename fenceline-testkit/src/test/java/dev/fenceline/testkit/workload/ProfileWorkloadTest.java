@@ -79,7 +79,7 @@ class ProfileWorkloadTest {
             new RateSchedule.Change(5, 10, 2), 0.25, new RateSchedule.Change(20, 10, 3));
     ProfileOptions options =
         new ProfileOptions(
-            1000, 30, 1, schedule, null, Map.of(), ProfileOptions.HotBerthRole.MIXED, 0);
+            1000, 30, 1, schedule, null, Map.of(), ProfileOptions.HotBerthRole.MIXED, 0, 0);
     Shares shares = applyWorkload(new SerialReference(), createConfig(4, 6, 4), options, "a");
     shares.assertPortShares();
     assertThat(shares.decisionCount).isBetween(49_000.0, 51_000.0);
@@ -143,6 +143,35 @@ class ProfileWorkloadTest {
   }
 
   @Test
+  void onlyTheLastCoordinatorFillsAndItStartsLate() {
+    ProfileOptions options =
+        new ProfileOptions(
+            100,
+            10,
+            1,
+            RateSchedule.STEADY,
+            null,
+            Map.of(),
+            ProfileOptions.HotBerthRole.MIXED,
+            300_000,
+            4);
+    List<PlannedDecision> fill =
+        readDecisions(new ProfileWorkload(createConfig(1, 2, 3), options, "a").openSource(2, 0));
+    assertThat(fill)
+        .allMatch(
+            d ->
+                d.launchNanos() >= 4e9
+                    && d.action() == PlannedDecision.Action.ABANDON
+                    && d.category() == PlannedDecision.Category.DISRUPTIVE);
+    assertThat(
+            fill.stream()
+                .flatMap(d -> d.branches().stream())
+                .mapToInt(b -> b.effects().size())
+                .sum())
+        .isBetween(285_000, 315_000);
+  }
+
+  @Test
   void preloadCommitsEveryLease() {
     Shares shares = applyComponent(Component.PRELOAD, 4000);
     assertThat(shares.firstChoiceCount).isEqualTo(shares.decisionCount).isBetween(500.0, 700.0);
@@ -158,6 +187,7 @@ class ProfileWorkloadTest {
             null,
             Map.of(component, rate),
             ProfileOptions.HotBerthRole.MIXED,
+            0,
             0);
     return applyWorkload(new SerialReference(), createConfig(4, 4, 4), options, "a");
   }
