@@ -85,6 +85,8 @@ final class ProcessLauncher {
     options.add("@" + optionDirectory.resolve("server.options"));
     if (member.role() == Principal.Role.CONSUMER) {
       options.add("@" + optionDirectory.resolve("ledger.options"));
+    } else if (member.role() == Principal.Role.COORDINATOR) {
+      options.add("@" + optionDirectory.resolve("gateway.options"));
     }
     options.addAll(addedJvmOptions);
     for (String variable : OPTION_VARIABLES) {

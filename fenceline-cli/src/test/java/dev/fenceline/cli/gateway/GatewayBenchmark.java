@@ -27,8 +27,8 @@ import org.HdrHistogram.Histogram;
 /**
  * Measures what the gateway adds to commit latency. The same open-loop load goes alternately
  * through the Java client and through HTTP. Arguments: the directory of a running cluster,
- * decisions per second, seconds per run and the number of pairs of runs. The first pair is a
- * warm-up.
+ * decisions per second, seconds per run and the number of pairs of runs. A failure counts as one
+ * hour.
  */
 final class GatewayBenchmark {
   private static final int BRANCH_COUNT = 4;
@@ -44,6 +44,7 @@ final class GatewayBenchmark {
   private GatewayBenchmark() {}
 
   static void main(String[] arguments) throws Exception {
+    System.setProperty("http.maxConnections", "1000");
     Path root = Path.of(arguments[0]);
     GatewayCaller gateway =
         GatewayCaller.fromStatus(

@@ -1,0 +1,26 @@
+# What the gateway adds to a commit
+
+## Problem
+
+The gateway should add under 2 ms at p99 at 750 decisions/s, beside a coordinator that may have one core.
+
+## Design
+
+The HTTP server is Netty's codec on the client's own event loop, so a request is parsed, submitted and answered
+on one thread. A servlet container would add a thread pool and two hand-offs per request; it was not built. Each
+stream of effects has its own node and thread, so replaying history does not run on the commit path.
+
+## Measurements
+
+`GatewayBenchmark` sends the same open-loop load alternately through the Java client and through HTTP: 750
+decisions/s of 4 branches with 15 effects, 10 s a run, after 60 s of warm-up. One group, the ledger, the gateway and
+the load generator shared 7 cores of a busy 32-core EPYC VM, so the tail is noisy. Commit latency in ms:
+
+| variant | client p50 | gateway p50 | client p99 | gateway p99 |
+| --- | --- | --- | --- | --- |
+| Serial collector; caller on `java.net.http` | 14.5, 14.3, 14.4, 15.0 | 16.7, 19.3, 21.0, 18.1 | 36, 31, 34, 34 | 49, 40, 63, 44 |
+| ZGC; caller on `HttpURLConnection` | 11.4, 11.7, 11.7, 11.1 | 13.5, 15.0, 12.9, 12.4 | 32, 32, 31, 22 | 44, 41, 32, 23 |
+
+With the replicas' JVM options the gateway had a young collection of 10 to 20 ms every 0.42 s, which is over 3% of
+the time and therefore inside p99. The gateway now uses ZGC. The two changes in the second row were not measured
+separately.
