@@ -145,7 +145,7 @@ public final class ProvisionalStore {
     return null;
   }
 
-  /** Ends a branch's holds. Its bytes are reclaimed with its segment. */
+  /** Ends a branch's holds. Its bytes are reclaimed when its segment is sparse or expires. */
   public void withdrawBranch(int coordinator, ByteString branchId) {
     Account account = accounts.get(coordinator);
     if (account == null || branchId.size() != Digests.SIZE) {
@@ -160,8 +160,8 @@ public final class ProvisionalStore {
         HoldCounts holds = getHoldCounts();
         holds.addHolds(holds.listSlots(segment.readPart(offset)), segment.getGeneration(), -1);
         entryCount -= segment.withdrawRecord(offset);
-        if (segment.getEntryCount() == 0 && index < account.segments.size() - 1) {
-          dropSegment(account, index);
+        if (segment.isSparse() && index < account.segments.size() - 1) {
+          compactSegment(account, index);
         }
         return;
       }
@@ -229,29 +229,52 @@ public final class ProvisionalStore {
     int preferredBytes =
         Math.clamp(
             Math.min(account.byteCount / 4, quotaBytes / 8), MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
-    int capacity =
-        Integer.highestOneBit(Math.max(preferredBytes, 4 * (Segment.HEADER_BYTES + partLength)));
-    Segment segment = allocateSegment(capacity);
+    Segment segment = allocateSegment(account, preferredBytes, partLength, generation);
     account.segments.add(segment);
-    account.byteCount += capacity;
-    liveByteCount += capacity;
     return segment;
   }
 
-  private Segment allocateSegment(int capacity) {
+  /**
+   * Moves a segment's live records into its predecessor, or into a smaller segment of the same
+   * generation. Otherwise one slow or abandoned branch would retain the whole segment until it
+   * expires.
+   */
+  private void compactSegment(Account account, int index) {
+    Segment sparse = account.segments.get(index);
+    int preferredBytes = Math.max(MIN_SEGMENT_BYTES, 3 * sparse.getLiveByteCount());
+    List<Segment> older = account.segments.subList(0, index);
+    sparse.copyLiveRecords(
+        partLength -> {
+          if (older.isEmpty()
+              || older.getLast().getGeneration() != sparse.getGeneration()
+              || !older.getLast().hasRoom(partLength)) {
+            older.add(allocateSegment(account, preferredBytes, partLength, sparse.getGeneration()));
+          }
+          return older.getLast();
+        });
+    entryCount += sparse.getEntryCount();
+    dropSegment(account, older.size());
+  }
+
+  private Segment allocateSegment(
+      Account account, int preferredBytes, int partLength, long segmentGeneration) {
+    int capacity =
+        Integer.highestOneBit(Math.max(preferredBytes, 4 * (Segment.HEADER_BYTES + partLength)));
+    account.byteCount += capacity;
+    liveByteCount += capacity;
     for (long releasedBytes = 0; releasedBytes < capacity; ) {
       Segment dead = pollDeadSegment();
       if (dead == null) {
         break;
       }
       if (dead.getCapacity() == capacity) {
-        dead.reset(generation);
+        dead.reset(segmentGeneration);
         return dead;
       }
       releasedBytes += releaseSegment(dead);
     }
     allocatedByteCount += capacity;
-    return new Segment(capacity, generation);
+    return new Segment(capacity, segmentGeneration);
   }
 
   private void dropSegment(Account account, int index) {

@@ -6,6 +6,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ final class Segment {
   private final int slotCount;
   private long generation;
   private int endOffset;
+  private int withdrawnByteCount;
   private int recordCount;
   private int entryCount;
 
@@ -49,6 +51,7 @@ final class Segment {
     MemorySegment.ofBuffer(bytes).asSlice(0, slotCount * 8L).fill((byte) 0);
     generation = newGeneration;
     endOffset = slotCount * 8;
+    withdrawnByteCount = 0;
     recordCount = 0;
     entryCount = 0;
   }
@@ -76,17 +79,34 @@ final class Segment {
   }
 
   void appendRecord(int hash, byte[] branchId, byte[] digest, byte[] part, int partEntryCount) {
-    int slot = hash & (slotCount - 1);
-    while (bytes.getInt(slot * 8 + 4) != 0) {
-      slot = (slot + 1) & (slotCount - 1);
-    }
-    bytes.putInt(slot * 8, hash).putInt(slot * 8 + 4, endOffset);
+
     bytes.putInt(endOffset, part.length).putInt(endOffset + 4, partEntryCount);
     bytes.put(endOffset + BRANCH_ID_OFFSET, branchId).put(endOffset + DIGEST_OFFSET, digest);
     bytes.put(endOffset + HEADER_BYTES, part);
-    endOffset += HEADER_BYTES + part.length;
-    recordCount++;
-    entryCount += partEntryCount;
+    indexRecord(hash);
+  }
+
+  /** Returns the size of the records that are not withdrawn. */
+  int getLiveByteCount() {
+    return endOffset - slotCount * 8 - withdrawnByteCount;
+  }
+
+  /** Returns whether at least three quarters of the records' bytes are withdrawn. */
+  boolean isSparse() {
+    return withdrawnByteCount >= 3 * getLiveByteCount();
+  }
+
+  /** Copies each live record to the segment that {@code findTarget} returns for its part length. */
+  void copyLiveRecords(IntFunction<Segment> findTarget) {
+    for (int slot = 0; slot < slotCount; slot++) {
+      int offset = bytes.getInt(slot * 8 + 4);
+      if (offset != 0 && bytes.getInt(offset + 4) != 0) {
+        int partLength = bytes.getInt(offset);
+        Segment target = findTarget.apply(partLength);
+        target.bytes.put(target.endOffset, bytes, offset, HEADER_BYTES + partLength);
+        target.indexRecord(bytes.getInt(slot * 8));
+      }
+    }
   }
 
   /** Returns the offset of the branch's record, or 0 if it is absent or withdrawn. */
@@ -117,7 +137,20 @@ final class Segment {
     int partEntryCount = bytes.getInt(offset + 4);
     bytes.putInt(offset + 4, 0);
     entryCount -= partEntryCount;
+    withdrawnByteCount += HEADER_BYTES + bytes.getInt(offset);
     return partEntryCount;
+  }
+
+  /** Adds the record that was just written at {@code endOffset}. */
+  private void indexRecord(int hash) {
+    int slot = hash & (slotCount - 1);
+    while (bytes.getInt(slot * 8 + 4) != 0) {
+      slot = (slot + 1) & (slotCount - 1);
+    }
+    bytes.putInt(slot * 8, hash).putInt(slot * 8 + 4, endOffset);
+    recordCount++;
+    entryCount += bytes.getInt(endOffset + 4);
+    endOffset += HEADER_BYTES + bytes.getInt(endOffset);
   }
 
   private boolean hasBytes(int offset, byte[] expected) {

@@ -108,6 +108,29 @@ class ProvisionalStoreTest {
         .containsExactly(BERTH);
   }
 
+  @Test
+  void abandonedBranchesRetainOnlyTheirOwnSpaceAndStillExpire() throws RefusalException {
+    int branchCount = 100_000;
+    int liveCount = 1000;
+    for (int branch = 0; branch < branchCount + liveCount; branch++) {
+      store.reclaim(branch * SECOND / 50_000);
+      store.checkQuota(0);
+      storeBranch(0, branch);
+      if (branch >= liveCount && (branch - liveCount) % 100 != 0) {
+        store.withdrawBranch(0, createBranchId(branch - liveCount));
+      }
+    }
+    assertThat(store.getEntryCount()).isEqualTo(branchCount / 100 + liveCount);
+    assertThat(store.getByteCount()).isLessThan(QUOTA_BYTES / 2);
+    for (int branch = 0; branch < branchCount; branch++) {
+      assertThat(findPart(0, 0, branch)).isEqualTo(branch % 100 == 0 ? createPart(branch) : null);
+    }
+    store.reclaim(5 * SECOND);
+    assertThat(findPart(0, 0, 49_900)).isNull();
+    assertThat(findPart(0, 0, 50_000)).isNotNull();
+    assertThat(storeBranch(1, -1)).isEqualTo(branchCount / 200 + liveCount);
+  }
+
   private int storeBranch(int coordinator, int branch) {
     return store
         .storeLaunch(coordinator, List.of(createBranchId(branch)), List.of(createPart(branch)))[0];
