@@ -75,7 +75,7 @@ test("shows nothing without the right token", async (context) => {
 
 test("follows a decision's branches across a leader change", async (context) => {
   const page = await openPage(context, token);
-  await page.getByText("14 of 14").waitFor();
+  await page.getByText("2 of 2").waitFor();
   const decision = {
     home: "T01/quay-1",
     date: new Date().toISOString().slice(0, 10),

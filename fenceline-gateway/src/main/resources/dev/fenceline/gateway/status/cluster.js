@@ -58,8 +58,8 @@ function renderTotals(groups) {
   /** @type {(getValue: (group: Group) => number) => number} */
   const computeSum = (getValue) => groups.reduce((sum, group) => sum + getValue(group), 0);
   const healthyCount = computeSum((group) => Number(group.health === "HEALTHY"));
-  const activeCount = computeSum(
-    (group) => group.replica_states.filter((state) => state === "ACTIVE").length,
+  const inactiveCount = computeSum(
+    (group) => group.replica_states.filter((state) => state !== "ACTIVE").length,
   );
   const worstHealth = groups
     .map((group) => HEALTH[group.health])
@@ -69,10 +69,7 @@ function renderTotals(groups) {
   const worstLag = Math.max(...groups.map((group) => group.consumer_lag_blocks ?? 0));
   const totals = [
     ["Healthy groups", `${healthyCount} of ${groups.length}`, worstHealth.className],
-    [
-      "Active replicas",
-      `${formatNumber(activeCount)} of ${formatNumber(computeSum((group) => group.replica_states.length))}`,
-    ],
+    ["Replicas not active", formatNumber(inactiveCount)],
     [
       "Commits a second",
       formatNumber(hasRates ? computeSum((group) => group.commits_per_second ?? 0) : null),

@@ -45,9 +45,7 @@ final class HistoryIndex {
   }
 
   void addRun(String runId, boolean hasFooter) {
-    if (!runId.isEmpty()) {
-      runIds.add(runId);
-    }
+    runIds.add(runId);
     if (!hasFooter) {
       isComplete = false;
     }
@@ -60,6 +58,8 @@ final class HistoryIndex {
 
   /** Returns whether a decision's name marks it as part of a run that the histories record. */
   boolean isOfRun(DecisionKey key) {
-    return runIds.stream().anyMatch(key.getName()::contains);
+    String name = key.getName();
+    return runIds.stream()
+        .anyMatch(runId -> name.startsWith(runId + "-") || name.startsWith(runId + "#"));
   }
 }
