@@ -1,8 +1,8 @@
 package dev.fenceline.client.core;
 
-import dev.fenceline.protocol.config.ClusterConfig;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.FencelineException;
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.Attempt;
@@ -100,7 +100,7 @@ final class AttemptRun {
   }
 
   /** The replicas report clocks that may be {@code clock_tolerance_ms} ahead of the leader's. */
-  private static long computeLifetimeMs(ClusterConfig config) {
+  static long computeLifetimeMs(ClusterConfig config) {
     long capMs = config.getSetting(Setting.MAX_ATTEMPT_LIFETIME_MS);
     long safeMs = Math.max(capMs - config.getSetting(Setting.CLOCK_TOLERANCE_MS), capMs / 4);
     return Math.min(config.getSetting(Setting.ATTEMPT_LIFETIME_MS), safeMs);

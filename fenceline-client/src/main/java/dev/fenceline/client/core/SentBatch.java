@@ -29,6 +29,8 @@ final class SentBatch {
   /** Whether the batch goes to all 7 replicas from now on. */
   boolean isBroadcast;
 
+  long broadcastAtNanos;
+
   /** Whether a timeout caused the broadcast. */
   boolean isOverdue;
 

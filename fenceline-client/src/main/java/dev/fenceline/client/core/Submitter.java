@@ -37,6 +37,13 @@ final class Submitter {
   private final ClientContext context;
   private final GroupLink link;
   private final long finalizeLingerNanos;
+
+  /**
+   * A leader controls the latency from which the timeout derives. Without this bound it could make
+   * every attempt expire before a follower sees a batch.
+   */
+  private final long maxFirstTimeoutNanos;
+
   private final RequestQueue queue = new RequestQueue();
   private final Map<ByteString, SentBatch> sentBatches = new LinkedHashMap<>();
   private long smoothedLatencyNanos;
@@ -57,6 +64,10 @@ final class Submitter {
   Submitter(ClientContext context, GroupLink link) {
     this.context = context;
     this.link = link;
+    this.maxFirstTimeoutNanos =
+        Math.min(
+            ClientContext.toNanos(AttemptRun.computeLifetimeMs(context.config)) / 4,
+            MAX_TIMEOUT_NANOS);
     this.finalizeLingerNanos = context.getSettingNanos(Setting.FINALIZE_LINGER_MS);
   }
 
@@ -212,7 +223,7 @@ final class Submitter {
             context.environment.keyring(), link.group, requests, context.createMessageId());
     lastFlushNanos = context.getNowNanos();
     long timeoutNanos =
-        Math.min(Math.max(MIN_TIMEOUT_NANOS, 4 * smoothedLatencyNanos), MAX_TIMEOUT_NANOS);
+        Math.min(Math.max(MIN_TIMEOUT_NANOS, 4 * smoothedLatencyNanos), maxFirstTimeoutNanos);
     SentBatch batch = new SentBatch(signed, submissions, lastFlushNanos, timeoutNanos);
     sentBatches.put(signed.digest(), batch);
     context.requestTick();
@@ -230,7 +241,10 @@ final class Submitter {
   }
 
   private void broadcastBatch(SentBatch batch) {
-    batch.isBroadcast = true;
+    if (!batch.isBroadcast) {
+      batch.isBroadcast = true;
+      batch.broadcastAtNanos = context.getNowNanos();
+    }
     for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
       sendWithParts(index, batch);
     }
@@ -248,6 +262,11 @@ final class Submitter {
     } else if (RefusalTally.isTransient(refusal)) {
       // An overloaded leader gets a pause. Then the followers can tell overload from censorship.
       batch.isRefused |= isLeader(replicaIndex);
+      if (refusal.getCode() == ErrorCode.UNAVAILABLE
+          && isLeader(replicaIndex)
+          && !batch.isBroadcast) {
+        broadcastBatch(batch);
+      }
     } else if (batch.refusals.addRefusal(replicaIndex, refusal)) {
       sentBatches.remove(batch.signed.digest());
       failBatch(batch, RefusalTally.createFailure(link.group, refusal));
@@ -277,9 +296,12 @@ final class Submitter {
       witnessIndex = replicaIndex;
       witnessEndNanos = nowNanos + WITNESS_NANOS;
     }
+    // The pause after a refusal is the timeout itself, which must not feed its own estimate.
+    long startNanos =
+        batch.isRefused && batch.isBroadcast ? batch.broadcastAtNanos : batch.sentAtNanos;
     // One stall must not lengthen the timeouts for long, so each sample is capped.
     long sampleNanos =
-        Math.min(nowNanos - batch.sentAtNanos, 2 * smoothedLatencyNanos + MAX_BATCH_GAP_NANOS);
+        Math.min(nowNanos - startNanos, 2 * smoothedLatencyNanos + MAX_BATCH_GAP_NANOS);
     smoothedLatencyNanos += (sampleNanos - smoothedLatencyNanos) / 8;
   }
 
