@@ -30,9 +30,10 @@ final class Quotas {
     return ENTRY_OVERHEAD_BYTES + part.bytes.length;
   }
 
+  /** A coordinator's only entry may exceed the quota, since no retry would ever fit. */
   boolean hasRoom(int coordinator, int cost) {
     long required = usedBytes.get(coordinator) + cost;
-    return required <= quotaBytes
+    return (required <= quotaBytes || required == cost)
         && (totalUsedBytes + cost <= TOTAL_BYTES || required <= GUARANTEED_BYTES);
   }
 

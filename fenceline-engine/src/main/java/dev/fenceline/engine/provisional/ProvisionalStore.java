@@ -83,7 +83,13 @@ public final class ProvisionalStore {
    * launch that passes may exceed either by its own segments.
    */
   public void checkQuota(int coordinator) throws RefusalException {
-    long byteCount = getAccount(coordinator).byteCount;
+    Account account = getAccount(coordinator);
+    // An open segment whose branches are all withdrawn must not count against the next launch.
+    if (account.byteCount > Math.min(quotaBytes, fairShareBytes)
+        && account.segments.getLast().getEntryCount() == 0) {
+      dropSegment(account, account.segments.size() - 1);
+    }
+    long byteCount = account.byteCount;
     if (byteCount > quotaBytes) {
       throw new RefusalException(
           ErrorCode.RESOURCE_EXHAUSTED,
