@@ -26,6 +26,8 @@ public enum Behavior {
   PICK_WINNER,
   /** Ignores the batches of coordinator 0. */
   CENSOR,
+  /** Claims overload to clients, and orders only what followers forward. */
+  REFUSE_CLIENTS,
   /** Delays agreement by less than the leader timeout. */
   SLOW,
   /** Sends nothing. */

@@ -101,6 +101,7 @@ public final class FaultyReplica implements Endpoint {
       case OMIT_RESULTS -> new ReadLies.OmitResults(environment);
       case PICK_WINNER -> new LeaderLies.PickWinner(environment);
       case CENSOR -> new LeaderLies.Censorship();
+      case REFUSE_CLIENTS -> new LeaderLies.FalseOverload();
       case SLOW -> new LeaderLies.Slowness(environment);
       case SILENT -> new DeliveryLies.Silence();
       case SELECTIVE -> new DeliveryLies.SelectiveSilence(environment);

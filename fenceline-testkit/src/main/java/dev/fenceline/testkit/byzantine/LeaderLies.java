@@ -3,6 +3,7 @@ package dev.fenceline.testkit.byzantine;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
@@ -11,10 +12,12 @@ import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.BlockData;
 import dev.fenceline.protocol.wire.BlockPayload;
+import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.RequestBatch;
 import dev.fenceline.protocol.wire.SignedBatch;
+import dev.fenceline.protocol.wire.SubmitReply;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +103,26 @@ final class LeaderLies {
           Forgeries.parseOrDefault(
               RequestBatch.getDefaultInstance(), frame.getSubmit().getBatch().getBody());
       return body.getSender() == Principal.ofCoordinator(0).encode() ? null : frame;
+    }
+  }
+
+  /**
+   * Refuses every batch that comes from its sender. It orders forwarded ones, so it stays leader.
+   */
+  static final class FalseOverload implements Lie {
+    @Override
+    public @Nullable Frame rewriteInbound(Connection connection, Frame frame) {
+      if (!frame.hasSubmit() || frame.getSubmit().getForwardedAtSequence() != 0) {
+        return frame;
+      }
+      SubmitReply.Builder reply =
+          SubmitReply.newBuilder()
+              .setBatchDigest(
+                  Digests.computeDigest(
+                      Digests.Domain.BATCH, frame.getSubmit().getBatch().getBody()));
+      reply.getRefusalBuilder().setCode(ErrorCode.RESOURCE_EXHAUSTED);
+      connection.send(Frame.newBuilder().setSubmitReply(reply).build());
+      return null;
     }
   }
 

@@ -1,9 +1,11 @@
 package dev.fenceline.testkit.simulation;
 
 import dev.fenceline.client.Branch;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.testkit.simulation.invariant.CommittedState;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,12 +14,18 @@ import java.util.Set;
 final class BranchGenerator {
   private static final int WINDOW_SECONDS = 10;
 
+  /** A block with this many large commands makes the leader pipeline its proposals. */
+  private static final int LARGE_COMMAND_COUNT = 33;
+
+  private static final String LARGE_COMMAND = "x".repeat(Limits.MAX_TEXT_BYTES);
+
   private final Dice dice;
   private final CommittedState state;
   private final int groupCount;
   private final int resourcesPerKind;
   private final int windowCount;
   private final int expectationPercent;
+  private final int largeBranchPercent;
   private int effectCount;
 
   BranchGenerator(Dice dice, CommittedState state, int groupCount) {
@@ -27,6 +35,7 @@ final class BranchGenerator {
     resourcesPerKind = dice.selectOne(1, 1, 2, 4);
     windowCount = dice.selectOne(3, 10, 40);
     expectationPercent = dice.selectOne(0, 3, 15);
+    largeBranchPercent = dice.drawPercent(5) ? 20 : 0;
   }
 
   String drawZone() {
@@ -47,6 +56,12 @@ final class BranchGenerator {
       List<Effect> effects = new ArrayList<>();
       for (int index = dice.selectOne(1, 2, 2, 3, 4); index > 0; index--) {
         effects.add(drawEffect(drawResource()));
+      }
+      if (dice.drawPercent(largeBranchPercent)) {
+        effects.addAll(
+            Collections.nCopies(
+                LARGE_COMMAND_COUNT,
+                new Effect.ExternalCommand(drawResource("crane"), LARGE_COMMAND)));
       }
       branches.add(new Branch(effects));
     }

@@ -10,7 +10,6 @@ import dev.fenceline.client.HistoryPage;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.testkit.byzantine.FaultyCoordinator;
@@ -127,8 +126,8 @@ public final class ClientNode extends Node {
     cluster.getMonitor().getClients().checkOutcome(getClientId(), outcome);
   }
 
-  boolean mayPrune() {
-    return cluster.getPlan().settings().containsKey(Setting.RETENTION_SECONDS);
+  private boolean mayPrune() {
+    return cluster.getPlan().hasShortRetention();
   }
 
   /** Passes a call's result to {@code check}. A failure must be one that an honest call can get. */

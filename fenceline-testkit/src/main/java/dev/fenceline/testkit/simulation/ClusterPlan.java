@@ -56,6 +56,10 @@ public record ClusterPlan(
     return TERMINAL + "/z-" + group;
   }
 
+  boolean hasShortRetention() {
+    return settings.containsKey(Setting.RETENTION_SECONDS);
+  }
+
   public boolean isFaultyCoordinator(int index) {
     return !faultyCoordinator.isEmpty() && index == coordinatorCount - 1;
   }

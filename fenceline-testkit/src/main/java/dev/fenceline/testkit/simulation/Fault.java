@@ -9,7 +9,7 @@ enum Fault {
   PAUSE,
   /** Of one node from all others, in one direction or both. */
   ISOLATION,
-  /** Of all nodes into two random sides, in one direction or both. */
+  /** Of all nodes into two sides, in one direction or both. */
   PARTITION,
   /** Of the leader from some followers, and of clients from a group. */
   PARTIAL_PARTITION,

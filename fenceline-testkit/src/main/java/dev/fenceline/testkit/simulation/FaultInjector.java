@@ -43,7 +43,7 @@ final class FaultInjector {
           stopNodes(dice.selectItems(members, dice.selectOne(3, 5, 7, 7)), Node::cutPower);
       case PAUSE -> pauseProcess(victim.getProcess());
       case ISOLATION -> blockLinks(target, principals);
-      case PARTITION -> partitionRandomly();
+      case PARTITION -> partitionAll();
       case PARTIAL_PARTITION -> partitionPartially(victim, members);
       case SLOW_LINKS ->
           network.delayLinks(drawPrincipals(), drawPrincipals(), dice.drawNanos(5, 500));
@@ -93,10 +93,23 @@ final class FaultInjector {
     };
   }
 
-  private Runnable partitionRandomly() {
+  private Runnable partitionAll() {
+    if (dice.drawPercent(30)) {
+      // Along the line on which colluding twins split, with the liars on both sides.
+      return blockLinks(listHonestPrincipals(0), listHonestPrincipals(1));
+    }
     List<Principal> side = drawPrincipals();
     return blockLinks(
         side, principals.stream().filter(principal -> !side.contains(principal)).toList());
+  }
+
+  private List<Principal> listHonestPrincipals(int indexParity) {
+    return principals.stream()
+        .filter(
+            principal ->
+                principal.index() % 2 == indexParity
+                    && !cluster.getPlan().liars().containsKey(principal))
+        .toList();
   }
 
   private Runnable partitionPartially(ReplicaNode victim, List<ReplicaNode> members) {

@@ -9,8 +9,10 @@ import dev.fenceline.testkit.byzantine.FaultyCoordinator;
 import dev.fenceline.testkit.simulation.world.NetworkProfile;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** Draws a seed's cluster. Each seed enables only some features, so that rare mixes occur. */
 final class PlanGenerator {
@@ -87,6 +89,17 @@ final class PlanGenerator {
     for (int group = 0; group < groupCount; group++) {
       // The first leaders lie most often, and two liars often tell the same lies.
       int index = dice.selectOne(0, 0, 0, 1, 1, 2, 3, 5);
+      if (dice.drawPercent(10)) {
+        // Two colluders, one short of what a fork needs.
+        List<Integer> colluders =
+            List.of(index, (index + dice.selectOne(1, 2, 3)) % Quorums.GROUP_SIZE);
+        for (int colluder : colluders) {
+          liars.put(
+              Principal.ofReplica(group, colluder),
+              FaultyBehavior.ofFork(new TreeSet<>(colluders)));
+        }
+        continue;
+      }
       FaultyBehavior behavior = drawBehavior();
       for (int remaining = dice.selectOne(0, 0, 1, 2, 2); remaining > 0; remaining--) {
         liars.put(Principal.ofReplica(group, index), behavior);

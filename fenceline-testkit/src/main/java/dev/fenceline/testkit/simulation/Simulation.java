@@ -1,5 +1,6 @@
 package dev.fenceline.testkit.simulation;
 
+import dev.fenceline.client.ResourceState;
 import dev.fenceline.testkit.simulation.invariant.CommittedState;
 import dev.fenceline.testkit.simulation.invariant.ViolationException;
 import dev.fenceline.testkit.simulation.invariant.Violations;
@@ -8,6 +9,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -60,8 +64,11 @@ public final class Simulation {
   }
 
   private void runPhases() {
-    long durationNanos = dice.selectOne(1, 2, 4) * 1_000_000_000L;
-    workload.scheduleOperations(durationNanos);
+    // A long run outlasts the warm-up timeouts, and reaches pruning and long catch-ups.
+    boolean isLong = dice.drawPercent(cluster.getPlan().hasShortRetention() ? 15 : 3);
+    long durationNanos = TimeUnit.SECONDS.toNanos(isLong ? 16 : dice.selectOne(1, 2, 3));
+    workload.scheduleOperations(
+        isLong ? dice.selectOne(40, 200) : dice.selectOne(15, 25, 40), durationNanos);
     faults.scheduleFaults(durationNanos);
     cluster.runFor(Duration.ofNanos(durationNanos));
     faults.repairFaults();
@@ -69,6 +76,9 @@ public final class Simulation {
     cluster.runUntilClear(PROGRESS_TIMEOUT, workload::findPendingDecision);
     cluster.runUntilClear(PROGRESS_TIMEOUT, cluster::findUnsettledNode);
     cluster.getMonitor().checkFinalState();
+    CompletableFuture<ResourceState> read = workload.startFinalRead();
+    cluster.runUntil(
+        PROGRESS_TIMEOUT, "a read succeeds", () -> read.state() == Future.State.SUCCESS);
   }
 
   private Map<String, Long> countEvents() {
@@ -78,6 +88,7 @@ public final class Simulation {
     counts.put("simulated_ms", cluster.getQueue().getNowNanos() / 1_000_000);
     counts.put("blocks", state.getBlockCount());
     counts.put("epochs_with_commits", state.getEpochCount());
+    counts.put("pruned_checkpoints", (long) cluster.getMonitor().getPrunedCheckpointCount());
     counts.put("reads", (long) workload.getCompletedReadCount());
     counts.put("snapshots_installed", (long) cluster.getMonitor().getSnapshotCount());
     state.listOutcomes().forEach(outcome -> addCount(counts, "outcome", outcome.getKind(), 1));

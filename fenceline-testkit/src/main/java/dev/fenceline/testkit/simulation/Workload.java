@@ -5,6 +5,7 @@ import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Outcome;
+import dev.fenceline.client.ResourceState;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.testkit.simulation.world.SimulatedProcess;
 import java.time.Duration;
@@ -67,8 +68,7 @@ final class Workload {
   }
 
   /** Schedules operations in bursts, so that they overlap. */
-  void scheduleOperations(long durationNanos) {
-    int operationCount = dice.selectOne(15, 30, 50);
+  void scheduleOperations(int operationCount, long durationNanos) {
     remainingFollowUpCount = operationCount / 2;
     long burstStartNanos = 0;
     for (int index = 0; index < operationCount; index++) {
@@ -245,6 +245,11 @@ final class Workload {
       ClientNode coordinator = cluster.getCoordinator(0);
       startGoal(new Goal(coordinator, createDecisionId(zone), List.of(branch)), 0);
     }
+  }
+
+  /** Reads a resource of the settled cluster. */
+  CompletableFuture<ResourceState> startFinalRead() {
+    return cluster.getCoordinator(0).readResource(generator.drawResource());
   }
 
   @Nullable String findPendingDecision() {

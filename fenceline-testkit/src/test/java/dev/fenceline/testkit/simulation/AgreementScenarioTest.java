@@ -117,6 +117,14 @@ final class AgreementScenarioTest {
   }
 
   @Test
+  void keepsLatencyBoundedUnderLeaderThatFeignsOverload() {
+    Scenario scenario =
+        new Scenario(PLAN.withLiar(FIRST_LEADER, FaultyBehavior.of(Behavior.REFUSE_CLIENTS)));
+    scenario.commitCommands(0, 60, Duration.ZERO);
+    assertThat(scenario.measureCommit(0)).isLessThan(Duration.ofMillis(300));
+  }
+
+  @Test
   void neverSignsRivalAfterPowerLoss() throws InvalidProtocolBufferException {
     Scenario scenario =
         new Scenario(

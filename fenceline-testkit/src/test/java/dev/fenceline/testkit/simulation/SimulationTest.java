@@ -41,7 +41,8 @@ final class SimulationTest {
                 "release.contended",
                 "release.expired",
                 "reads",
-                "snapshots_installed"));
+                "snapshots_installed",
+                "pruned_checkpoints"));
     Arrays.stream(Fault.values())
         .forEach(fault -> expected.add("fault." + fault.name().toLowerCase(Locale.ROOT)));
     Arrays.stream(Behavior.values())

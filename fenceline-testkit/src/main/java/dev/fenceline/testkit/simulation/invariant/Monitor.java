@@ -31,6 +31,7 @@ public final class Monitor {
   private final VoteMonitor votes;
   private final Map<CheckpointId, List<byte[]>> checkpointRows = new HashMap<>();
   private int snapshotCount;
+  private int prunedCheckpointCount;
 
   /** {@code isUnsynced} tells whether a power loss would drop a record from a replica's log. */
   public Monitor(
@@ -65,6 +66,11 @@ public final class Monitor {
     return snapshotCount;
   }
 
+  /** Returns how many stored checkpoints lacked the results of the first block. */
+  public int getPrunedCheckpointCount() {
+    return prunedCheckpointCount;
+  }
+
   public void observeStatement(SignatureRegistry.Statement statement) {
     try {
       votes.observeStatement(statement);
@@ -89,6 +95,10 @@ public final class Monitor {
   public void observeState(
       Principal replica, long sequence, StateReader reader, boolean isSnapshot) {
     snapshotCount += isSnapshot ? 1 : 0;
+    if (sequence > 0
+        && reader.get(StateReader.createSequenceKey(StateReader.OUTBOX_SPACE, 1)) == null) {
+      prunedCheckpointCount++;
+    }
     List<byte[]> rows = new ArrayList<>();
     // A memory store allows one scan across key spaces.
     reader.scan(
