@@ -30,6 +30,8 @@ final class GroupLink {
   private final Connection[] connections = new Connection[Quorums.GROUP_SIZE];
   private final long[] reportedEpochs = new long[Quorums.GROUP_SIZE];
   private final long[] reportedClockOffsetsMs = new long[Quorums.GROUP_SIZE];
+  private final long[] highestReportedEpochs = new long[Quorums.GROUP_SIZE];
+  private long certifiedEpoch = UNKNOWN_EPOCH;
   private long epoch = UNKNOWN_EPOCH;
   private long clockOffsetMs;
   private int activeMask;
@@ -154,9 +156,23 @@ final class GroupLink {
     submitter.flushQueue();
   }
 
-  /** Adopts an epoch that a certificate or 3 replicas have shown. */
-  void advanceEpoch(long newEpoch) {
-    if (newEpoch > epoch) {
+  /** Records an epoch that a certificate has shown. */
+  void advanceEpoch(long newCertifiedEpoch) {
+    if (newCertifiedEpoch > certifiedEpoch) {
+      certifiedEpoch = newCertifiedEpoch;
+      updateEpoch();
+    }
+  }
+
+  /**
+   * Adopts the highest epoch that a certificate or the latest reports of 3 replicas show. It can
+   * decrease: replicas announce an epoch before they sync it, and a power loss may undo it.
+   */
+  private void updateEpoch() {
+    long[] sorted = reportedEpochs.clone();
+    Arrays.sort(sorted);
+    long newEpoch = Math.max(certifiedEpoch, sorted[Quorums.GROUP_SIZE - Quorums.WEAK_QUORUM]);
+    if (newEpoch != epoch) {
       epoch = newEpoch;
       launcher.onEpochChanged();
       submitter.onEpochChanged();
@@ -184,18 +200,18 @@ final class GroupLink {
   }
 
   private void onEpochReported(int replicaIndex, long reportedEpoch) {
-    if (reportedEpoch > reportedEpochs[replicaIndex]) {
+    if (reportedEpoch != reportedEpochs[replicaIndex]) {
       reportedEpochs[replicaIndex] = reportedEpoch;
-      long[] sorted = reportedEpochs.clone();
-      Arrays.sort(sorted);
-      advanceEpoch(sorted[Quorums.GROUP_SIZE - Quorums.WEAK_QUORUM]);
+      highestReportedEpochs[replicaIndex] =
+          Math.max(highestReportedEpochs[replicaIndex], reportedEpoch);
+      updateEpoch();
     }
   }
 
   /** A notice means that the replica may have dropped every request that it has not answered. */
   private void onNotice(int replicaIndex, long reportedEpoch) {
     int bit = 1 << replicaIndex;
-    boolean isNews = (activeMask & bit) == 0 || reportedEpoch > reportedEpochs[replicaIndex];
+    boolean isNews = (activeMask & bit) == 0 || reportedEpoch > highestReportedEpochs[replicaIndex];
     activeMask |= bit;
     onEpochReported(replicaIndex, reportedEpoch);
     if (isNews && reportedEpoch <= epoch + 1) {
