@@ -86,7 +86,21 @@ final class Workload {
     ClientNode coordinator =
         cluster.getCoordinator(dice.drawIndex(cluster.getPlan().coordinatorCount()));
     if (coordinator.isRunning()) {
-      coordinator.getProcess().execute(() -> action.accept(coordinator));
+      coordinator
+          .getProcess()
+          .execute(() -> runUnlessShed(() -> action.accept(coordinator), () -> {}));
+    }
+  }
+
+  /** A client sheds new calls to a group that has stalled. */
+  private static void runUnlessShed(Runnable call, Runnable onShed) {
+    try {
+      call.run();
+    } catch (FencelineException exception) {
+      if (!exception.isRetryable()) {
+        throw exception;
+      }
+      onShed.run();
     }
   }
 
@@ -165,8 +179,16 @@ final class Workload {
       pendingGoals.add(goal);
     }
     goal.clientId = goal.coordinator.getClientId();
-    MonitoredDecision launched = goal.coordinator.launch(goal.id, goal.branches);
-    goal.coordinator.getProcess().schedule(thinkNanos, () -> commitGoal(goal, launched));
+    runUnlessShed(
+        () -> {
+          MonitoredDecision launched = goal.coordinator.launch(goal.id, goal.branches);
+          goal.coordinator.getProcess().schedule(thinkNanos, () -> commitGoal(goal, launched));
+        },
+        () -> restartGoalLater(goal));
+  }
+
+  private void restartGoalLater(Goal goal) {
+    goal.coordinator.getProcess().schedule(RETRY_DELAY_NANOS, () -> startGoal(goal, 0));
   }
 
   private void commitGoal(Goal goal, MonitoredDecision launched) {
@@ -196,7 +218,7 @@ final class Workload {
       commitGoal(goal, launched);
     } else {
       launched.getDecision().close();
-      goal.coordinator.getProcess().schedule(RETRY_DELAY_NANOS, () -> startGoal(goal, 0));
+      restartGoalLater(goal);
     }
     if (outcome instanceof Outcome.Committed committed && committed.branchIndex().isPresent()) {
       probeRealTimeOrder(goal.branches.get(committed.branchIndex().getAsInt()));

@@ -125,6 +125,29 @@ final class AgreementScenarioTest {
   }
 
   @Test
+  void clientFollowsGroupThatLosesAnAnnouncedEpoch() {
+    Scenario scenario = new Scenario(PLAN);
+    scenario.commitCommands(0, 1, Duration.ofMillis(100));
+    List<ReplicaNode> replicas = scenario.cluster.listReplicas(0);
+    scenario.changeLeader(0);
+    scenario.commitCommands(0, 1, Duration.ofMillis(100));
+    List<ReplicaNode.DiskImage> disks = replicas.stream().map(ReplicaNode::copyDisk).toList();
+    // No sync completes, so the client hears of 3 epochs that no disk holds.
+    replicas.forEach(replica -> replica.addSyncDelay(Scenario.TIMEOUT.toNanos()));
+    for (int count = 0; count < 3; count++) {
+      scenario.changeLeader(0);
+      scenario.cluster.runFor(Duration.ofMillis(20));
+    }
+    for (int index = 0; index < replicas.size(); index++) {
+      replicas.get(index).rollBackDisk(disks.get(index));
+      replicas.get(index).addSyncDelay(-Scenario.TIMEOUT.toNanos());
+    }
+    replicas.forEach(Node::start);
+    scenario.commitCommands(0, 1, Duration.ZERO);
+    assertThat(scenario.cluster.getEpoch(0)).isLessThan(4);
+  }
+
+  @Test
   void neverSignsRivalAfterPowerLoss() throws InvalidProtocolBufferException {
     Scenario scenario =
         new Scenario(
