@@ -159,7 +159,7 @@ public final class Replica implements Endpoint {
       consensus.onPeerConnected(peer.index());
     } else if (peer.role() != Principal.Role.REPLICA) {
       clients.add(connection);
- forkDetector.listForks().forEach(fork -> sendEvidence(connection, fork));
+      forkDetector.listForks().forEach(fork -> sendEvidence(connection, fork));
       sendEpochNotice(connection);
     }
   }
@@ -263,7 +263,9 @@ public final class Replica implements Endpoint {
     clients.forEach(client -> sendEvidence(client, fork));
   }
 
-  /** A client on one side of a fork sees no conflict by itself, and would go on trusting the group. */
+  /**
+   * A client on one side of a fork sees no conflict by itself, and would go on trusting the group.
+   */
   private static void sendEvidence(Connection client, Fork fork) {
     client.send(Frame.newBuilder().setEvidence(fork.evidence()).build());
   }
