@@ -217,7 +217,7 @@ final class SpeculationTest extends ScriptedTestBase {
     for (int index = 0; index < 100; index++) {
       client.launch(new DecisionId("T01/g1", 0, "call-" + index), List.of(createBranch("a", 1)));
     }
-    cluster.scheduler.advance(500);
+    cluster.scheduler.advance(1400);
     assertThat(client.launch(ID, List.of(createBranch("a", 1))).getBranchIds()).hasSize(1);
     cluster.scheduler.advance(500);
     assertThatThrownBy(() -> client.launch(ID, List.of(createBranch("a", 1))))

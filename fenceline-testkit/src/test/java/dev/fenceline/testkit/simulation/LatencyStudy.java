@@ -1,0 +1,164 @@
+package dev.fenceline.testkit.simulation;
+
+import dev.fenceline.client.ClientOptions;
+import dev.fenceline.client.Decision;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.testkit.simulation.world.NetworkProfile;
+import dev.fenceline.testkit.workload.DecisionSource;
+import dev.fenceline.testkit.workload.PlannedDecision;
+import dev.fenceline.testkit.workload.ProfileOptions;
+import dev.fenceline.testkit.workload.ProfileWorkload;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+
+/**
+ * Runs the port profile on simulated machines with a 2 ms round trip and free CPU, once for each
+ * client variant. It isolates the cost of rounds and conflicts, and counts messages exactly.
+ *
+ * <p>Arguments: the seed, the hot berth's branches per second, and the names of the variants.
+ */
+final class LatencyStudy {
+  private static final int GROUP_COUNT = 3;
+  private static final int RATE = 500;
+  private static final int SECONDS = 16;
+  private static final long WARMUP_NANOS = 4_000_000_000L;
+
+  private static final Map<String, UnaryOperator<ClientOptions>> VARIANTS =
+      Map.of(
+          "default", options -> options,
+          "no-speculation", options -> options.withSpeculationEnabled(false),
+          "best-only",
+              options -> options.withFallbackPolicy(ClientOptions.FallbackPolicy.BEST_ONLY),
+          "all", options -> options.withFallbackPolicy(ClientOptions.FallbackPolicy.ALL));
+
+  private final SimulatedCluster cluster;
+  private final Map<String, List<Long>> latenciesByClass = new TreeMap<>();
+  private long decisionCount;
+  private long attemptCount;
+  private long firstChoiceCount;
+  private long messageCount;
+  private long loggedPartCount;
+
+  private LatencyStudy(long seed) {
+    var network = new NetworkProfile(900_000, 200_000, 1, 5_000_000_000L, 4096);
+    cluster =
+        new SimulatedCluster(
+            new ClusterPlan(GROUP_COUNT, 2, Map.of(), network, 700_000, Map.of(), Set.of()),
+            seed,
+            null);
+  }
+
+  public static void main(String[] arguments) {
+    long seed = Long.parseLong(arguments[0]);
+    for (String variant : List.of(arguments).subList(2, arguments.length)) {
+      LatencyStudy study = new LatencyStudy(seed);
+      study.runWorkload(seed, Double.parseDouble(arguments[1]), VARIANTS.get(variant));
+      System.out.printf("%-15s %s%n", variant, study.formatFigures());
+    }
+  }
+
+  private void runWorkload(long seed, double hotBerthRate, UnaryOperator<ClientOptions> variant) {
+    cluster.getCoordinator(0).changeOptions(variant);
+    cluster.getCoordinator(1).changeOptions(variant);
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getNetwork().addFilter(this::countFrame);
+    ProfileOptions profile =
+        ProfileOptions.createPort(RATE, SECONDS, seed)
+            .withExtraRate(ProfileOptions.Component.HOT_BERTH, hotBerthRate);
+    DecisionSource source =
+        new ProfileWorkload(cluster.getConfig(), profile, "study").openAllSources(0);
+    for (PlannedDecision next = source.readDecision(); next != null; next = source.readDecision()) {
+      PlannedDecision plan = next;
+      cluster.getQueue().schedule(plan.launchNanos(), () -> launchDecision(plan));
+    }
+    cluster.runFor(Duration.ofSeconds(SECONDS + 10));
+  }
+
+  private boolean countFrame(Principal sender, Principal receiver, Frame frame) {
+    if (sender.role() == Principal.Role.COORDINATOR
+        || receiver.role() == Principal.Role.COORDINATOR) {
+      messageCount++;
+    }
+    if (frame.hasSubmit() && sender.role() == Principal.Role.COORDINATOR) {
+      loggedPartCount +=
+          ParsedBatch.parseBatch(
+                  cluster.getConfig(), receiver.group(), frame.getSubmit().getBatch())
+              .listRequiredParts(receiver.group(), 0)
+              .size();
+    }
+    return true;
+  }
+
+  private void launchDecision(PlannedDecision plan) {
+    FencelineClient client = cluster.getCoordinator(plan.coordinator()).getClient();
+    Decision decision =
+        client.launch(client.createDecisionId(plan.home(), plan.name()), plan.branches());
+    cluster.getQueue().schedule(plan.thinkNanos(), () -> chooseBranch(plan, decision));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void chooseBranch(PlannedDecision plan, Decision decision) {
+    if (plan.action() != PlannedDecision.Action.COMMIT) {
+      decision.abandon();
+      return;
+    }
+    long startNanos = cluster.getQueue().getNowNanos();
+    decision
+        .commit()
+        .whenComplete(
+            (outcome, failure) ->
+                recordOutcome(plan, outcome, cluster.getQueue().getNowNanos() - startNanos));
+  }
+
+  private void recordOutcome(PlannedDecision plan, Outcome outcome, long latencyNanos) {
+    decisionCount++;
+    attemptCount += outcome == null ? 0 : outcome.attemptCount();
+    String latencyClass = outcome instanceof Outcome.Rejected ? "rejected" : "failed";
+    if (outcome instanceof Outcome.Committed committed) {
+      firstChoiceCount += committed.branchIndex().orElseThrow() == 0 ? 1 : 0;
+      latencyClass =
+          committed.groups().equals(List.of(cluster.getConfig().getGroup(plan.home())))
+              ? "single"
+              : "multi";
+    }
+    if (plan.category() == PlannedDecision.Category.HOT) {
+      latencyClass = "hot";
+    }
+    if (plan.getChoiceNanos() >= WARMUP_NANOS) {
+      latenciesByClass.computeIfAbsent(latencyClass, _ -> new ArrayList<>()).add(latencyNanos);
+    }
+  }
+
+  private String formatFigures() {
+    StringBuilder line =
+        new StringBuilder(
+            "attempts %.4f, first choice %.2f%%, client messages %.1f, logged parts %.2f"
+                .formatted(
+                    (double) attemptCount / decisionCount,
+                    100.0 * firstChoiceCount / decisionCount,
+                    (double) messageCount / decisionCount,
+                    (double) loggedPartCount / decisionCount));
+    latenciesByClass.forEach(
+        (latencyClass, nanos) -> {
+          Collections.sort(nanos);
+          line.append(
+              "; %s (%d) p50 %.1f p99 %.1f"
+                  .formatted(
+                      latencyClass,
+                      nanos.size(),
+                      nanos.get(nanos.size() / 2) / 1e6,
+                      nanos.get(nanos.size() * 99 / 100) / 1e6));
+        });
+    return line.toString();
+  }
+}
