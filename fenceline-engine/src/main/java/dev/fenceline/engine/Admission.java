@@ -32,14 +32,17 @@ final class Admission {
   }
 
   /** Returns {@code RESERVED} if the part is admitted. Reserves nothing itself. */
-  CandidateVote assessPart(ResolvedPart part, RowKey decisionId, long age) {
+  CandidateVote assessPart(ResolvedPart part, RowKey decisionId, int coordinator, long age) {
     ReservedDecision own = reservations.findDecision(decisionId);
-    Feasibility.Failure failure = Feasibility.findFailure(part);
+    Feasibility.Failure failure = claims.findObservedFailure(part, decisionId, coordinator);
     if (failure == null) {
-      return isBlocked(part, decisionId, own, age) ? BLOCKED : ADMITTED;
-    }
-    if (part.touchesReservedResource()) {
-      failure = Feasibility.findCertainFailure(part, own);
+      failure = Feasibility.findFailure(part);
+      if (failure == null) {
+        return isBlocked(part, decisionId, own, age) ? BLOCKED : ADMITTED;
+      }
+      if (part.touchesReservedResource()) {
+        failure = Feasibility.findCertainFailure(part, own);
+      }
     }
     return failure == null
         ? BLOCKED
@@ -95,19 +98,18 @@ final class Admission {
       @Nullable BalanceRange balances,
       RowKey decisionId,
       long age) {
-    for (int index = 0; index < contention.claims.size(); ) {
-      Contention.ClaimedFootprint claimed = contention.claims.get(index);
-      Claims.Claim claim = claimed.claim();
-      if (!claim.isOlderThan(age, decisionId)
-          || !wouldDelay(footprint, claimed.footprint(), balances)) {
-        index++;
-      } else if (Feasibility.findCertainFailure(
-              claim.part, reservations.findDecision(claim.decisionId))
-          == null) {
-        return true;
-      } else {
+    for (Claim.Entry entry : contention.claims) {
+      Claim claim = entry.claim;
+      if (!claim.isVoid
+          && claim.isOlderThan(age, decisionId)
+          && wouldDelay(
+              footprint, entry.footprint, claims.isKeepingFunds(claim) ? balances : null)) {
+        ReservedDecision own = reservations.findDecision(claim.decisionId);
+        if (Feasibility.findCertainFailure(claim.part, own) == null) {
+          return true;
+        }
         // A rival of the claim has committed, so the claim protects nothing.
-        claims.removeClaim(claim.decisionId);
+        claims.voidClaim(claim.decisionId);
       }
     }
     return false;

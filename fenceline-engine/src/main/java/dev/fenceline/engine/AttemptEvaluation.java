@@ -61,7 +61,7 @@ final class AttemptEvaluation {
     if (attempt.attempt().getIsLast()) {
       verdict.setOutcome(startOutcome(OutcomeKind.REJECTED).addAllFailures(failures));
     } else {
-      state.claims.removeClaim(decisionId);
+      state.claims.voidClaim(decisionId);
       setRelease(verdict, Results.createRelease(ReleaseReason.CANDIDATES_EXHAUSTED, ""));
     }
   }
@@ -74,7 +74,7 @@ final class AttemptEvaluation {
     boolean isBlockedHere = false;
     if (partBytes != null) {
       part = state.resources.resolvePart(Principal.ofCoordinator(coordinator), partBytes);
-      CandidateVote own = state.admission.assessPart(part, decisionId, age);
+      CandidateVote own = state.admission.assessPart(part, decisionId, coordinator, age);
       if (own.getStatus() == CandidateStatus.INFEASIBLE) {
         return own.getFailure();
       }

@@ -20,6 +20,7 @@ import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.protocol.wire.Vote;
 import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parts that blocked decisions will retry. A claim blocks conflicting parts of younger
@@ -31,24 +32,8 @@ final class Claims {
 
   private static final long AGE_LIFETIME_MICROSECONDS = 30_000_000;
 
-  /** One decision's claim in this group. */
-  static final class Claim {
-    final RowKey decisionId;
-    final ResolvedPart part;
-    private final ClaimRow row;
-
-    private Claim(RowKey decisionId, ResolvedPart part, ClaimRow row) {
-      this.decisionId = decisionId;
-      this.part = part;
-      this.row = row;
-    }
-
-    /** Returns false for the claim's own decision. */
-    boolean isOlderThan(long age, RowKey otherDecisionId) {
-      int idOrder = decisionId.compareTo(otherDecisionId);
-      return idOrder != 0 && (row.getAge() < age || (row.getAge() == age && idOrder < 0));
-    }
-  }
+  /** Funds that are kept for a claim are idle until its retry, so only a long wait justifies it. */
+  private static final long FUNDS_GRACE_MICROSECONDS = 100_000;
 
   private final long lifetimeMs;
   private final CertificateVerifier verifier;
@@ -88,11 +73,17 @@ final class Claims {
       }
     }
     Claim claim = claims.get(decisionId);
-    return claim != null && isLive(claim.row.getAge()) ? claim.row.getAge() : NO_AGE;
+    if (claim != null && !proof.hasProof()) {
+      // The attempt may belong to a new call, which no earlier balance may judge.
+      claim.forgetBalances(clock.getTimestamp());
+      markChanged(claim);
+    }
+    return claim != null && isLive(claim.terms.getAge()) ? claim.terms.getAge() : NO_AGE;
   }
 
   /** Replaces the decision's claim, unless the new one exceeds the coordinator's quota. */
   void putClaim(Attempt attempt, RowKey decisionId, ResolvedPart part, long age) {
+    Claim previous = claims.get(decisionId);
     removeClaim(decisionId);
     if (quotas.hasRoom(attempt.getCoordinator(), Quotas.computeCost(part))) {
       ClaimRow row =
@@ -104,9 +95,54 @@ final class Claims {
               .setExpiryMs(clock.getNowMs() + lifetimeMs)
               .setPart(part.toByteString())
               .build();
-      insertClaim(new Claim(decisionId, part, row));
-      rows.putRow(row.getCreatedTimestamp(), () -> row);
+      Claim claim = new Claim(decisionId, part, row);
+      if (previous != null && previous.terms.getCoordinator() == attempt.getCoordinator()) {
+        claim.inheritBalances(previous);
+      }
+      insertClaim(claim);
+      markChanged(claim);
     }
+  }
+
+  /** Keeps the claim, if there is one, only for its balances, which judge the lower ranks too. */
+  void voidClaim(RowKey decisionId) {
+    Claim claim = claims.get(decisionId);
+    if (claim != null) {
+      claim.isVoid = true;
+      markChanged(claim);
+    }
+  }
+
+  /** Returns a failure that a read would have shown while this coordinator's decision waited. */
+  Feasibility.@Nullable Failure findObservedFailure(
+      ResolvedPart part, RowKey decisionId, int coordinator) {
+    Claim claim = claims.get(decisionId);
+    return claim == null || claim.terms.getCoordinator() != coordinator
+        ? null
+        : claim.findObservedFailure(part);
+  }
+
+  /** Records the visible balance of a resource that has just applied a commit. */
+  void observeBalance(Resource resource) {
+    Contention contention = resource.contention;
+    if (contention == null || contention.claims.isEmpty()) {
+      return;
+    }
+    long balance = VisibleState.readBalance(resource);
+    long oldestAdmission = contention.findOldestAdmission();
+    for (Claim.Entry entry : contention.claims) {
+      if (entry.footprint.hasLedgerLine
+          && entry.sinceTimestamp < oldestAdmission
+          && balance < entry.lowestBalance) {
+        entry.lowestBalance = balance;
+        entry.claim.isVoid |= balance < entry.footprint.minimumBalance;
+        markChanged(entry.claim);
+      }
+    }
+  }
+
+  boolean isKeepingFunds(Claim claim) {
+    return clock.getTimestamp() - claim.terms.getAge() >= FUNDS_GRACE_MICROSECONDS;
   }
 
   void removeClaim(RowKey decisionId) {
@@ -114,25 +150,28 @@ final class Claims {
     if (claim == null) {
       return;
     }
-    rows.deleteRow(claim.row.getCreatedTimestamp());
-    quotas.addUsage(claim.row.getCoordinator(), -Quotas.computeCost(claim.part));
-    for (ResolvedEffect effect : claim.part.effects) {
-      if (effect.isChainStart()) {
-        effect.resource.getOrCreateContention().claims.removeIf(own -> own.claim().equals(claim));
-        effect.resource.dropContentionIfEmpty();
-      }
+    rows.deleteRow(claim.terms.getCreatedTimestamp());
+    quotas.addUsage(claim.terms.getCoordinator(), -Quotas.computeCost(claim.part));
+    for (Claim.Entry entry : claim.entries) {
+      Resource resource = entry.footprint.chain.resource;
+      resource.getOrCreateContention().claims.remove(entry);
+      resource.dropContentionIfEmpty();
     }
   }
 
   void removeExpired() {
     while (!claims.isEmpty()
-        && claims.firstEntry().getValue().row.getExpiryMs() <= clock.getNowMs()) {
+        && claims.firstEntry().getValue().terms.getExpiryMs() <= clock.getNowMs()) {
       removeClaim(claims.firstEntry().getKey());
     }
   }
 
   void captureChanges(Checkpoint checkpoint) {
     rows.captureChanges(checkpoint);
+  }
+
+  private void markChanged(Claim claim) {
+    rows.putRow(claim.terms.getCreatedTimestamp(), claim);
   }
 
   private boolean isLive(long age) {
@@ -158,10 +197,9 @@ final class Claims {
 
   private void insertClaim(Claim claim) {
     claims.put(claim.decisionId, claim);
-    quotas.addUsage(claim.row.getCoordinator(), Quotas.computeCost(claim.part));
-    for (Footprint footprint : Footprint.listFootprints(claim.part)) {
-      Contention contention = footprint.chain.resource.getOrCreateContention();
-      contention.claims.add(new Contention.ClaimedFootprint(claim, footprint));
+    quotas.addUsage(claim.terms.getCoordinator(), Quotas.computeCost(claim.part));
+    for (Claim.Entry entry : claim.entries) {
+      entry.footprint.chain.resource.getOrCreateContention().claims.add(entry);
     }
   }
 }

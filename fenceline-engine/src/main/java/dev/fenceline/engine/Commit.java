@@ -79,6 +79,7 @@ final class Commit implements ResidentRows.Source {
     row.getQueuedEffectIndexesList().forEach(commit.queuedChains::set);
     commit.appliedLocations.addAll(row.getAppliedLocationsList());
     commit.isHome = row.getIsHome();
+    commit.admittedTimestamp = row.getAdmittedTimestamp();
     return commit;
   }
 
@@ -109,6 +110,7 @@ final class Commit implements ResidentRows.Source {
             .setCommitTimestamp(timestamp)
             .setPart(part.toByteString())
             .setIsHome(isHome)
+            .setAdmittedTimestamp(admittedTimestamp)
             .addAllAppliedLocations(appliedLocations);
     part.effects.forEach(effect -> row.addReleasedLeaseEnds(effect.releasedLeaseEnd));
     queuedChains.stream().forEach(row::addQueuedEffectIndexes);

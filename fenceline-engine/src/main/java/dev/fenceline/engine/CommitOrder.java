@@ -27,6 +27,7 @@ final class CommitOrder {
   private final ResourceTable resources;
   private final DecisionIndex decisions;
   private final Quotas quotas;
+  private final Claims claims;
   private final ResourceRedoLog redoLog;
   private final ResidentRows rows = new ResidentRows(KeySpace.QUEUED_COMMIT);
   private final Set<RowKey> queuedDecisionIds = new HashSet<>();
@@ -38,10 +39,15 @@ final class CommitOrder {
   private final List<Commit> visibleCommits = new ArrayList<>();
 
   CommitOrder(
-      ResourceTable resources, DecisionIndex decisions, Quotas quotas, ResourceRedoLog redoLog) {
+      ResourceTable resources,
+      DecisionIndex decisions,
+      Quotas quotas,
+      Claims claims,
+      ResourceRedoLog redoLog) {
     this.resources = resources;
     this.decisions = decisions;
     this.quotas = quotas;
+    this.claims = claims;
     this.redoLog = redoLog;
   }
 
@@ -63,8 +69,8 @@ final class CommitOrder {
    */
   void addCommit(Commit commit) {
     addedCommits.add(commit);
+    commit.part.effects.forEach(resources::commitEffect);
     for (ResolvedEffect effect : commit.part.effects) {
-      resources.commitEffect(effect);
       if (effect.isChainStart() && effect.hasWriteInChain()) {
         Contention contention = effect.resource.contention;
         if (contention == null
@@ -149,6 +155,7 @@ final class CommitOrder {
     for (ResolvedEffect effect = chain; effect != null; effect = effect.next) {
       versions[effect.index] = effect.isWrite() ? version : 0;
     }
+    claims.observeBalance(chain.resource);
   }
 
   private long[] startResult(Commit commit) {

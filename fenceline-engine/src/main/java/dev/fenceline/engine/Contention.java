@@ -10,9 +10,6 @@ final class Contention {
   /** A reserved candidate's effects on the resource. */
   record Hold(ReservedDecision decision, long proposedTimestamp, Footprint footprint) {}
 
-  /** A claim's effects on the resource. */
-  record ClaimedFootprint(Claims.Claim claim, Footprint footprint) {}
-
   /** A commit's effects on the resource, which wait for a hold with a lower proposal. */
   record QueuedChain(Commit commit, ResolvedEffect chain) implements Comparable<QueuedChain> {
     @Override
@@ -25,7 +22,7 @@ final class Contention {
   final List<Hold> holds = new ArrayList<>(2);
 
   /** In order of creation. */
-  final List<ClaimedFootprint> claims = new ArrayList<>();
+  final List<Claim.Entry> claims = new ArrayList<>();
 
   final PriorityQueue<QueuedChain> queue = new PriorityQueue<>(1);
 
@@ -35,6 +32,15 @@ final class Contention {
 
   long getLowestProposal() {
     return holds.isEmpty() ? Long.MAX_VALUE : holds.getFirst().proposedTimestamp();
+  }
+
+  /** Returns the timestamp at which the oldest reservation or queued commit was admitted. */
+  long findOldestAdmission() {
+    long oldest = getLowestProposal();
+    for (QueuedChain queued : queue) {
+      oldest = Math.min(oldest, queued.commit().admittedTimestamp);
+    }
+    return oldest;
   }
 
   /** Returns the holds, except those of {@code excluded}: at most one of its branches commits. */

@@ -34,6 +34,23 @@ final class Feasibility {
     return findFirstFailure(part, true, own);
   }
 
+  /**
+   * Returns the first ledger line of a chain that fails if the chain starts from {@code balance}.
+   */
+  static @Nullable Failure findLedgerFailure(ResolvedEffect chain, long balance) {
+    BalanceRange balances = new BalanceRange(balance, balance);
+    for (ResolvedEffect effect = chain; effect != null; effect = effect.next) {
+      FailureReason reason =
+          effect.operation == EffectCursor.POST_LEDGER_LINE
+              ? balances.postLine(effect.first, effect.second)
+              : null;
+      if (reason != null) {
+        return new Failure(effect.index, reason);
+      }
+    }
+    return null;
+  }
+
   private static @Nullable Failure findFirstFailure(
       ResolvedPart part, boolean includesHolds, @Nullable ReservedDecision own) {
     Failure first = null;

@@ -69,7 +69,7 @@ final class GroupState {
     reservations = new Reservations(quotas);
     claims = new Claims(config, verifier, clock, quotas);
     admission = new Admission(config, group, reservations, claims);
-    commitOrder = new CommitOrder(resources, decisions, quotas, redoLog);
+    commitOrder = new CommitOrder(resources, decisions, quotas, claims, redoLog);
     outbox = new Outbox(reader, lastReceipt.getSequence());
     recentRecords = new ExpiringRecords(reader, clock.getNowMs());
     redoLog.replayRows(reader, outbox, retention.getPrunedSequence());

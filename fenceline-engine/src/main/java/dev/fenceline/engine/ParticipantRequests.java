@@ -148,7 +148,7 @@ final class ParticipantRequests {
       CandidateVote candidate =
           part == null
               ? CandidateVote.getDefaultInstance()
-              : state.admission.assessPart(part, decisionId, age);
+              : state.admission.assessPart(part, decisionId, coordinator, age);
       vote.addCandidates(candidate);
       boolean isReserved = candidate.getStatus() == CandidateStatus.RESERVED;
       reservedParts.add(isReserved ? part : null);
@@ -175,7 +175,7 @@ final class ParticipantRequests {
     ResolvedPart claimed =
         firstBlocked != null || age == Claims.NO_AGE ? firstBlocked : firstReserved;
     if (claimed == null) {
-      state.claims.removeClaim(decisionId);
+      state.claims.voidClaim(decisionId);
     } else {
       state.claims.putClaim(attempt.attempt(), decisionId, claimed, Math.min(age, proposal));
     }

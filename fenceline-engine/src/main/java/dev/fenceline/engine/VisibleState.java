@@ -20,23 +20,33 @@ final class VisibleState {
     // Each queued effect hides at most one lease, and one more shows whether the page is the last.
     Map<Long, LeaseRecord> leases =
         readLeases(resource.calendar, query, query.getLeaseLimit() + queued.size() + 1);
-    long balance = resource.balance;
+
     for (ResolvedEffect effect : queued.reversed()) {
       if (effect.isAcquire()) {
         leases.remove(effect.first);
       } else if (effect.isRelease() && isSelected(query, effect.first, effect.releasedLeaseEnd)) {
         leases.put(
             effect.first, createLease(effect.first, effect.releasedLeaseEnd, effect.getText()));
-      } else if (effect.operation == EffectCursor.POST_LEDGER_LINE) {
-        balance -= effect.first;
       }
     }
     return ResourceAnswer.newBuilder()
         .setVersion(resource.version)
-        .setBalance(balance)
+        .setBalance(readBalance(resource))
         .addAllLeases(leases.values().stream().limit(query.getLeaseLimit()).toList())
         .setHasMoreLeases(leases.size() > query.getLeaseLimit())
         .build();
+  }
+
+  static long readBalance(Resource resource) {
+    long balance = resource.balance;
+    if (resource.contention != null) {
+      for (Contention.QueuedChain queued : resource.contention.queue) {
+        for (ResolvedEffect effect = queued.chain(); effect != null; effect = effect.next) {
+          balance -= effect.operation == EffectCursor.POST_LEDGER_LINE ? effect.first : 0;
+        }
+      }
+    }
+    return balance;
   }
 
   /** Lists the effects of the queued commits in the order in which they will be applied. */

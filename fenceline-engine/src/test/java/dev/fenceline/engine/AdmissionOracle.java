@@ -7,6 +7,7 @@ import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.FailureReason;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.protocol.wire.Vote;
@@ -20,12 +21,16 @@ import java.util.Set;
 final class AdmissionOracle {
   private static final int MAX_DEPTH = 3;
 
+  private static final Set<FailureReason> LEDGER_REASONS =
+      Set.of(FailureReason.BELOW_MINIMUM_BALANCE, FailureReason.BALANCE_OVERFLOW);
+
   private record Held(DecisionKey decision, ByteString attemptId, List<Effect> effects) {}
 
   private final TestCluster cluster;
   private final int group;
   private final SerialModel committed = new SerialModel();
   private final Set<DecisionKey> decided = new HashSet<>();
+  private final Set<DecisionKey> blockedDecisions = new HashSet<>();
   private final List<Held> reserved = new ArrayList<>();
 
   AdmissionOracle(TestCluster cluster, int group) {
@@ -38,12 +43,22 @@ final class AdmissionOracle {
     for (int index = 0; index < vote.getCandidatesCount(); index++) {
       List<Effect> effects = cluster.selectEffects(run.branches().get(index), group);
       CandidateStatus status = vote.getCandidates(index).getStatus();
-      if (status == CandidateStatus.INFEASIBLE || status == CandidateStatus.RESERVED) {
+      // After a block, a ledger line may also fail from a balance that was visible since then.
+      boolean mayUseEarlierBalance =
+          blockedDecisions.contains(vote.getDecision())
+              && LEDGER_REASONS.contains(vote.getCandidates(index).getFailure().getReason());
+      if (status == CandidateStatus.RESERVED
+          || (status == CandidateStatus.INFEASIBLE && !mayUseEarlierBalance)) {
         checkOutcomes(committed, others, effects, status == CandidateStatus.RESERVED, MAX_DEPTH);
       }
       if (status == CandidateStatus.RESERVED) {
         reserved.add(new Held(vote.getDecision(), vote.getAttemptId(), effects));
       }
+    }
+    if (vote.getCandidatesList().stream()
+            .anyMatch(candidate -> candidate.getStatus() == CandidateStatus.BLOCKED)
+        || run.hasAgeProof()) {
+      blockedDecisions.add(vote.getDecision());
     }
   }
 

@@ -190,8 +190,47 @@ class AdmissionTest {
     cluster.reserveAttempt(1, small);
     assertThat(reserveEffects(postLine(ACCOUNT, -90, 0))).isEqualTo(BLOCKED);
     cluster.cancelAttempt(small);
+    Attempt early = cluster.createAttempt(postLine(ACCOUNT, -11, 0));
+    assertThat(cluster.reserveAttempt(1, early).listStatuses()).containsExactly(RESERVED);
+    cluster.cancelAttempt(early);
+    cluster.timeMs += 100;
     assertThat(reserveEffects(postLine(ACCOUNT, -11, 0))).isEqualTo(BLOCKED);
     assertThat(reserveEffects(postLine(ACCOUNT, -10, 0))).isEqualTo(RESERVED);
+  }
+
+  @Test
+  void failsBlockedDebitOnceVisibleBalanceWasTooLow() {
+    cluster.commitRemotely(postLine(ACCOUNT, 100));
+    Attempt rival = cluster.createAttempt(postLine(ACCOUNT, -80, 0));
+    Reply rivalVote = cluster.reserveAttempt(1, rival);
+    Attempt waiting = cluster.createAttempt(postLine(ACCOUNT, -50, 0));
+    Reply ageProof = cluster.reserveAttempt(1, waiting);
+    cluster.finalizeVerdict(1, cluster.commitAttempt(rival, rivalVote));
+    reserveEffects(postLine(ACCOUNT, 1000));
+
+    assertThat(retryAttempt(waiting, ageProof).listStatuses()).containsExactly(INFEASIBLE);
+    Attempt lowerRanks =
+        cluster.createAttempt(
+            waiting.getDecision(),
+            List.of(List.of(postLine(ACCOUNT, -21, 0)), List.of(postLine(ACCOUNT, -20, 0))));
+    assertThat(retryAttempt(lowerRanks, ageProof).listStatuses())
+        .containsExactly(INFEASIBLE, RESERVED);
+    assertThat(cluster.reserveAttempt(1, cluster.createRetry(waiting)).listStatuses())
+        .containsExactly(BLOCKED);
+  }
+
+  @Test
+  void ignoresBalanceThatOmitsCreditReservedBeforeBlock() {
+    cluster.commitRemotely(postLine(ACCOUNT, 100));
+    Attempt rival = cluster.createAttempt(postLine(ACCOUNT, -80, 0));
+    Reply verdict = cluster.commitAttempt(rival, cluster.reserveAttempt(1, rival));
+    reserveEffects(postLine(ACCOUNT, 1000));
+    Attempt waiting = cluster.createAttempt(postLine(ACCOUNT, -50, 0));
+    Reply ageProof = cluster.reserveAttempt(1, waiting);
+    cluster.finalizeVerdict(1, verdict);
+
+    assertThat(cluster.getGroup(1).readResource(ACCOUNT).getBalance()).isEqualTo(20);
+    assertThat(retryAttempt(waiting, ageProof).listStatuses()).containsExactly(BLOCKED);
   }
 
   @Test

@@ -30,7 +30,11 @@ import java.util.TreeMap;
 /** Racing coordinators whose requests are delayed, reordered, replayed and lost. */
 final class RandomWorkload {
   /** One attempt, and the replies to it so far. */
-  record Run(Attempt attempt, List<List<Effect>> branches, Map<Integer, Reply> votes) {}
+  record Run(
+      Attempt attempt,
+      List<List<Effect>> branches,
+      boolean hasAgeProof,
+      Map<Integer, Reply> votes) {}
 
   private record Message(int group, Principal sender, Request request, Run run) {}
 
@@ -136,7 +140,7 @@ final class RandomWorkload {
             .setCoordinator(random.nextInt(2))
             .setIsLast(random.nextBoolean())
             .build();
-    Run run = new Run(attempt, branches, new TreeMap<>());
+    Run run = new Run(attempt, branches, ageProofs.containsKey(decision), new TreeMap<>());
     runs.add(run);
     runsById.put(Digests.computeDigest(Digests.Domain.ATTEMPT, attempt.toByteString()), run);
     sendToParticipants(run, TestCluster.createReserve(attempt, ageProofs.get(decision)));
