@@ -27,7 +27,7 @@ public final class GroupStream {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupStream.class);
 
   /** A page costs 5 signature checks and 2 messages, however many blocks it covers. */
-  private static final long POLL_INTERVAL_MS = 30;
+  private static final long POLL_INTERVAL_MS = 60;
 
   /** A page of this size amortizes its fixed cost, so the next poll follows at once. */
   private static final int LARGE_PAGE_BYTES = 256 << 10;

@@ -33,7 +33,7 @@ import java.util.Set;
  */
 final class SpeculationService {
   /** How long ready answers wait for the rest of their batch, and hints for their barrier. */
-  private static final long MAX_REPLY_DELAY_NANOS = 30_000_000;
+  private static final long MAX_REPLY_DELAY_NANOS = 60_000_000;
 
   private static final int BYTES_PER_LAUNCH = 256;
 
