@@ -52,7 +52,11 @@ public enum Setting {
   ROCKSDB_CACHE_BYTES(128 << 20, 1 << 20, 1L << 40),
   STATE_FLUSH_INTERVAL_MS(30_000, 0, 3_600_000),
   MIN_FREE_DISK_BYTES(1 << 30, 0, 1L << 50),
-  // Log writes up to this size are synced on the event loop, which saves two thread wake-ups.
+  /**
+   * Log writes up to this size are synced on the event loop, which saves two thread wake-ups and
+   * about 5% of a lightly loaded replica's CPU. It is off because a slow sync then delays launches
+   * and reads too. Set it to 65536 on CPU-bound hosts with a fast disk. See journal/log-sync.md.
+   */
   LOG_INLINE_SYNC_BYTES(0, 0, 1 << 20),
   // Checkpoints that stay available to a lagging peer, along with the blocks after them.
   SNAPSHOT_RETAINED_CHECKPOINTS(8, 2, 1024),

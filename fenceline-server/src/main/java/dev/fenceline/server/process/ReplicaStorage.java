@@ -1,5 +1,7 @@
 package dev.fenceline.server.process;
 
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.runtime.Environment;
@@ -16,8 +18,8 @@ record ReplicaStorage(DataDirectory directory, FileLog log, RocksStateStore stor
   static ReplicaStorage open(Path path, Environment environment, Consumer<Throwable> onFailure)
       throws IOException {
     ClusterConfig config = environment.config();
-    DataDirectory directory =
-        DataDirectory.open(path, config.clusterId(), environment.keyring().getPrincipal());
+    Principal replica = environment.keyring().getPrincipal();
+    DataDirectory directory = DataDirectory.open(path, config.clusterId(), replica);
     FileLog.Options logOptions =
         new FileLog.Options(
             FileLog.DEFAULT_SEGMENT_BYTES, (int) config.getSetting(Setting.LOG_INLINE_SYNC_BYTES));
@@ -25,7 +27,8 @@ record ReplicaStorage(DataDirectory directory, FileLog log, RocksStateStore stor
         new RocksStateStore.Options(
             config.getSetting(Setting.ROCKSDB_CACHE_BYTES),
             config.getSetting(Setting.STATE_FLUSH_INTERVAL_MS),
-            config.getSetting(Setting.MIN_FREE_DISK_BYTES));
+            config.getSetting(Setting.MIN_FREE_DISK_BYTES),
+            (replica.index() + 1.0) / Quorums.GROUP_SIZE);
     return new ReplicaStorage(
         directory,
         FileLog.open(directory, logOptions, environment.scheduler()::execute, onFailure),

@@ -34,6 +34,9 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
   /** At this size {@link #append} blocks until the disk has caught up. */
   private static final int MAX_BUFFER_BYTES = 32 << 20;
 
+  /** After a slower sync, the next one runs on the sync thread whatever its size. */
+  private static final long MAX_INLINE_SYNC_NANOS = 2_000_000;
+
   /**
    * How a log is opened.
    *
@@ -63,6 +66,7 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
   private long requestedPosition;
   private long requestedAllocatedPosition;
   private boolean isFlushScheduled;
+  private volatile boolean isDiskFast = true;
   private volatile long durablePosition;
 
   private FileLog(
@@ -229,7 +233,7 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
   /** Starts the next write unless one is in progress, and notifies the waiters that are done. */
   private void flushBuffer() {
     if (requestedPosition > durablePosition && durablePosition == openBuffer.getStartPosition()) {
-      if (openBuffer.getByteCount() <= options.inlineSyncBytes) {
+      if (openBuffer.getByteCount() <= options.inlineSyncBytes && isDiskFast) {
         writeBuffer(swapBuffers());
       } else {
         submitBuffer();
@@ -279,7 +283,9 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
     } catch (IOException exception) {
       throw new StorageException("write log " + directory, exception);
     }
-    statistics.countSync(buffer.getByteCount(), System.nanoTime() - startNanos);
+    long durationNanos = System.nanoTime() - startNanos;
+    isDiskFast = durationNanos <= MAX_INLINE_SYNC_NANOS;
+    statistics.countSync(buffer.getByteCount(), durationNanos);
     durablePosition = buffer.getEndPosition();
   }
 

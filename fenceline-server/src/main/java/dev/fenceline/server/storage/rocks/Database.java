@@ -31,7 +31,7 @@ final class Database {
   /** The empty key belongs to no key space. Its value is the checkpoint's sequence. */
   static final byte[] SEQUENCE_KEY = {};
 
-  private static final long FLUSH_THRESHOLD_BYTES = 64 << 20;
+  static final long FLUSH_THRESHOLD_BYTES = 64 << 20;
 
   /** Approximate memtable bytes per row, beyond its key and value. */
   private static final int ROW_OVERHEAD_BYTES = 32;
@@ -111,8 +111,8 @@ final class Database {
     }
   }
 
-  boolean isFlushDue() {
-    return unflushedBytes >= FLUSH_THRESHOLD_BYTES;
+  long getUnflushedBytes() {
+    return unflushedBytes;
   }
 
   /** Makes every written row durable, atomically across the column families. */

@@ -21,7 +21,7 @@ final class RocksReplacement implements StateStore.Replacement {
     openWriter.put(key, value);
     if (openWriter.getByteCount() >= BATCH_BYTES) {
       openWriter.applyChanges();
-      if (database.isFlushDue()) {
+      if (database.getUnflushedBytes() >= Database.FLUSH_THRESHOLD_BYTES) {
         database.flushRows();
       }
     }

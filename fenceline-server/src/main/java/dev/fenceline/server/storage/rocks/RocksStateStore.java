@@ -34,8 +34,11 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
    *
    * @param flushIntervalMs the time after a flush from which a checkpoint triggers the next one
    * @param minFreeDiskBytes the free space below which the store is nearly full
+   * @param firstFlushShare the share of the usual time or size after which the first flush is due.
+   *     Replicas with different shares flush at different times, so a quorum is never delayed.
    */
-  public record Options(long cacheBytes, long flushIntervalMs, long minFreeDiskBytes) {}
+  public record Options(
+      long cacheBytes, long flushIntervalMs, long minFreeDiskBytes, double firstFlushShare) {}
 
   private final Options options;
   private final RocksOptions rocksOptions;
@@ -50,6 +53,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   private volatile Database database;
   private volatile long durableSequence;
   private volatile long writtenSequence;
+  private double flushShare;
   private long lastFlushNanos = System.nanoTime();
   private long freeSpaceDeadlineNanos = System.nanoTime();
   private boolean isNearlyFull;
@@ -59,6 +63,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
       throws IOException, RocksDBException {
     this.options = options;
     this.scheduler = scheduler;
+    flushShare = options.firstFlushShare;
     volume = Files.getFileStore(data.getPath());
     rocksOptions = new RocksOptions(options.cacheBytes);
     directory = new StateDirectory(data.getStatePath(), rocksOptions);
@@ -211,12 +216,14 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
 
   private void flushIfDue() {
     long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastFlushNanos);
-    if (database.isFlushDue() || elapsedMs >= options.flushIntervalMs) {
+    if (database.getUnflushedBytes() >= flushShare * Database.FLUSH_THRESHOLD_BYTES
+        || elapsedMs >= flushShare * options.flushIntervalMs) {
       flushDatabase();
     }
   }
 
   private void flushDatabase() {
+    flushShare = 1;
     database.flushRows();
     durableSequence = writtenSequence;
     lastFlushNanos = System.nanoTime();
