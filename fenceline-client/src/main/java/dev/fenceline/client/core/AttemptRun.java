@@ -82,7 +82,8 @@ final class AttemptRun {
             .setCoordinator(context.principal.index())
             .setNonce(context.createMessageId())
             .setIsLast(isLast);
-    candidates.forEach(candidate -> attempt.addCandidates(candidate.candidate));
+    candidates.forEach(
+        candidate -> attempt.addCandidates(EncodedBranch.createCandidate(candidate.parts)));
     BitSet groups = selection.getGroups();
     for (int group = groups.nextSetBit(0); group >= 0; group = groups.nextSetBit(group + 1)) {
       GroupLink link = context.getLink(group);

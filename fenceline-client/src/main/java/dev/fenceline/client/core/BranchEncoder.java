@@ -1,20 +1,14 @@
 package dev.fenceline.client.core;
 
-import com.google.protobuf.UnsafeByteOperations;
 import dev.fenceline.client.Branch;
-import dev.fenceline.client.BranchId;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.config.ClusterConfig;
-import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
-import dev.fenceline.protocol.effect.PartCodec;
-import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.DecisionKey;
-import dev.fenceline.protocol.wire.PartReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -55,7 +49,7 @@ final class BranchEncoder {
     List<Effect> effects = branch.effects();
     int[] groups = routeEffects(effects);
     List<EncodedBranch.Part> parts = new ArrayList<>(3);
-    Candidate.Builder candidate = Candidate.newBuilder();
+
     int groupCount = 1;
     for (int group = findNextGroup(groups, -1); group >= 0; group = findNextGroup(groups, group)) {
       List<Effect> partEffects = new ArrayList<>(effects.size());
@@ -66,16 +60,12 @@ final class BranchEncoder {
           partEffects.add(effects.get(index));
         }
       }
-      byte[] bytes = PartCodec.encodePart(partEffects);
+      boolean isWhole = partEffects.size() == effects.size();
       parts.add(
           new EncodedBranch.Part(
               group,
-              UnsafeByteOperations.unsafeWrap(bytes),
-              Arrays.copyOf(effectIndexes, partEffects.size())));
-      candidate.addParts(
-          PartReference.newBuilder()
-              .setGroup(group)
-              .setDigest(Digests.computeDigest(Digests.Domain.PART, bytes)));
+              partEffects,
+              isWhole ? null : Arrays.copyOf(effectIndexes, partEffects.size())));
       groupCount += group == homeGroup ? 0 : 1;
     }
     if (groupCount > Limits.MAX_GROUPS_PER_ATTEMPT) {
@@ -83,8 +73,7 @@ final class BranchEncoder {
           "the branch and its home span %d groups; the limit is %d"
               .formatted(groupCount, Limits.MAX_GROUPS_PER_ATTEMPT));
     }
-    Candidate built = candidate.build();
-    return new EncodedBranch(new BranchId(Digests.computeBranchId(decision, built)), built, parts);
+    return new EncodedBranch(decision, parts);
   }
 
   private int[] routeEffects(List<Effect> effects) {

@@ -1,14 +1,18 @@
 package dev.fenceline.client.core;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.fenceline.client.BranchId;
 import dev.fenceline.client.Infeasibility;
 import dev.fenceline.client.Speculation;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.Candidate;
+import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.EffectFailure;
-import dev.fenceline.protocol.wire.PartHint;
+import dev.fenceline.protocol.wire.PartReference;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -17,28 +21,49 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A validated branch, split into its parts in ascending group order. */
+/**
+ * A validated branch, split into its parts in ascending group order. It lives for the whole think
+ * time and so survives young collections, whose pauses grow with the number of objects. It
+ * therefore keeps no protobuf message, and the few branches that become candidates are hashed
+ * again.
+ */
 final class EncodedBranch {
   /** A branch's effects in one group. Only the client's thread uses the mutable fields. */
   static final class Part {
     final int group;
-    final ByteString bytes;
+    private final byte[] bytes;
 
-    /** For each effect of the part, its index in the branch. */
-    final int[] effectIndexes;
+    /**
+     * For each effect of the part, its index in the branch; null if the part is the whole branch.
+     */
+    private final int @Nullable [] effectIndexes;
+
+    private final int effectCount;
 
     ByteString branchId = ByteString.EMPTY;
     @Nullable PartLaunch launch;
 
-    /** The hint that 3 replicas agreed on, or null. */
-    @Nullable PartHint hint;
+    /**
+     * Whether 3 replicas agreed on {@code hintedFailure}, which is null if the part is feasible.
+     */
+    boolean hasHint;
 
+    @Nullable EffectFailure hintedFailure;
     int rivalHoldCount;
 
-    Part(int group, ByteString bytes, int[] effectIndexes) {
+    Part(int group, List<Effect> effects, int @Nullable [] effectIndexes) {
       this.group = group;
-      this.bytes = bytes;
+      this.bytes = PartCodec.encodePart(effects);
       this.effectIndexes = effectIndexes;
+      this.effectCount = effects.size();
+    }
+
+    ByteString getBytes() {
+      return UnsafeByteOperations.unsafeWrap(bytes);
+    }
+
+    int getByteCount() {
+      return bytes.length;
     }
 
     PartLaunch getLaunch() {
@@ -47,14 +72,24 @@ final class EncodedBranch {
   }
 
   final BranchId id;
-  final Candidate candidate;
   final List<Part> parts;
 
-  EncodedBranch(BranchId id, Candidate candidate, List<Part> parts) {
-    this.id = id;
-    this.candidate = candidate;
-    this.parts = parts;
-    parts.forEach(part -> part.branchId = id.bytes());
+  EncodedBranch(DecisionKey decision, List<Part> parts) {
+    this.parts = List.copyOf(parts);
+    ByteString branchId = Digests.computeBranchId(decision, createCandidate(parts));
+    this.id = new BranchId(branchId);
+    parts.forEach(part -> part.branchId = branchId);
+  }
+
+  static Candidate createCandidate(List<Part> parts) {
+    Candidate.Builder candidate = Candidate.newBuilder();
+    for (Part part : parts) {
+      candidate.addParts(
+          PartReference.newBuilder()
+              .setGroup(part.group)
+              .setDigest(Digests.computeDigest(Digests.Domain.PART, part.bytes)));
+    }
+    return candidate.build();
   }
 
   @Nullable Part findPart(int group) {
@@ -78,7 +113,7 @@ final class EncodedBranch {
 
   boolean isHintedInfeasible() {
     for (Part part : parts) {
-      if (part.hint != null && part.hint.hasFailure()) {
+      if (part.hintedFailure != null) {
         return true;
       }
     }
@@ -97,16 +132,19 @@ final class EncodedBranch {
   Optional<Infeasibility> locateFailure(int group, EffectFailure failure) {
     Part part = findPart(group);
     int index = failure.getEffectIndex();
-    if (part == null || index < 0 || index >= part.effectIndexes.length) {
+    if (part == null || index < 0 || index >= part.effectCount) {
       return Optional.empty();
     }
-    EffectCursor cursor = new EffectCursor(part.bytes.toByteArray());
+    EffectCursor cursor = new EffectCursor(part.bytes);
     for (int position = 0; position <= index; position++) {
       cursor.advance();
     }
     return Optional.of(
         new Infeasibility(
-            id, part.effectIndexes[index], PartCodec.decodeEffect(cursor), failure.getReason()));
+            id,
+            part.effectIndexes == null ? index : part.effectIndexes[index],
+            PartCodec.decodeEffect(cursor),
+            failure.getReason()));
   }
 
   Speculation createSpeculation() {
@@ -118,10 +156,10 @@ final class EncodedBranch {
       if (epoch != GroupLink.UNKNOWN_EPOCH) {
         epochs.put(part.group, epoch);
       }
-      if (part.hint == null) {
+      if (!part.hasHint) {
         isDetermined = false;
-      } else if (part.hint.hasFailure()) {
-        Optional<Infeasibility> failure = locateFailure(part.group, part.hint.getFailure());
+      } else if (part.hintedFailure != null) {
+        Optional<Infeasibility> failure = locateFailure(part.group, part.hintedFailure);
         if (failure.isPresent()
             && (first.isEmpty() || failure.get().effectIndex() < first.get().effectIndex())) {
           first = failure;

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The connections to one group, and what the client knows of its epoch and clock. */
 final class GroupLink {
   static final long UNKNOWN_EPOCH = -1;
+  static final int ALL_REPLICAS = (1 << Quorums.GROUP_SIZE) - 1;
 
   final int group;
   final Backlog backlog = new Backlog();
@@ -25,6 +26,9 @@ final class GroupLink {
   final Submitter submitter;
   final Map<Long, QuorumRead> reads = new LinkedHashMap<>();
   final Map<Long, StatusCall> statusCalls = new LinkedHashMap<>();
+
+  /** The replicas that a read asks first: the 5 whose answers last matched, or all 7. */
+  int readMask = ALL_REPLICAS;
 
   private final ClientContext context;
   private final Connection[] connections = new Connection[Quorums.GROUP_SIZE];
@@ -139,6 +143,9 @@ final class GroupLink {
 
   void onDisconnected(int replicaIndex) {
     activeMask &= ~(1 << replicaIndex);
+    if ((readMask & 1 << replicaIndex) != 0) {
+      readMask = ALL_REPLICAS;
+    }
     submitter.onDisconnected(replicaIndex);
     List.copyOf(statusCalls.values()).forEach(call -> call.onDisconnected(replicaIndex));
   }

@@ -36,11 +36,21 @@ final class Launcher {
 
   private static final int MIN_RERUNS_PER_TICK = 16;
 
+  /**
+   * The linger grows by this much for each live decision, up to {@code launch_linger_ms}. That
+   * count is the rate times the think time, so only a busy client whose planners think for long
+   * waits. See journal/client-messages.md.
+   */
+  private static final long LINGER_NANOS_PER_DECISION = 100_000;
+
+  /** A longer frame would delay the commits behind it, and save little. */
+  private static final int MAX_LINGERING_LAUNCHES = 64;
+
   private record Withdrawal(ByteString branchId, long dueNanos) {}
 
   private final ClientContext context;
   private final GroupLink link;
-  private final long lingerNanos;
+  private final long maxLingerNanos;
   private final long renewalAgeNanos;
 
   /** The launches that were sent and have not ended, by the id and in the order of their runs. */
@@ -60,9 +70,9 @@ final class Launcher {
   Launcher(ClientContext context, GroupLink link) {
     this.context = context;
     this.link = link;
-    this.lingerNanos = context.getSettingNanos(Setting.LAUNCH_LINGER_MS);
+    this.maxLingerNanos = context.getSettingNanos(Setting.LAUNCH_LINGER_MS);
     this.renewalAgeNanos = context.getSettingNanos(Setting.PROVISIONAL_TTL_MS) / 10 * 9;
-    this.lastFlushNanos = context.getNowNanos() - lingerNanos;
+    this.lastFlushNanos = context.getNowNanos() - maxLingerNanos;
   }
 
   /** Runs a launch, unless it is running. An urgent one does not wait for the linger. */
@@ -78,8 +88,12 @@ final class Launcher {
     if (isFlushPending) {
       return;
     }
+    long lingerNanos =
+        Math.min(maxLingerNanos, context.decisions.size() * LINGER_NANOS_PER_DECISION);
     long delayNanos = lastFlushNanos + lingerNanos - context.getNowNanos();
-    if (isUrgent || (delayNanos <= 0 && lingerTimer == null)) {
+    if (isUrgent
+        || queued.size() >= MAX_LINGERING_LAUNCHES
+        || (delayNanos <= 0 && lingerTimer == null)) {
       isFlushPending = true;
       context.scheduler.execute(this::flushQueue);
     } else if (lingerTimer == null) {

@@ -130,7 +130,7 @@ final class PartLaunch {
   Launch createMessage() {
     Launch.Builder message = Launch.newBuilder().setLaunchId(id);
     for (EncodedBranch.Part part : sentParts) {
-      message.addParts(BranchPart.newBuilder().setBranchId(part.branchId).setPart(part.bytes));
+      message.addParts(BranchPart.newBuilder().setBranchId(part.branchId).setPart(part.getBytes()));
     }
     return message.build();
   }
@@ -186,6 +186,7 @@ final class PartLaunch {
       mergeHints(run, index);
     }
     answers = null;
+    sentParts = List.of();
     return true;
   }
 
@@ -221,8 +222,9 @@ final class PartLaunch {
     EncodedBranch.Part part = sentParts.get(partIndex);
     Arrays.sort(holdCounts, 0, count);
     part.rivalHoldCount = holdCounts[count / 2];
-    part.hint = null;
-    for (int first = 0; first < count && part.hint == null; first++) {
+    part.hasHint = false;
+    part.hintedFailure = null;
+    for (int first = 0; first < count && !part.hasHint; first++) {
       int matchCount = 1;
       for (int second = first + 1; second < count; second++) {
         if (hints[first].hasFailure() == hints[second].hasFailure()
@@ -230,7 +232,9 @@ final class PartLaunch {
           matchCount++;
         }
       }
-      part.hint = matchCount >= Quorums.WEAK_QUORUM ? hints[first] : null;
+      part.hasHint = matchCount >= Quorums.WEAK_QUORUM;
+      part.hintedFailure =
+          part.hasHint && hints[first].hasFailure() ? hints[first].getFailure() : null;
     }
   }
 }

@@ -15,8 +15,6 @@ import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ReadReply;
 import dev.fenceline.protocol.wire.ReadRequest;
 import dev.fenceline.protocol.wire.Request;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +29,9 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
   /** How long the sixth and the seventh answer may take, if they could complete a match. */
   private static final long GRACE_NANOS = ClientContext.toNanos(10);
 
+  /** The first retry also asks the replicas outside {@link GroupLink#readMask}. */
+  private static final long FIRST_RETRY_NANOS = ClientContext.toNanos(40);
+
   private static final long MIN_RETRY_NANOS = ClientContext.toNanos(400);
   private static final long MAX_RETRY_NANOS = ClientContext.toNanos(3200);
 
@@ -40,10 +41,11 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
   private final Map<ByteString, ByteString> answersByDigest = new HashMap<>();
   private final RefusalTally refusals = new RefusalTally();
   private long id;
+  private int recipientMask;
   private int fullAnswerMask;
   private int answerCount;
   private long retryAtNanos;
-  private long retryDelayNanos = MIN_RETRY_NANOS;
+  private long retryDelayNanos;
   private long orderAtNanos;
   private @Nullable Submission orderedRead;
 
@@ -63,16 +65,20 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
     }
     id = context.createMessageId();
     link.reads.put(id, this);
+    recipientMask = link.readMask;
     for (int offset = 0; offset < Quorums.GROUP_SIZE; offset++) {
       int index = Math.floorMod(id + offset, Quorums.GROUP_SIZE);
-      if (link.isConnected(index) && Integer.bitCount(fullAnswerMask) < FULL_ANSWER_COUNT) {
+      if ((recipientMask & 1 << index) != 0
+          && link.isConnected(index)
+          && Integer.bitCount(fullAnswerMask) < FULL_ANSWER_COUNT) {
         fullAnswerMask |= 1 << index;
       }
     }
     if (Integer.bitCount(fullAnswerMask) < FULL_ANSWER_COUNT) {
       fullAnswerMask = -1;
     }
-    sendRequests(context.getNowNanos());
+    sendRequests(recipientMask);
+    retryAtNanos = context.getNowNanos() + FIRST_RETRY_NANOS;
   }
 
   @Override
@@ -82,8 +88,11 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
         orderRead();
       }
     } else if (nowNanos - retryAtNanos >= 0) {
-      retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_NANOS);
-      sendRequests(nowNanos);
+      int addedMask = GroupLink.ALL_REPLICAS & ~recipientMask;
+      recipientMask = GroupLink.ALL_REPLICAS;
+      sendRequests(retryDelayNanos == 0 ? addedMask : recipientMask);
+      retryDelayNanos = Math.min(Math.max(MIN_RETRY_NANOS, 2 * retryDelayNanos), MAX_RETRY_NANOS);
+      retryAtNanos = nowNanos + retryDelayNanos;
     }
   }
 
@@ -134,22 +143,30 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
       orderAtNanos = context.getNowNanos() + GRACE_NANOS;
     }
     ByteString answer = answersByDigest.get(digest);
-    if (answer != null && countMatches(digest) >= Quorums.QUORUM) {
+    int matchingMask = getMatchingMask(digest);
+    if (answer != null && Integer.bitCount(matchingMask) >= Quorums.QUORUM) {
+      while (Integer.bitCount(matchingMask) > Quorums.QUORUM) {
+        matchingMask ^= Integer.highestOneBit(matchingMask);
+      }
+      context.getLink(group).readMask = matchingMask;
       completeMatched(answer);
     } else if (answerCount >= Quorums.QUORUM && !isMatchPossible()) {
       orderRead();
     }
   }
 
-  private void sendRequests(long nowNanos) {
-    retryAtNanos = nowNanos + retryDelayNanos;
-    for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
-      sendRequest(index);
+  private void sendRequests(int replicaMask) {
+    for (int mask = replicaMask; mask != 0; mask &= mask - 1) {
+      sendRequest(Integer.numberOfTrailingZeros(mask));
     }
   }
 
-  private int countMatches(ByteString digest) {
-    return Collections.frequency(Arrays.asList(digests), digest);
+  private int getMatchingMask(ByteString digest) {
+    int mask = 0;
+    for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
+      mask |= digest.equals(digests[index]) ? 1 << index : 0;
+    }
+    return mask;
   }
 
   private boolean isMatchPossible() {
@@ -158,8 +175,8 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
     for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
       ByteString digest = digests[index];
       if (digest != null) {
-        bestMatchCount = Math.max(bestMatchCount, countMatches(digest));
-      } else if (context.getLink(group).isConnected(index)) {
+        bestMatchCount = Math.max(bestMatchCount, Integer.bitCount(getMatchingMask(digest)));
+      } else if ((recipientMask & 1 << index) != 0 && context.getLink(group).isConnected(index)) {
         outstandingCount++;
       }
     }
@@ -179,6 +196,7 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
     if (orderedRead != null) {
       return;
     }
+    context.getLink(group).readMask = GroupLink.ALL_REPLICAS;
     byte[] nonce = new byte[16];
     context.environment.random().nextBytes(nonce);
     OrderedRead read =

@@ -104,7 +104,7 @@ final class SentBatch {
     for (Submission submission : submissions) {
       for (EncodedBranch.Part part : submission.parts) {
         if (isIncluded.test(part)) {
-          submit.addParts(part.bytes);
+          submit.addParts(part.getBytes());
         }
       }
     }

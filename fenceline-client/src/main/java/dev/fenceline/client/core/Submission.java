@@ -56,7 +56,7 @@ final class Submission {
   int countPartBytes() {
     int byteCount = 0;
     for (EncodedBranch.Part part : parts) {
-      byteCount += part.bytes.size();
+      byteCount += part.getByteCount();
     }
     return byteCount;
   }

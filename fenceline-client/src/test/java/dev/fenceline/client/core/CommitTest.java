@@ -20,6 +20,7 @@ import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -86,7 +87,7 @@ final class CommitTest extends ScriptedTestBase {
     remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.RESERVED));
     home.answerBatch(attempt -> createCommitted(attempt, 0));
     assertThat(getResult(outcome)).isInstanceOf(Outcome.Committed.class);
-    cluster.scheduler.advance(5);
+    cluster.scheduler.advance(Setting.FINALIZE_LINGER_MS.getDefaultValue());
     ParsedBatch dropped = remote.takeBatch();
     assertThat(listKinds(dropped)).containsExactly(FINALIZE);
     remote.reply(
@@ -112,7 +113,7 @@ final class CommitTest extends ScriptedTestBase {
     var outcome = startCommit(createBranch("a", 1), createBranch("b", 0));
     ParsedBatch first = remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.BLOCKED));
     home.answerBatch(attempt -> createReleased(attempt, ReleaseReason.CONTENDED));
-    cluster.scheduler.advance(5);
+    cluster.scheduler.advance(Setting.FINALIZE_LINGER_MS.getDefaultValue());
     ParsedBatch retry = remote.takeBatch();
     assertThat(listKinds(retry)).containsExactly(FINALIZE, RESERVE);
     assertThat(retry.requests().get(1).request().getReserve().hasAgeProof()).isTrue();
@@ -132,7 +133,7 @@ final class CommitTest extends ScriptedTestBase {
             listKinds(
                 home.answerBatch(attempt -> createReleased(attempt, ReleaseReason.CANCELLED))))
         .containsExactly(RESOLVE);
-    cluster.scheduler.advance(5);
+    cluster.scheduler.advance(Setting.FINALIZE_LINGER_MS.getDefaultValue());
     assertThat(listKinds(remote.takeBatch())).containsExactly(FINALIZE);
   }
 

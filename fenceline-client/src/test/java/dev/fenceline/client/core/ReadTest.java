@@ -68,6 +68,24 @@ final class ReadTest extends ScriptedTestBase {
   }
 
   @Test
+  void asksTheFiveReplicasThatLastMatchedAndTheOthersOnlyIfOneIsSilent() {
+    var first = client.readResource(BERTH);
+    home.answerReads(createBalance(1), ALL);
+    assertThat(first).isDone();
+    var second = client.readResource(BERTH);
+    cluster.scheduler.advance(0);
+    int[] asked =
+        Arrays.stream(ALL).filter(index -> !home.replicas.get(index).received.isEmpty()).toArray();
+    assertThat(asked).containsExactly(QUORUM);
+    int[] answering = Arrays.stream(ALL).filter(index -> index != 0).toArray();
+    home.answerReads(createBalance(2), answering);
+    assertThat(second).isNotDone();
+    cluster.scheduler.advance(60);
+    home.answerReads(createBalance(2), answering);
+    assertThat(getResult(second).balance()).isEqualTo(2);
+  }
+
+  @Test
   void failsWithoutAQuorum() {
     var read = client.readResource(BERTH);
     home.answerReads(createBalance(1), 0, 1, 2, 3);

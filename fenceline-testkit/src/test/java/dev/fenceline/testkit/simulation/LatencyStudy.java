@@ -6,6 +6,7 @@ import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.testkit.simulation.world.NetworkProfile;
 import dev.fenceline.testkit.workload.DecisionSource;
@@ -15,8 +16,10 @@ import dev.fenceline.testkit.workload.ProfileWorkload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -26,6 +29,7 @@ import java.util.function.UnaryOperator;
  * client variant. It isolates the cost of rounds and conflicts, and counts messages exactly.
  *
  * <p>Arguments: the seed, the hot berth's branches per second, and the names of the variants.
+ * System properties such as {@code -Dlaunch_linger_ms=15} override settings.
  */
 final class LatencyStudy {
   private static final int GROUP_COUNT = 3;
@@ -47,13 +51,14 @@ final class LatencyStudy {
   private long attemptCount;
   private long firstChoiceCount;
   private long messageCount;
+  private long batchCount;
   private long loggedPartCount;
 
   private LatencyStudy(long seed) {
     var network = new NetworkProfile(900_000, 200_000, 1, 5_000_000_000L, 4096);
     cluster =
         new SimulatedCluster(
-            new ClusterPlan(GROUP_COUNT, 2, Map.of(), network, 700_000, Map.of(), Set.of()),
+            new ClusterPlan(GROUP_COUNT, 2, readSettings(), network, 700_000, Map.of(), Set.of()),
             seed,
             null);
   }
@@ -65,6 +70,15 @@ final class LatencyStudy {
       study.runWorkload(seed, Double.parseDouble(arguments[1]), VARIANTS.get(variant));
       System.out.printf("%-15s %s%n", variant, study.formatFigures());
     }
+  }
+
+  private static Map<Setting, Long> readSettings() {
+    Map<Setting, Long> settings = new EnumMap<>(Setting.class);
+    for (Setting setting : Setting.values()) {
+      Optional.ofNullable(Long.getLong(setting.getKey()))
+          .ifPresent(value -> settings.put(setting, value));
+    }
+    return settings;
   }
 
   private void runWorkload(long seed, double hotBerthRate, UnaryOperator<ClientOptions> variant) {
@@ -90,6 +104,7 @@ final class LatencyStudy {
       messageCount++;
     }
     if (frame.hasSubmit() && sender.role() == Principal.Role.COORDINATOR) {
+      batchCount++;
       loggedPartCount +=
           ParsedBatch.parseBatch(
                   cluster.getConfig(), receiver.group(), frame.getSubmit().getBatch())
@@ -142,11 +157,12 @@ final class LatencyStudy {
   private String formatFigures() {
     StringBuilder line =
         new StringBuilder(
-            "attempts %.4f, first choice %.2f%%, client messages %.1f, logged parts %.2f"
+            "attempts %.4f, first choice %.2f%%, client messages %.1f, batches %.2f, logged parts %.2f"
                 .formatted(
                     (double) attemptCount / decisionCount,
                     100.0 * firstChoiceCount / decisionCount,
                     (double) messageCount / decisionCount,
+                    (double) batchCount / decisionCount,
                     (double) loggedPartCount / decisionCount));
     latenciesByClass.forEach(
         (latencyClass, nanos) -> {
