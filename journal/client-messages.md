@@ -26,6 +26,12 @@ decisions is the rate times the think time, so a linger proportional to it is lo
 costs little. Here it is about 35 ms; a coordinator at 750 decisions/s reaches the cap. The cost is that hints
 arrive later by half the linger on average.
 
+On 100 one-core machines a coordinator at 750 decisions/s uses 7 or 8 groups and was still saturated with a fixed
+linger of 30 ms, so the cap went from 50 to 80 ms. By arithmetic that is 1,400 launch messages a second instead of
+3,700; 0.3% of the profile's think times are under 100 ms, and those decisions wait for their launch. The gap between
+batches also grows by twice the lateness of the client's own timer, up to 8 ms: the longer gaps in the table cost
+latency when the CPU is free, so they apply only when it is not. The simulator has no CPU cost and cannot measure this.
+
 A read went to all 7 replicas. It now goes to the 5 whose answers last matched, which is 10 messages instead of 14.
 The other 2 are asked after 40 ms, and again from the start after a mismatch or a closed connection. Delaying reads
 until the next launch frame would save 5 more writes at a cost of 25 ms for each read; it was not built.

@@ -45,6 +45,8 @@ final class ClientContext {
   private final Set<PendingCall<?>> calls = new LinkedHashSet<>();
   private final AtomicIntegerArray overloadFlags;
   private long lastMessageId;
+  private long tickDueNanos;
+  private long smoothedLagNanos;
   private boolean isTickScheduled;
   private boolean isClosed;
 
@@ -68,6 +70,11 @@ final class ClientContext {
 
   long getNowNanos() {
     return scheduler.getMonotonicNanos();
+  }
+
+  /** Returns how late the client's timers run, which grows as its thread saturates. */
+  long getLagNanos() {
+    return smoothedLagNanos;
   }
 
   long getSettingNanos(Setting setting) {
@@ -120,6 +127,7 @@ final class ClientContext {
   void requestTick() {
     if (!isTickScheduled && !isClosed) {
       isTickScheduled = true;
+      tickDueNanos = getNowNanos() + TICK_NANOS;
       scheduler.schedule(TICK_NANOS, this::onTick);
     }
   }
@@ -139,6 +147,8 @@ final class ClientContext {
       return;
     }
     long nowNanos = getNowNanos();
+    // The cap keeps one pause from counting as sustained load.
+    smoothedLagNanos += (Math.min(nowNanos - tickDueNanos, TICK_NANOS) - smoothedLagNanos) / 16;
     if (!calls.isEmpty()) {
       requestTick();
       for (PendingCall<?> call : new ArrayList<>(calls)) {

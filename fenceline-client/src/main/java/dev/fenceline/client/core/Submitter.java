@@ -191,14 +191,17 @@ final class Submitter {
 
   /**
    * Flushes after {@code lingerNanos}. While a batch is in flight, the next one also waits for a
-   * quarter of the latency, so that under load one signature covers many requests.
+   * quarter of the latency, so that under load one signature covers many requests. A client short
+   * of CPU waits longer, because each batch costs it two messages and 5 signature checks.
    */
   private void requestFlush(long lingerNanos) {
     if (isFlushPending) {
       return;
     }
     long nowNanos = context.getNowNanos();
-    long gapNanos = Math.min(smoothedLatencyNanos / 4, MAX_BATCH_GAP_NANOS);
+    long gapNanos =
+        Math.min(smoothedLatencyNanos / 4, MAX_BATCH_GAP_NANOS)
+            + Math.min(2 * context.getLagNanos(), MAX_BATCH_GAP_NANOS);
     long delayNanos =
         sentBatches.isEmpty()
             ? lingerNanos

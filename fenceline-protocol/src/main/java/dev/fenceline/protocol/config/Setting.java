@@ -65,7 +65,7 @@ public enum Setting {
   SNAPSHOT_BYTES_PER_SECOND(32 << 20, 8 << 20, 1L << 34),
 
   // Clients.
-  LAUNCH_LINGER_MS(50, 0, 1_000),
+  LAUNCH_LINGER_MS(80, 0, 1_000),
   FINALIZE_LINGER_MS(8, 0, 1_000),
   ATTEMPT_LIFETIME_MS(2_000, 50, 600_000);
 
