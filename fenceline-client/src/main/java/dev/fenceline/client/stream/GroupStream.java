@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,9 +26,6 @@ import org.slf4j.LoggerFactory;
 /** One group's verified stream of committed blocks. Use it only on the scheduler's thread. */
 public final class GroupStream {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupStream.class);
-
-  /** A page costs 5 signature checks and 2 messages, however many blocks it covers. */
-  private static final long POLL_INTERVAL_MS = 60;
 
   /** A page of this size amortizes its fixed cost, so the next poll follows at once. */
   private static final int LARGE_PAGE_BYTES = 256 << 10;
@@ -40,6 +38,7 @@ public final class GroupStream {
   private final StreamContext context;
   private final int group;
   private final StreamListener listener;
+  private final LongSupplier pollIntervalMs;
   private final PageVerifier pages;
   private final HeadTracker heads;
   private final SourceSelector source;
@@ -52,6 +51,9 @@ public final class GroupStream {
   /** The from_sequence of the request that awaits its page, or 0. */
   private long requestedSequence;
 
+  /** The proven head when that request was sent. A page that ends below it leaves a backlog. */
+  private long requestHeadSequence;
+
   private long requestTimeMs;
   private Scheduler.@Nullable Timer requestTimer;
   private long nextHeadPollMs;
@@ -60,7 +62,13 @@ public final class GroupStream {
   /** The latest non-retryable refusal of each replica at the current position. */
   private final Map<Integer, StreamPage> refusals = new TreeMap<>();
 
-  GroupStream(StreamContext context, int group, StreamPosition position, StreamListener listener) {
+  GroupStream(
+      StreamContext context,
+      int group,
+      StreamPosition position,
+      StreamListener listener,
+      LongSupplier pollIntervalMs) {
+    this.pollIntervalMs = pollIntervalMs;
     this.context = context;
     this.group = group;
     this.position = position;
@@ -84,11 +92,12 @@ public final class GroupStream {
 
   /** Stops or resumes requesting pages. A page that is already requested is still delivered. */
   public void setPaused(boolean isPaused) {
-    if (this.isPaused && !isPaused) {
-      source.extendDeadline();
-    }
+    boolean isResumed = this.isPaused && !isPaused;
     this.isPaused = isPaused;
-    requestPage();
+    if (isResumed) {
+      source.extendDeadline();
+      requestPage();
+    }
   }
 
   /** Allows the group to prune up to {@code sequence}. Only a registered consumer may call it. */
@@ -201,6 +210,7 @@ public final class GroupStream {
     if (source.getConnection().send(request)) {
       requestedSequence = sequence;
       requestTimeMs = context.getTimeMs();
+      requestHeadSequence = heads.getHeadSequence();
     }
   }
 
@@ -219,11 +229,11 @@ public final class GroupStream {
     if (!blocks.isEmpty()) {
       deliverBlocks(blocks, page.getProof());
     }
-    long delayMs = requestTimeMs + POLL_INTERVAL_MS - context.getTimeMs();
+    long delayMs = requestTimeMs + pollIntervalMs.getAsLong() - context.getTimeMs();
     if (delayMs > 0
         && requestedSequence == 0
         && page.hasProof()
-        && heads.getHeadSequence() <= position.sequence()
+        && requestHeadSequence <= position.sequence()
         && page.getSerializedSize() < LARGE_PAGE_BYTES) {
       requestTimer = context.schedule(delayMs, this::onRequestTimer);
     }

@@ -29,6 +29,12 @@ public final class StreamConsumer implements Endpoint {
   private static final long TICK_MS = 50;
   private static final int RECEIPT_WINDOW = 1024;
 
+  // A page costs 5 signature checks and 2 messages however many blocks it covers, so the interval
+  // between a group's polls grows with the number of groups; see journal/external-service.md.
+  private static final long MIN_POLL_INTERVAL_MS = 30;
+  private static final long MAX_POLL_INTERVAL_MS = 100;
+  private static final long POLL_INTERVAL_PER_GROUP_MS = 3;
+
   /** Exceeds the results between two checkpoints, which an honest source may send unproven. */
   private static final long DEFAULT_MAX_UNPROVEN_BYTES = 256L << 20;
 
@@ -68,7 +74,8 @@ public final class StreamConsumer implements Endpoint {
     if (proof != null) {
       observePosition(group, position.sequence(), proof);
     }
-    GroupStream stream = new GroupStream(context, group, position, listener);
+    GroupStream stream =
+        new GroupStream(context, group, position, listener, this::computePollIntervalMs);
     GroupStream previous = streams.put(group, stream);
     if (previous != null) {
       previous.close();
@@ -111,6 +118,12 @@ public final class StreamConsumer implements Endpoint {
     if (stream != null) {
       stream.onDisconnected(connection.getPeer().index());
     }
+  }
+
+  private long computePollIntervalMs() {
+    return Math.max(
+        MIN_POLL_INTERVAL_MS,
+        Math.min(MAX_POLL_INTERVAL_MS, POLL_INTERVAL_PER_GROUP_MS * streams.size()));
   }
 
   private void observePosition(int group, long sequence, CommitProof proof) {

@@ -6,9 +6,14 @@ import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.crypto.Ed25519Keyring;
 import dev.fenceline.protocol.evidence.Fork;
+import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerStatus;
@@ -23,6 +28,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -45,7 +51,7 @@ final class LiveCluster implements ClusterAccess, AutoCloseable {
   private final FencelineClient client;
   private final LedgerClient ledger;
   private final BlockingQueue<BlockReader> idleReaders = new LinkedBlockingQueue<>();
-  private final Map<Integer, Fork> forks = new ConcurrentHashMap<>();
+  private final Set<Evidence> evidence = ConcurrentHashMap.newKeySet();
 
   LiveCluster(ClusterDirectory directory, Principal principal, Duration timeout) {
     this.directory = directory;
@@ -53,7 +59,9 @@ final class LiveCluster implements ClusterAccess, AutoCloseable {
     this.timeout = timeout;
     client =
         FencelineClient.open(
-            directory.getRoot(), principal, ClientOptions.DEFAULTS.withTimeout(timeout));
+            directory.getRoot(),
+            principal,
+            ClientOptions.DEFAULTS.withTimeout(timeout).withEvidenceListener(evidence::add));
     ledger = new LedgerClient(directory, principal, timeout);
   }
 
@@ -81,7 +89,7 @@ final class LiveCluster implements ClusterAccess, AutoCloseable {
             idleReaders.poll(),
             () ->
                 new BlockReader(
-                    directory, principal, timeout, fork -> forks.putIfAbsent(fork.group(), fork)));
+                    directory, principal, timeout, fork -> evidence.add(fork.evidence())));
     try {
       reader.readBlocks(group, afterSequence, consumer);
     } finally {
@@ -96,7 +104,12 @@ final class LiveCluster implements ClusterAccess, AutoCloseable {
 
   @Override
   public List<Fork> listForks() {
-    return List.copyOf(forks.values());
+    ClusterConfig config = directory.getConfig();
+    var detector =
+        new ForkDetector(
+            new CertificateVerifier(config, Ed25519Keyring.createVerifier(config)), _ -> {});
+    evidence.forEach(detector::observeEvidence);
+    return detector.listForks();
   }
 
   @Override
