@@ -12,7 +12,7 @@ These were compared on paper; only the last was built.
 
 | option | why not |
 | --- | --- |
-| Merge the histories on one machine | A compact history measured 4.0 kB a decision uncompressed, so 80 GB. |
+| Merge the histories on one machine | A compact history measured 4.0 kB a decision, or 1.2 kB compressed: 24 GB. |
 | Each host digests its history, and one owner for each group digests the stream | A digest cannot say whether one read matched one version. A commit that ended `UNKNOWN`, or that two racing coordinators both report, makes the sums differ on a correct run. |
 | Each host replays the groups that it touched | Repeats each group's replay on about 3 hosts, and the hot berth's on all. Everything about the host's own calls is exact. Chosen. |
 
@@ -44,3 +44,8 @@ reads on; only one that never resolves is a violation. It waits for reservations
 In the sparse regime nearly every certificate has its own proof. At 5 checks of about 40 us, 500,000 certificates are 100 s of one core.
 `--signature-interval 16` removes 94% of that. Each certificate is still tied to the verified stream by its Merkle path and receipt, so the
 outcome is proven either way; what sampling can miss is a client that accepted bad signatures on a true result. It is off by default.
+
+## Measured
+
+233,000 decisions of one group, with every signature verified, took 19.6 s on 8 cores (one run). One group's replay is a single thread, so
+more cores help only the history and further groups. Two shards of 6,000 decisions each wrote summaries of 4 kB.
