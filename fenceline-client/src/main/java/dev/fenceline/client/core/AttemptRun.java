@@ -74,7 +74,7 @@ final class AttemptRun {
     this.home = context.getLink(liveDecision.homeGroup);
     this.candidates = selection.getCandidates();
     this.ageProof = ageProof;
-    long lifetimeMs = computeLifetimeMs(context.config);
+    long lifetimeMs = computeLifetimeMs(context.config, liveDecision.expiredAttemptCount);
     this.expiryNanos = context.getNowNanos() + ClientContext.toNanos(lifetimeMs);
     Attempt.Builder attempt =
         Attempt.newBuilder()
@@ -100,11 +100,17 @@ final class AttemptRun {
     this.id = Digests.computeDigest(Digests.Domain.ATTEMPT, bytes);
   }
 
-  /** The replicas report clocks that may be {@code clock_tolerance_ms} ahead of the leader's. */
-  static long computeLifetimeMs(ClusterConfig config) {
+  /**
+   * The lifetime doubles with each expired attempt, so that a slow group delays a decision but does
+   * not starve it. It stays below the cap by {@code clock_tolerance_ms}, by which the reported
+   * clocks may be ahead of the leader's.
+   */
+  static long computeLifetimeMs(ClusterConfig config, int expiredAttemptCount) {
     long capMs = config.getSetting(Setting.MAX_ATTEMPT_LIFETIME_MS);
     long safeMs = Math.max(capMs - config.getSetting(Setting.CLOCK_TOLERANCE_MS), capMs / 4);
-    return Math.min(config.getSetting(Setting.ATTEMPT_LIFETIME_MS), safeMs);
+    return Math.min(
+        config.getSetting(Setting.ATTEMPT_LIFETIME_MS) << Math.min(expiredAttemptCount, 16),
+        safeMs);
   }
 
   void start(Owner newOwner) {

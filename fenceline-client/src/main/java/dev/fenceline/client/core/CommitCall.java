@@ -154,7 +154,10 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
     switch (release.getReason()) {
       case CANDIDATES_EXHAUSTED -> backoffNanos = 0;
       case CONTENDED -> ageProof = ageProof == null ? certificate : ageProof;
-      case EXPIRED -> renewLaunches(ended);
+      case EXPIRED -> {
+        decision.expiredAttemptCount++;
+        renewLaunches(ended);
+      }
       case INVALID_ATTEMPT -> {
         // An expiry beyond the cap is invalid too, and a new reading of the group's clock cures it.
         if (++invalidAttemptCount == MAX_INVALID_ATTEMPTS) {

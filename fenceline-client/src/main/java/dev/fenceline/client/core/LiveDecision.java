@@ -13,6 +13,7 @@ final class LiveDecision {
   final DecisionId id;
   final DecisionKey key;
   final int homeGroup;
+  int expiredAttemptCount;
 
   private final ClientContext context;
   private final DecisionListener listener;

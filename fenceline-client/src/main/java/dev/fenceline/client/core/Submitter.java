@@ -32,6 +32,7 @@ final class Submitter {
   private static final long MIN_TIMEOUT_NANOS = ClientContext.toNanos(150);
   private static final long MAX_TIMEOUT_NANOS = ClientContext.toNanos(2000);
   private static final long MAX_BATCH_GAP_NANOS = ClientContext.toNanos(8);
+  private static final int MIN_OVERLOAD_REQUESTS = 64;
   private static final long WITNESS_NANOS = ClientContext.toNanos(5000);
 
   private final ClientContext context;
@@ -66,7 +67,7 @@ final class Submitter {
     this.link = link;
     this.maxFirstTimeoutNanos =
         Math.min(
-            ClientContext.toNanos(AttemptRun.computeLifetimeMs(context.config)) / 4,
+            ClientContext.toNanos(AttemptRun.computeLifetimeMs(context.config, 0)) / 4,
             MAX_TIMEOUT_NANOS);
     this.finalizeLingerNanos = context.getSettingNanos(Setting.FINALIZE_LINGER_MS);
   }
@@ -263,16 +264,29 @@ final class Submitter {
         && (batch.partRecipientMask & 1 << replicaIndex) == 0) {
       sendWithParts(replicaIndex, batch);
     } else if (RefusalTally.isTransient(refusal)) {
-      // An overloaded leader gets a pause. Then the followers can tell overload from censorship.
-      batch.isRefused |= isLeader(replicaIndex);
-      if (refusal.getCode() == ErrorCode.UNAVAILABLE
-          && isLeader(replicaIndex)
-          && !batch.isBroadcast) {
-        broadcastBatch(batch);
+      if (isLeader(replicaIndex)) {
+        onLeaderRefusal(batch, refusal);
       }
     } else if (batch.refusals.addRefusal(replicaIndex, refusal)) {
       sentBatches.remove(batch.signed.digest());
       failBatch(batch, RefusalTally.createFailure(link.group, refusal));
+    } else if (!batch.isBroadcast) {
+      broadcastBatch(batch);
+    }
+  }
+
+  /**
+   * An overloaded leader gets a pause, after which the followers can tell overload from censorship.
+   * It refuses only a sender with a long queue, so any other refusal goes to the followers at once.
+   */
+  private void onLeaderRefusal(SentBatch batch, Refusal refusal) {
+    int requestCount = 0;
+    for (SentBatch sent : sentBatches.values()) {
+      requestCount += sent.submissions.size();
+    }
+    if (refusal.getCode() == ErrorCode.RESOURCE_EXHAUSTED
+        && requestCount >= MIN_OVERLOAD_REQUESTS) {
+      batch.isRefused = true;
     } else if (!batch.isBroadcast) {
       broadcastBatch(batch);
     }
