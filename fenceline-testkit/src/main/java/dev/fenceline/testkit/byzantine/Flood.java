@@ -9,7 +9,6 @@ import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.BlockId;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.Frame;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
@@ -18,17 +17,22 @@ import java.util.random.RandomGenerator;
  * asks for blocks and handovers.
  */
 final class Flood implements Lie {
-  private static final int BURSTS_PER_SECOND = 20;
+  private static final int MIN_MESSAGES_PER_SECOND = 20;
   private static final int MAX_VOTES_PER_MESSAGE = 16;
 
   private final Environment environment;
-  private final int votesPerBurst;
+  private final int votesPerMessage;
+  private final long intervalNanos;
+  private long nextSendNanos;
   private long epoch;
 
   Flood(Environment environment, int votesPerSecond) {
     this.environment = environment;
-    this.votesPerBurst = Math.ceilDiv(votesPerSecond, BURSTS_PER_SECOND);
-    environment.scheduler().execute(this::sendBurst);
+    votesPerMessage =
+        Math.min(Math.ceilDiv(votesPerSecond, MIN_MESSAGES_PER_SECOND), MAX_VOTES_PER_MESSAGE);
+    intervalNanos = TimeUnit.SECONDS.toNanos(votesPerMessage) / votesPerSecond;
+    nextSendNanos = environment.scheduler().getMonotonicNanos();
+    environment.scheduler().execute(this::sendMessage);
   }
 
   @Override
@@ -37,15 +41,14 @@ final class Flood implements Lie {
     return frame;
   }
 
-  private void sendBurst() {
-    List<Connection> peers = Forgeries.listGroupPeers(environment);
-    for (int remaining = votesPerBurst; remaining > 0; remaining -= MAX_VOTES_PER_MESSAGE) {
-      Frame frame = createFrame(Math.min(remaining, MAX_VOTES_PER_MESSAGE));
-      peers.forEach(peer -> peer.send(frame));
-    }
-    environment
-        .scheduler()
-        .schedule(TimeUnit.SECONDS.toNanos(1) / BURSTS_PER_SECOND, this::sendBurst);
+  private void sendMessage() {
+    Frame frame = createFrame(votesPerMessage);
+    Forgeries.listGroupPeers(environment).forEach(peer -> peer.send(frame));
+    // It keeps the rate despite late timers, but does not make up for a pause.
+    long nowNanos = environment.scheduler().getMonotonicNanos();
+    long delayNanos = Math.max(0, nextSendNanos + intervalNanos - nowNanos);
+    nextSendNanos = nowNanos + delayNanos;
+    environment.scheduler().schedule(delayNanos, this::sendMessage);
   }
 
   private Frame createFrame(int voteCount) {

@@ -111,6 +111,14 @@ public final class ClientNode extends Node {
                 this::checkOutcome, () -> monitor.checkUndecided(start, id.toKey())));
   }
 
+  /** Checks that the client reports a commit as applied only once it is. */
+  void awaitApplied(Outcome.Committed committed) {
+    var _ =
+        checkResult(
+            getClient().awaitApplied(committed),
+            _ -> cluster.getMonitor().getClients().checkApplied(committed.decision().toKey()));
+  }
+
   void checkOutcome(Outcome outcome) {
     cluster
         .getTrace()

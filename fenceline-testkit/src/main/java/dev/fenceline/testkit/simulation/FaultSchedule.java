@@ -33,7 +33,7 @@ final class FaultSchedule {
   private final Dice dice;
   private final FaultInjector injector;
   private final List<Fault> enabledFaults;
-  private final double maxDurationMs;
+  private double maxDurationMs;
   private final Set<Runnable> pendingRepairs = new LinkedHashSet<>();
   private final List<Trigger> triggers = new ArrayList<>();
   private final SimulatedNetwork.FrameFilter observer = this::observeFrame;
@@ -55,7 +55,6 @@ final class FaultSchedule {
     this.dice = dice;
     injector = new FaultInjector(cluster, dice);
     enabledFaults = List.copyOf(dice.selectSubset(Fault.class, dice.selectOne(3, 8, 20)));
-    maxDurationMs = dice.selectOne(100, 1_000, 3_000);
   }
 
   Map<Fault, Integer> getFaultCounts() {
@@ -63,6 +62,7 @@ final class FaultSchedule {
   }
 
   void scheduleFaults(long durationNanos) {
+    maxDurationMs = dice.selectOne(100.0, 1_000.0, durationNanos / 1e6);
     cluster.getNetwork().addFilter(observer);
     int maxSkewMs = dice.selectOne(1, 20, 900);
     for (Node node : cluster.listNodes()) {

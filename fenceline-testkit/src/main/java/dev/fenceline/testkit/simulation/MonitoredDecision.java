@@ -6,6 +6,8 @@ import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.testkit.simulation.invariant.ClientMonitor;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -14,12 +16,12 @@ public final class MonitoredDecision {
   private final ClientNode coordinator;
   private final ClientMonitor monitor;
   private final Decision decision;
-  private final List<Branch> branches;
+  private final List<Branch> branches = new ArrayList<>();
   private final ClientMonitor.Start launchStart;
 
   MonitoredDecision(ClientNode coordinator, DecisionId id, List<Branch> branches) {
     this.coordinator = coordinator;
-    this.branches = branches;
+    this.branches.addAll(branches);
     monitor = coordinator.cluster.getMonitor().getClients();
     launchStart = monitor.recordStart();
     coordinator
@@ -33,6 +35,18 @@ public final class MonitoredDecision {
     return decision;
   }
 
+  /** Withdraws the best branch and launches it again, ranked last. */
+  public void demoteBestBranch() {
+    decision.withdrawBranch(decision.getBranchIds().getFirst());
+    branches.add(branches.removeFirst());
+    decision.addBranch(branches.getLast());
+  }
+
+  /** Returns the branches, best first. */
+  public List<Branch> getBranches() {
+    return Collections.unmodifiableList(branches);
+  }
+
   /** Commits the first feasible branch in launch order. */
   public CompletableFuture<Outcome> commit(Duration timeout) {
     coordinator
@@ -44,7 +58,7 @@ public final class MonitoredDecision {
             decision.getId().toKey(),
             coordinator.getPrincipal().index(),
             coordinator.getClientId(),
-            branches,
+            List.copyOf(branches),
             launchStart,
             monitor.recordStart()));
     return coordinator.checkResult(

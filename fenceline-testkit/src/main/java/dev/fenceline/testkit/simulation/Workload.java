@@ -182,6 +182,9 @@ final class Workload {
     runUnlessShed(
         () -> {
           MonitoredDecision launched = goal.coordinator.launch(goal.id, goal.branches);
+          if (goal.branches.size() > 1 && dice.drawPercent(10)) {
+            goal.coordinator.getProcess().schedule(thinkNanos / 2, launched::demoteBestBranch);
+          }
           goal.coordinator.getProcess().schedule(thinkNanos, () -> commitGoal(goal, launched));
         },
         () -> restartGoalLater(goal));
@@ -221,7 +224,10 @@ final class Workload {
       restartGoalLater(goal);
     }
     if (outcome instanceof Outcome.Committed committed && committed.branchIndex().isPresent()) {
-      probeRealTimeOrder(goal.branches.get(committed.branchIndex().getAsInt()));
+      if (dice.drawPercent(10)) {
+        goal.coordinator.awaitApplied(committed);
+      }
+      probeRealTimeOrder(launched.getBranches().get(committed.branchIndex().getAsInt()));
     }
   }
 

@@ -121,7 +121,8 @@ final class AgreementScenarioTest {
     Scenario scenario =
         new Scenario(PLAN.withLiar(FIRST_LEADER, FaultyBehavior.of(Behavior.REFUSE_CLIENTS)));
     scenario.commitCommands(0, 60, Duration.ZERO);
-    assertThat(scenario.measureCommit(0)).isLessThan(Duration.ofMillis(300));
+    assertThat(scenario.measureCommit(0))
+        .isLessThan(new Scenario(PLAN).measureCommit(0).multipliedBy(2));
   }
 
   @Test

@@ -141,6 +141,19 @@ final class CrossGroupScenarioTest {
   }
 
   @Test
+  void commitsWhenRoundTripsExceedTheAttemptLifetime() {
+    Scenario slow =
+        new Scenario(ClusterPlan.createDefault(2).withSetting(Setting.ATTEMPT_LIFETIME_MS, 100));
+    slow.cluster
+        .getNetwork()
+        .delayLinks(List.of(Principal.ofCoordinator(0)), slow.listPrincipals(1), 300_000_000);
+    assertThat(
+            slow.awaitCommit(slow.startCommit(0, "call", Scenario.createLease("a", 0, 1)))
+                .attemptCount())
+        .isGreaterThan(1);
+  }
+
+  @Test
   void releasesStrandedReservationOnTimeAfterBackwardClockJump() {
     interceptRequest(0, Request::hasCommit);
     cluster.listNodes().forEach(node -> node.getHost().moveClock(-HOUR_MS));

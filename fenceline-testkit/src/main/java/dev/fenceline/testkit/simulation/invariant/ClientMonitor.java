@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +105,17 @@ public final class ClientMonitor {
       case Outcome.Aborted _ -> expected.getKind() == OutcomeKind.ABORTED;
       case Outcome.Unknown _ -> true;
     };
+  }
+
+  /** Checks a report that every group has applied the winner of {@code decision}. */
+  public void checkApplied(DecisionKey decision) {
+    String unapplied =
+        state.findUnappliedEffect(Objects.requireNonNull(state.getDecisions().get(decision)));
+    violations.check(
+        unapplied == null,
+        Invariant.CLIENT_OUTCOME,
+        "a client reported a commit as applied, but %s",
+        unapplied);
   }
 
   /** Checks a lookup that found {@code decision} undecided. */

@@ -30,6 +30,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -347,12 +348,18 @@ public final class CommittedState {
 
   /** Describes a committed effect that is not applied yet, or returns null if there is none. */
   public @Nullable String findUnappliedEffect() {
-    for (Decided decided : decisions.values()) {
-      for (Map.Entry<String, List<Effect>> entry : decided.effects().entrySet()) {
-        if (ResourceHistory.changesResource(entry.getValue())
-            && getResource(entry.getKey()).findVersion(decided.decision()) == Long.MAX_VALUE) {
-          return "%s is not applied to %s".formatted(decided.decision().getName(), entry.getKey());
-        }
+    return decisions.values().stream()
+        .map(this::findUnappliedEffect)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  @Nullable String findUnappliedEffect(Decided decided) {
+    for (Map.Entry<String, List<Effect>> entry : decided.effects().entrySet()) {
+      if (ResourceHistory.changesResource(entry.getValue())
+          && getResource(entry.getKey()).findVersion(decided.decision()) == Long.MAX_VALUE) {
+        return "%s is not applied to %s".formatted(decided.decision().getName(), entry.getKey());
       }
     }
     return null;
