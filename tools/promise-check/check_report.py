@@ -1,0 +1,66 @@
+"""Runs every check on a record, and counts what the record exercised."""
+
+from collections import Counter
+from collections.abc import Callable, Iterator
+
+import decision_checks
+import resource_checks
+from reference_model import Json, find_group
+from run_record import RunRecord
+
+CHECKS: dict[str, Callable[[RunRecord], Iterator[str]]] = {
+    "P1 single_outcome": decision_checks.check_single_outcome,
+    "P1 atomicity": decision_checks.check_atomicity,
+    "P1 choice": decision_checks.check_choice,
+    "P2 certificates": decision_checks.check_certificates,
+    "P2 durability": decision_checks.check_durability,
+    "P3 only_winners_visible": resource_checks.check_only_winners_visible,
+    "P3 read_values": resource_checks.check_read_values,
+    "P3 deliveries": resource_checks.check_deliveries,
+    "P4 commit_order": resource_checks.check_commit_order,
+    "P4 feasibility": resource_checks.check_feasibility,
+    "P4 read_freshness": resource_checks.check_read_freshness,
+    "P4 real_time_order": resource_checks.check_real_time_order,
+    "P5 statuses": decision_checks.check_statuses,
+    "P5 no_quorum": decision_checks.check_no_quorum,
+    "P5 progress": decision_checks.check_progress,
+    "P6 no_alarm": decision_checks.check_no_alarm,
+}
+
+
+def count_coverage(record: RunRecord) -> Json:
+    load_calls = [c for c in record.calls if c["start_us"] < record.final_state["start_us"]]
+    winning_branches = [record.branches.get(w["branch_id"], []) for w in record.winners.values()]
+    return {
+        "calls": len(load_calls),
+        "command_line_answers": sum(
+            call["client"].startswith("cli") and call["status"] == 200 for call in load_calls
+        ),
+        "statuses": dict(Counter(str(call["status"]) for call in load_calls)),
+        "answered_reads": sum("resource" in c and c["status"] == 200 for c in load_calls),
+        "outcomes": dict(Counter(outcome["outcome"] for outcome in record.outcomes.values())),
+        "multi_group_commits": sum(
+            len({find_group(record.cluster, effect["resource"]) for effect in effects}) > 1
+            for effects in winning_branches
+        ),
+        "certificates": sum(map(len, record.answers.values())),
+        "deliveries": len(record.final_state["deliveries"]),
+        "faults": dict(Counter(fault["kind"] for fault in record.faults)),
+    }
+
+
+def print_report(record: RunRecord) -> bool:
+    """Returns True if no check failed and the record has commits and reads to check."""
+    coverage = count_coverage(record)
+    for name, value in coverage.items():
+        print(f"{name}: {value}")
+    has_passed = bool(record.winners and coverage["answered_reads"])
+    if not has_passed:
+        print("FAIL the record has no commit or no read")
+    for name, check in CHECKS.items():
+        violations = list(check(record))
+        print(f"FAIL {name}: {len(violations)} violations" if violations else f"ok   {name}")
+        for violation in violations[:5]:
+            print(f"       {violation[:600]}")
+        has_passed &= not violations
+    return has_passed

@@ -1,0 +1,125 @@
+"""Checks of the decisions' outcomes. Each yields one message for each violation."""
+
+from collections.abc import Iterator
+
+from reference_model import Json, apply_effects, find_group, group_by_resource, select_writes
+from run_record import FINAL_OUTCOMES, RunRecord, find_certificate_errors
+
+OUTCOME_FIELDS = ("outcome", "branch_id", "commit_timestamp")
+
+
+def check_certificates(record: RunRecord) -> Iterator[str]:
+    calls = [call for answers in record.answers.values() for call in answers]
+    certificates = [call["response"].get("certificate") or {} for call in calls]
+    errors = find_certificate_errors(record.cluster, certificates)
+    for call, certificate, error in zip(calls, certificates, errors, strict=True):
+        if error:
+            yield f"{call['decision']}: invalid certificate: {error}"
+        elif certificate.get("decision") != call["decision"] | {"is_compensation": False}:
+            yield f"{call['decision']}: the certificate is for {certificate.get('decision')}"
+        elif any(certificate.get(key) != call["response"].get(key) for key in OUTCOME_FIELDS):
+            yield f"{call['decision']}: the response disagrees with its certificate"
+
+
+def check_single_outcome(record: RunRecord) -> Iterator[str]:
+    for name, answers in record.answers.items():
+        outcomes = {tuple(call["response"].get(key) for key in OUTCOME_FIELDS) for call in answers}
+        if len(outcomes) > 1:
+            yield f"decision={name} has the outcomes {outcomes}"
+
+
+def check_atomicity(record: RunRecord) -> Iterator[str]:
+    applied: dict[tuple[str, str], list[Json]] = {}
+    for resource, entries in record.histories.items():
+        for entry in entries:
+            applied.setdefault((resource, entry["branch_id"]), []).append(entry)
+    for name, winner in record.winners.items():
+        writes = select_writes(record.branches.get(winner["branch_id"], []))
+        for resource, effects in group_by_resource(writes).items():
+            entries = applied.get((resource, winner["branch_id"]), [])
+            actual = [(e["commit_timestamp"], select_writes(e["effects"])) for e in entries]
+            if actual != [(winner["commit_timestamp"], effects)]:
+                yield f"decision={name}: {resource} has {actual}, expected {effects} once"
+
+
+def could_be_infeasible(record: RunRecord, branch_id: str, start_us: int, end_us: int) -> bool:
+    """Whether the branch fails on a version that may have been current in [start_us, end_us]."""
+    for resource, effects in group_by_resource(record.branches[branch_id]).items():
+        lowest = record.certified[resource].get_version_before(start_us)
+        highest = record.requested[resource].get_version_before(end_us)
+        states = record.states[resource][lowest : highest + 1]
+        if any(apply_effects(state, effects) is None for state in states):
+            return True
+    return False
+
+
+def explains_outcome(record: RunRecord, call: Json, answer: Json) -> bool:
+    outcome, ranked_ids = answer["response"], call["ranked_ids"]
+    if call["start_us"] > answer["end_us"]:
+        return False
+    if outcome["outcome"] == "ABORTED":
+        return bool(call["kind"] == "abort")
+    if call["kind"] != "commit":
+        return False
+    if outcome["outcome"] == "COMMITTED":
+        if outcome["branch_id"] not in ranked_ids:
+            return False
+        ranked_ids = ranked_ids[: ranked_ids.index(outcome["branch_id"])]
+    return all(could_be_infeasible(record, b, call["start_us"], answer["end_us"]) for b in ranked_ids)
+
+
+def check_choice(record: RunRecord) -> Iterator[str]:
+    """An abort was requested. Every branch above the winner, or rejected, was infeasible."""
+    for name, answers in record.answers.items():
+        if not any(explains_outcome(record, c, answers[0]) for c in record.decision_calls[name]):
+            yield f"decision={name}: no request explains {answers[0]['response']['outcome']}"
+
+
+def check_durability(record: RunRecord) -> Iterator[str]:
+    for call in record.select_calls("lookup"):
+        answers = record.answers.get(call["decision"]["name"])
+        is_undecided = call["response"]["outcome"] not in FINAL_OUTCOMES
+        if answers and is_undecided and answers[0]["end_us"] < call["start_us"]:
+            yield f"{call['decision']} is undecided at {call['start_us']}, after its certificate"
+
+
+def check_statuses(record: RunRecord) -> Iterator[str]:
+    for call in record.calls:
+        status, response = call["status"], call["response"]
+        is_decided = response.get("outcome") in FINAL_OUTCOMES
+        is_allowed = (
+            status == 0
+            or (status == 200 and (is_decided or call["kind"] not in ("commit", "abort")))
+            or (status == 504 and response.get("outcome") == "UNKNOWN")
+            or (status in (429, 503, 507) and response.get("retryable"))
+            or (status == 409 and response.get("code") in ("NOT_LAUNCHED", "CLOSED"))
+        )
+        if not is_allowed:
+            yield f"{call['kind']} at {call['start_us']} has status={status}: {response}"
+
+
+def check_no_quorum(record: RunRecord) -> Iterator[str]:
+    for fault in record.faults:
+        if not fault.get("has_no_quorum"):
+            continue
+        for name, answers in record.answers.items():
+            first_call = record.decision_calls[name][0]
+            if fault["start_us"] < first_call["start_us"] < answers[0]["end_us"] < fault["end_us"]:
+                winner = record.branches.get(answers[0]["response"].get("branch_id"), [])
+                zones = [first_call["decision"]["home"], *(each["resource"] for each in winner)]
+                if any(find_group(record.cluster, zone) == fault["group"] for zone in zones):
+                    yield f"decision={name} was decided without a quorum during {fault}"
+
+
+def check_progress(record: RunRecord) -> Iterator[str]:
+    for name in record.decision_calls.keys() - record.answers.keys():
+        yield f"decision={name} has no outcome"
+    for fault in record.faults:
+        if "failure" in fault:
+            yield fault["failure"]
+
+
+def check_no_alarm(record: RunRecord) -> Iterator[str]:
+    for command, result in record.final_state["commands"].items():
+        if result["exit_code"] != 0:
+            yield f"`{command}` exited with {result['exit_code']}: {result['output']}"

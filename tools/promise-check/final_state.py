@@ -1,0 +1,91 @@
+"""After the faults end: settles every decision, and reads every resource and the ledger."""
+
+import json
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from recording_client import Gateway, get_time_us, parse_json_lines, run_command
+from reference_model import Json, find_group
+
+PROGRESS_TIMEOUT_SECONDS = 120
+
+
+class FinalStateCollector:
+    def __init__(self, directory: Path, gateway: Gateway) -> None:
+        self.directory, self.gateway = directory, gateway
+        self.deadline = time.monotonic() + PROGRESS_TIMEOUT_SECONDS
+
+    def retry_call(self, send_call: Callable[[], Json]) -> Json:
+        while (call := send_call())["status"] != 200:
+            if time.monotonic() > self.deadline:
+                raise TimeoutError(f"P5: no answer for {PROGRESS_TIMEOUT_SECONDS} s: {call}")
+            time.sleep(0.2)
+        response: Json = call["response"]
+        return response
+
+    def settle_decision(self, decision: Json) -> None:
+        response = self.retry_call(lambda: self.gateway.call_decision("lookup", decision))
+        if response["outcome"] == "UNDECIDED":
+            self.retry_call(lambda: self.gateway.call_decision("abort", decision))
+
+    def read_history_page(self, resource: str, from_version: int) -> Json:
+        return self.retry_call(lambda: self.gateway.read_history(resource, from_version, 500))
+
+    def read_entries(self, resource: str) -> list[Json]:
+        self.retry_call(lambda: self.gateway.read_resource(resource))
+        page = self.read_history_page(resource, 1)
+        entries: list[Json] = list(page["entries"])
+        while page.get("next_version"):
+            page = self.read_history_page(resource, page["next_version"])
+            entries += page["entries"]
+        return entries
+
+    def read_deliveries(self, group: int, histories: dict[str, list[Json]]) -> list[Json]:
+        """Polls the record until it has the last version in `histories`, or until the deadline."""
+        expected = {(resource, len(entries)) for resource, entries in histories.items() if entries}
+        while True:
+            result = run_command(
+                "external", "record", "--directory", self.directory, "--group", group
+            )
+            rows = [
+                row
+                for row in parse_json_lines(result.stdout)
+                if row["type"] == "delivery" and row["effects"][0]["resource"] in histories
+            ]
+            delivered = {(e["resource"], e["version"]) for row in rows for e in row["effects"]}
+            if expected <= delivered or time.monotonic() > self.deadline:
+                return rows
+            time.sleep(1)
+
+    def collect_state(self, output_directory: Path) -> None:
+        cluster = json.loads((self.directory / "cluster.json").read_text())
+        calls = parse_json_lines((output_directory / "calls.jsonl").read_text())
+        start_us = get_time_us()
+        decisions = {c["decision"]["name"]: c["decision"] for c in calls if "decision" in c}
+        branches = [branch for call in calls for branch in call.get("branches", [])]
+        resources = sorted(
+            {effect["resource"] for branch in branches for effect in branch["effects"]}
+            | {call["resource"] for call in calls if "resource" in call}
+        )
+        with ThreadPoolExecutor(64) as pool:
+            list(pool.map(self.settle_decision, decisions.values()))
+            histories = dict(zip(resources, pool.map(self.read_entries, resources), strict=True))
+        deliveries = []
+        for group in sorted({find_group(cluster, resource) for resource in resources}):
+            selected = {r: each for r, each in histories.items() if find_group(cluster, r) == group}
+            deliveries += self.read_deliveries(group, selected)
+        status = run_command("external", "status", "--directory", self.directory)
+        audit = run_command("audit", "--directory", self.directory)
+        final_state = {
+            "cluster": cluster,
+            "start_us": start_us,
+            "histories": histories,
+            "deliveries": deliveries,
+            "commands": {
+                name: {"exit_code": result.returncode, "output": result.stdout + result.stderr}
+                for name, result in {"external status": status, "audit": audit}.items()
+            },
+        }
+        (output_directory / "final.json").write_text(json.dumps(final_state))

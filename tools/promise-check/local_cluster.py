@@ -1,0 +1,151 @@
+"""A cluster of child processes in a private network namespace, with controllable wall clocks."""
+
+import json
+import os
+import subprocess
+import time
+import urllib.request
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+from recording_client import LAUNCHER, SHORT_RUN_JAVA_OPTIONS, run_command
+from reference_model import Json
+
+FAKETIME_LIBRARY = Path("/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1")
+GATEWAY_URLS = {0: "http://127.0.0.1:19100", 1: "http://127.0.0.1:19101"}
+GATEWAY_NAMES = [f"coordinator-{index}" for index in GATEWAY_URLS]
+LEDGER_NAME = "consumer-0"
+
+
+def wait_until(condition: Callable[[], bool], timeout_seconds: float) -> bool:
+    deadline = time.monotonic() + timeout_seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.2)
+    return True
+
+
+def fetch_text(url: str) -> str | None:
+    try:
+        with urllib.request.urlopen(url, timeout=1) as response:
+            return str(response.read().decode())
+    except OSError:
+        return None
+
+
+def run_nftables(script: str) -> None:
+    subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+
+
+class LocalCluster:
+    def __init__(self, directory: Path, group_count: int) -> None:
+        self.directory = directory
+        sizes = ["--groups", group_count, "--terminals", 2, "--coordinators", 3]
+        result = run_command("cluster", "init", "--directory", directory, "--base-port", 19000, *sizes)
+        if result.returncode != 0:
+            raise RuntimeError(f"cluster init failed: {result.stderr}")
+        self.config: Json = json.loads((directory / "cluster.json").read_text())
+        self.replicas = {f"replica-{r['group']}-{r['index']}": r for r in self.config["replicas"]}
+        self.members = [*self.replicas, LEDGER_NAME, *GATEWAY_NAMES]
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        # The options of `faulty-replica`, for each replica that lies.
+        self.liar_options: dict[str, list[str]] = {}
+        self.failures: list[str] = []
+        for name in ("logs", "clocks"):
+            (directory / name).mkdir(exist_ok=True)
+        self.set_clock_offset(self.members, 0)
+
+    def get_group_id(self, member: str) -> int:
+        """Each member runs under its own Unix group id, by which nftables tells its sockets."""
+        return 20000 + self.members.index(member)
+
+    def build_arguments(self, member: str) -> list[str]:
+        if member == LEDGER_NAME:
+            return ["ledger", "--index", "0"]
+        if member in GATEWAY_NAMES:
+            index = GATEWAY_NAMES.index(member)
+            port = GATEWAY_URLS[index].rpartition(":")[2]
+            return ["gateway", "--coordinator", str(index), "--port", port]
+        _, group, replica_index = member.split("-")
+        options = ["--group", group, "--index", replica_index, *self.liar_options.get(member, [])]
+        return ["faulty-replica" if member in self.liar_options else "replica", *options]
+
+    def start_members(self, members: Iterable[str]) -> None:
+        for member in members:
+            is_liar = member in self.liar_options
+            environment = os.environ | {
+                "FENCELINE_JAVA_OPTIONS": SHORT_RUN_JAVA_OPTIONS if is_liar else "-XX:-UsePerfData",
+                "LD_PRELOAD": str(FAKETIME_LIBRARY),
+                "FAKETIME_TIMESTAMP_FILE": str(self.directory / "clocks" / member),
+                "FAKETIME_CACHE_DURATION": "1",
+                "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+                "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+                "NO_FAKE_STAT": "1",
+            }
+            with (self.directory / f"logs/{member}.log").open("a") as log_file:
+                self.processes[member] = subprocess.Popen(
+                    [LAUNCHER, *self.build_arguments(member), "--directory", self.directory],
+                    stdout=log_file,
+                    stderr=log_file,
+                    env=environment,
+                    group=self.get_group_id(member),
+                )
+
+    def start_all(self) -> None:
+        self.start_members(self.members)
+        honest = [name for name in self.replicas if name not in self.liar_options]
+        is_ready = wait_until(lambda: all(map(self.is_active, honest)), 90) and wait_until(
+            lambda: all(fetch_text(f"{url}/livez") is not None for url in GATEWAY_URLS.values()), 60
+        )
+        if not is_ready:
+            raise TimeoutError(f"the cluster did not start; see {self.directory}/logs")
+
+    def kill_members(self, members: Iterable[str]) -> None:
+        processes = {member: self.processes.pop(member) for member in list(members)}
+        for member, process in processes.items():
+            if process.poll() is not None and member not in self.liar_options:
+                self.failures.append(f"{member} exited by itself with {process.returncode}")
+            process.kill()
+        for process in processes.values():
+            process.wait()
+
+    def signal_members(self, members: Iterable[str], signal_number: int) -> None:
+        for member in members:
+            self.processes[member].send_signal(signal_number)
+
+    def set_clock_offset(self, members: Iterable[str], offset_seconds: int) -> None:
+        for member in members:
+            temporary_path = self.directory / f"clocks/{member}.new"
+            temporary_path.write_text(f"{offset_seconds:+d}\n")
+            temporary_path.replace(temporary_path.with_suffix(""))
+
+    def read_metrics(self, replica: str) -> dict[str, float]:
+        text = fetch_text(f"http://127.0.0.1:{self.replicas[replica]['metrics_port']}/metrics")
+        lines = [line for line in (text or "").splitlines() if line.startswith("fenceline_")]
+        return {line.split("{")[0]: float(line.split()[-1]) for line in lines}
+
+    def is_active(self, replica: str) -> bool:
+        metrics = self.read_metrics(replica)
+        return metrics.get("fenceline_active") == 1 and not metrics["fenceline_may_have_lost_votes"]
+
+    def set_partition(self, name: str, links: list[tuple[str, str]]) -> None:
+        """Drops the data of each (sender, receiver) link. Bare TCP acknowledgements pass.
+
+        Replaces the rules in the table `name`, and returns the count of dropped packets in
+        `count_dropped_packets`.
+        """
+        ports = {member: replica["port"] for member, replica in self.replicas.items()}
+        rules = []
+        for sender, receiver in links:
+            if receiver in ports:
+                rules.append(f"ct mark {self.get_group_id(sender)} tcp dport {ports[receiver]}")
+            if sender in ports:
+                rules.append(f"ct mark {self.get_group_id(receiver)} tcp sport {ports[sender]}")
+        drops = "".join(f"{rule} meta length > 80 counter drop\n" for rule in rules)
+        run_nftables(
+            f"table ip {name}\nflush table ip {name}\ntable ip {name} {{\n"
+            "chain dialer { type filter hook output priority 0\n"
+            "tcp flags & (syn | ack) == syn ct mark set meta skgid\n}\n"
+            f"chain links {{ type filter hook input priority 0\n{drops}}}\n}}\n"
+        )

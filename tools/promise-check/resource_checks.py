@@ -1,0 +1,111 @@
+"""Checks of reads, histories and deliveries. Each yields one message for each violation."""
+
+from bisect import bisect_left
+from collections.abc import Iterator
+from functools import cache
+from itertools import pairwise
+
+from reference_model import Json, group_by_resource, parse_state, select_writes
+from run_record import RunRecord, VersionTimeline
+
+
+def check_only_winners_visible(record: RunRecord) -> Iterator[str]:
+    for resource, entries in record.histories.items():
+        for entry in entries:
+            winner_id = record.winners.get(entry["decision"]["name"], {}).get("branch_id")
+            resources = group_by_resource(record.branches.get(entry["branch_id"], []))
+            if entry["branch_id"] != winner_id or resource not in resources:
+                yield f"{resource} shows an effect that no winner has: {entry}"
+
+
+def check_read_values(record: RunRecord) -> Iterator[str]:
+    for call in record.select_calls("read"):
+        resource, state = call["resource"], parse_state(call["response"])
+        if record.states[resource][state.version : state.version + 1] != [state]:
+            yield f"{resource}: the read at {call['start_us']} is no committed state: {state}"
+        elif state.version > record.requested[resource].get_version_before(call["end_us"]):
+            yield f"{resource}: version={state.version} was read before its commit was requested"
+    for call in record.select_calls("history"):
+        entries, offset = call["response"]["entries"], call["from_version"] - 1
+        if entries != record.histories[call["resource"]][offset : offset + len(entries)]:
+            yield f"{call['resource']}: the page at {call['start_us']} differs from the final one"
+
+
+def check_deliveries(record: RunRecord) -> Iterator[str]:
+    """The external service has exactly the committed effects, in order and never early."""
+    delivered: dict[str, list[Json]] = {resource: [] for resource in record.histories}
+    for row in record.final_state["deliveries"]:
+        if row["time_us"] < record.get_request_time(row["branch_id"]):
+            yield f"delivery before any commit request: {row}"
+        stamp = {key: row[key] for key in ("branch_id", "commit_timestamp")}
+        for effect in select_writes(row["effects"]):
+            delivered.setdefault(effect["resource"], []).append(effect | stamp)
+    for resource, actual in delivered.items():
+        expected = [
+            effect | {key: entry[key] for key in ("branch_id", "commit_timestamp", "version")}
+            for entry in record.histories.get(resource, [])
+            for effect in select_writes(entry["effects"])
+        ]
+        if actual != expected:
+            yield f"{resource}: {len(actual)} delivered effects differ from {len(expected)} committed"
+
+
+def check_commit_order(record: RunRecord) -> Iterator[str]:
+    for resource, entries in record.histories.items():
+        if [entry["version"] for entry in entries] != list(range(1, len(entries) + 1)):
+            yield f"{resource}: versions are not consecutive"
+        for earlier, later in pairwise(entries):
+            if earlier["commit_timestamp"] >= later["commit_timestamp"]:
+                yield f"{resource}: commit_timestamp does not increase at version={later['version']}"
+
+
+def check_feasibility(record: RunRecord) -> Iterator[str]:
+    """Each winner is feasible on the state that precedes its commit timestamp."""
+    for resource, entries in record.histories.items():
+        if len(record.states[resource]) <= len(entries):
+            yield f"{resource}: version={len(record.states[resource])} is infeasible"
+    for name, winner in record.winners.items():
+        for effect in record.branches.get(winner["branch_id"], []):
+            if effect["op"] == "expect_version":
+                entries, timestamp = record.histories[effect["resource"]], winner["commit_timestamp"]
+                version = bisect_left(entries, timestamp, key=lambda e: e["commit_timestamp"])
+                if version != effect["version"]:
+                    yield f"decision={name} committed {effect} on version={version}"
+
+
+def check_read_freshness(record: RunRecord) -> Iterator[str]:
+    """A read includes every certificate, and every read, that was returned before its start."""
+    reads = record.select_calls("read")
+    observed = {
+        resource: VersionTimeline((call["end_us"], call["response"]["version"]) for call in calls)
+        for resource, calls in group_by_resource(reads).items()
+    }
+    for call in reads + record.select_calls("history"):
+        resource, response = call["resource"], call["response"]
+        timelines = [record.certified[resource], observed.get(resource, VersionTimeline([]))]
+        lowest = max(timeline.get_version_before(call["start_us"]) for timeline in timelines)
+        if call["kind"] == "read":
+            version = response["version"]
+        else:
+            version = call["from_version"] - 1 + len(response["entries"])
+        if version < lowest and not response.get("next_version"):
+            yield f"{resource}: {call['kind']} at {call['start_us']} has {version=}, below {lowest}"
+
+
+def check_real_time_order(record: RunRecord) -> Iterator[str]:
+    """A branch follows the certificates returned before its launch, or to its own client."""
+    get_certified = cache(record.build_certified)
+    for resource, entries in record.histories.items():
+        for entry in entries:
+            branch_id = entry["branch_id"]
+            bounds = [
+                max(
+                    record.certified[resource].get_version_before(
+                        record.launch_times[branch_id, call["client"]]
+                    ),
+                    get_certified(resource, call["client"]).get_version_before(call["start_us"]),
+                )
+                for call in record.commit_calls.get(branch_id, [])
+            ]
+            if entry["version"] <= min(bounds, default=0):
+                yield f"{resource}: version={entry['version']} was sent after version={min(bounds)}"

@@ -1,0 +1,114 @@
+"""A run's calls, faults and final state, with the indexes that the checks share."""
+
+import json
+import math
+import subprocess
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Iterable
+from itertools import accumulate
+from pathlib import Path
+
+from recording_client import parse_json_lines
+from reference_model import Effects, Json, ResourceState, apply_effects, compute_branch_id
+
+FINAL_OUTCOMES = ("COMMITTED", "REJECTED", "ABORTED")
+
+
+def find_certificate_errors(cluster: Json, certificates: list[Json]) -> list[str | None]:
+    script = Path(__file__).with_name("verify-certificates.mjs")
+    request = json.dumps({"cluster": cluster, "certificates": certificates})
+    errors: list[str | None] = json.loads(
+        subprocess.check_output(["node", script], input=request, text=True)
+    )
+    return errors
+
+
+class VersionTimeline:
+    """The highest version among the (time_us, version) events that precede a time."""
+
+    def __init__(self, events: Iterable[tuple[float, int]]) -> None:
+        ordered = sorted(events)
+        self.times = [time_us for time_us, _ in ordered]
+        self.versions = list(accumulate((version for _, version in ordered), max, initial=0))
+
+    def get_version_before(self, time_us: float) -> int:
+        return self.versions[bisect_left(self.times, time_us)]
+
+
+class RunRecord:
+    def __init__(self, calls: list[Json], faults: list[Json], final_state: Json) -> None:
+        self.calls = sorted(calls, key=lambda call: call["start_us"])
+        self.faults, self.final_state = faults, final_state
+        self.cluster: Json = final_state["cluster"]
+        self.histories: dict[str, list[Json]] = final_state["histories"]
+        self.decision_calls: dict[str, list[Json]] = defaultdict(list)
+        # The calls that returned an outcome, by decision name, in order of their end.
+        self.answers: dict[str, list[Json]] = defaultdict(list)
+        self.branches: dict[str, Effects] = {}
+        self.commit_calls: dict[str, list[Json]] = defaultdict(list)
+        self.launch_times: dict[tuple[str, str], int] = {}
+        for call in self.calls:
+            if "decision" in call:
+                self.index_decision_call(call)
+        for answers in self.answers.values():
+            answers.sort(key=lambda call: call["end_us"])
+        self.outcomes = {name: answers[0]["response"] for name, answers in self.answers.items()}
+        self.winners = {n: o for n, o in self.outcomes.items() if o["outcome"] == "COMMITTED"}
+        self.states = {resource: self.replay_history(resource) for resource in self.histories}
+        self.certified = {resource: self.build_certified(resource) for resource in self.histories}
+        self.requested = {
+            resource: VersionTimeline(
+                (self.get_request_time(entry["branch_id"]), entry["version"]) for entry in entries
+            )
+            for resource, entries in self.histories.items()
+        }
+
+    def index_decision_call(self, call: Json) -> None:
+        decision = call["decision"]
+        self.decision_calls[decision["name"]].append(call)
+        if call["response"].get("outcome") in FINAL_OUTCOMES:
+            self.answers[decision["name"]].append(call)
+        call["ranked_ids"] = []
+        for branch in call.get("branches") or call.get("ranking", []):
+            branch_id = compute_branch_id(self.cluster, decision, branch["effects"])
+            call["ranked_ids"].append(branch_id)
+            self.branches[branch_id] = branch["effects"]
+            self.launch_times.setdefault((branch_id, call["client"]), call["start_us"])
+            if call["kind"] == "commit":
+                self.commit_calls[branch_id].append(call)
+
+    def replay_history(self, resource: str) -> list[ResourceState]:
+        """Returns the state at each version, up to the first infeasible entry."""
+        states = [ResourceState()]
+        for entry in self.histories[resource]:
+            if (state := apply_effects(states[-1], entry["effects"])) is None:
+                break
+            states.append(state)
+        return states
+
+    def build_certified(self, resource: str, client: str | None = None) -> VersionTimeline:
+        """When each version's certificate was returned, to `client` or to any client."""
+        return VersionTimeline(
+            (call["end_us"], entry["version"])
+            for entry in self.histories[resource]
+            for call in self.answers.get(entry["decision"]["name"], [])
+            if client in (None, call["client"])
+        )
+
+    def get_request_time(self, branch_id: str) -> float:
+        """Returns the start of the first commit call that names the branch, or infinity."""
+        calls = self.commit_calls.get(branch_id)
+        return calls[0]["start_us"] if calls else math.inf
+
+    def select_calls(self, kind: str) -> list[Json]:
+        return [call for call in self.calls if call["kind"] == kind and call["status"] == 200]
+
+
+def load_record(output_directory: Path) -> RunRecord:
+    faults_path = output_directory / "faults.jsonl"
+    return RunRecord(
+        parse_json_lines((output_directory / "calls.jsonl").read_text()),
+        parse_json_lines(faults_path.read_text()) if faults_path.exists() else [],
+        json.loads((output_directory / "final.json").read_text()),
+    )
