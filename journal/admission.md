@@ -19,8 +19,8 @@ needs no overlay at all. It also blocks less: a part may release a lease that a 
 A part's net change can need 65 bits (`+MAX, +MAX` from `MIN`). A part is reduced to the range of starting
 balances for which it succeeds, and an unsigned debit or credit. Admission keeps every reachable balance
 in range, so wrapping arithmetic is exact. That holds only if rivals count once, as the largest debit of
-their decision: a sum over rivals is not a reachable balance. Claims are not reachable either, so each is
-checked alone. That is enough for the oldest one to make progress.
+their decision: a sum over rivals is not a reachable balance. Claims are not reachable either, so their
+debits are subtracted one at a time, each after a check that it fits.
 
 ## Changes to the design
 

@@ -100,16 +100,21 @@ final class Admission {
       long age) {
     for (Claim.Entry entry : contention.claims) {
       Claim claim = entry.claim;
-      if (!claim.isVoid
-          && claim.isOlderThan(age, decisionId)
-          && wouldDelay(
-              footprint, entry.footprint, claims.isKeepingFunds(claim) ? balances : null)) {
-        ReservedDecision own = reservations.findDecision(claim.decisionId);
+      if (claim.isVoid || !claim.isOlderThan(age, decisionId)) {
+        continue;
+      }
+      ReservedDecision own = reservations.findDecision(claim.decisionId);
+      BalanceRange unclaimed = own == null && claims.isKeepingFunds(claim) ? balances : null;
+      if (wouldDelay(footprint, entry.footprint, unclaimed)) {
         if (Feasibility.findCertainFailure(claim.part, own) == null) {
           return true;
         }
         // A rival of the claim has committed, so the claim protects nothing.
         claims.voidClaim(claim.decisionId);
+      } else if (unclaimed != null) {
+        // Older debits add up, so funds go out in order of age. wouldDelay has ruled out an
+        // overflow.
+        unclaimed.low -= entry.footprint.debit;
       }
     }
     return false;

@@ -32,8 +32,8 @@ final class Claims {
 
   private static final long AGE_LIFETIME_MICROSECONDS = 30_000_000;
 
-  /** Funds that are kept for a claim are idle until its retry, so only a long wait justifies it. */
-  private static final long FUNDS_GRACE_MICROSECONDS = 100_000;
+  /** Funds that are kept for a claim are idle until its retry, so the first retries go without. */
+  private static final long FUNDS_GRACE_MICROSECONDS = 40_000;
 
   private final long lifetimeMs;
   private final CertificateVerifier verifier;

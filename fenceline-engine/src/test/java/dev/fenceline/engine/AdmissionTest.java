@@ -234,6 +234,19 @@ class AdmissionTest {
   }
 
   @Test
+  void keepsFundsForAllOlderDebitsTogether() {
+    cluster.commitRemotely(postLine(ACCOUNT, 100));
+    Attempt holder = cluster.createAttempt(postLine(ACCOUNT, -100, 0));
+    cluster.reserveAttempt(1, holder);
+    assertThat(reserveEffects(postLine(ACCOUNT, -40, 0))).isEqualTo(BLOCKED);
+    assertThat(reserveEffects(postLine(ACCOUNT, -40, 0))).isEqualTo(BLOCKED);
+    cluster.cancelAttempt(holder);
+    cluster.timeMs += 100;
+    assertThat(reserveEffects(postLine(ACCOUNT, -21, 0))).isEqualTo(BLOCKED);
+    assertThat(reserveEffects(postLine(ACCOUNT, -20, 0))).isEqualTo(RESERVED);
+  }
+
+  @Test
   void dropsClaimOfDeadCoordinator() {
     Attempt holder = cluster.createAttempt(acquireLease(BERTH, 0, 10));
     cluster.reserveAttempt(1, holder);
