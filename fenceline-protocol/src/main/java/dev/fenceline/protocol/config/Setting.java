@@ -51,6 +51,8 @@ public enum Setting {
   // Storage.
   ROCKSDB_CACHE_BYTES(128 << 20, 1 << 20, 1L << 40),
   STATE_FLUSH_INTERVAL_MS(30_000, 0, 3_600_000),
+  /** Checkpoints, flushes and compactions yield the core to the event loop by this nice value. */
+  STATE_THREAD_NICE(8, 0, 19),
   MIN_FREE_DISK_BYTES(1 << 30, 0, 1L << 50),
   /**
    * Log writes up to this size are synced on the event loop, which saves two thread wake-ups and

@@ -5,14 +5,18 @@ import dev.fenceline.server.storage.DataDirectory;
 import dev.fenceline.server.storage.StateStore;
 import dev.fenceline.server.storage.StorageException;
 import dev.fenceline.server.storage.StorageThread;
+import dev.fenceline.server.storage.ThreadPriority;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -36,9 +40,14 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
    * @param minFreeDiskBytes the free space below which the store is nearly full
    * @param firstFlushShare the share of the usual time or size after which the first flush is due.
    *     Replicas with different shares flush at different times, so a quorum is never delayed.
+   * @param niceIncrement how far the priority of the store's and RocksDB's threads is lowered
    */
   public record Options(
-      long cacheBytes, long flushIntervalMs, long minFreeDiskBytes, double firstFlushShare) {}
+      long cacheBytes,
+      long flushIntervalMs,
+      long minFreeDiskBytes,
+      double firstFlushShare,
+      int niceIncrement) {}
 
   private final Options options;
   private final RocksOptions rocksOptions;
@@ -67,7 +76,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     volume = Files.getFileStore(data.getPath());
     rocksOptions = new RocksOptions(options.cacheBytes);
     directory = new StateDirectory(data.getStatePath(), rocksOptions);
-    database = directory.openDatabase();
+    database = openInBackground(directory, options.niceIncrement);
     durableSequence = database.readSequence();
     writtenSequence = durableSequence;
     Consumer<Throwable> onCheckpointFailure =
@@ -78,6 +87,30 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         };
     checkpointThread = new StorageThread("state-checkpoints", onCheckpointFailure);
     backgroundThread = new StorageThread("state-background", onFailure);
+    checkpointThread.execute(() -> ThreadPriority.lowerPriority(options.niceIncrement));
+    backgroundThread.execute(() -> ThreadPriority.lowerPriority(options.niceIncrement));
+  }
+
+  /** RocksDB's threads inherit the priority of the thread that first opens a database. */
+  private static Database openInBackground(StateDirectory directory, int niceIncrement)
+      throws IOException {
+    FutureTask<Database> opening =
+        new FutureTask<>(
+            () -> {
+              ThreadPriority.lowerPriority(niceIncrement);
+              return directory.openDatabase();
+            });
+    Thread.ofPlatform().name("state-open").start(opening);
+    try {
+      return opening.get();
+    } catch (ExecutionException | InterruptedException exception) {
+      throw new IOException(
+          "cannot open state "
+              + directory.getPath()
+              + ": "
+              + Objects.requireNonNullElse(exception.getCause(), exception),
+          exception);
+    }
   }
 
   /**

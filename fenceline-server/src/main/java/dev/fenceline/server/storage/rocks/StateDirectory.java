@@ -44,6 +44,10 @@ final class StateDirectory {
     DurableFiles.replaceFile(databasePath.resolve(DAMAGE_FILE), new byte[0]);
   }
 
+  Path getPath() {
+    return path;
+  }
+
   /** Opens the current database, or an empty one if it is missing or damaged. */
   Database openDatabase() throws IOException, RocksDBException {
     if (Files.exists(path.resolve(CURRENT_FILE))) {

@@ -177,7 +177,7 @@ class RocksStateStoreTest {
 
   @Test
   void reportsANearlyFullDisk() throws IOException {
-    RocksStateStore.Options options = new RocksStateStore.Options(1 << 20, 0, Long.MAX_VALUE, 1);
+    RocksStateStore.Options options = new RocksStateStore.Options(1 << 20, 0, Long.MAX_VALUE, 1, 0);
     try (RocksStateStore store = RocksStateStore.open(data, options, fixture, _ -> {})) {
       assertThat(store.isNearlyFull()).isTrue();
     }

@@ -1,0 +1,52 @@
+# Checkpoints in RocksDB
+
+Figures are from a shared 32-core EPYC VM, with one group, its client and the ledger on 7 cores. They are single
+runs unless several are listed.
+
+## The outbox
+
+Block results are most of the bytes, and are appended at one end and pruned at the other. Ascending keys were
+expected to make compaction a free move of files. But a flushed file holds the range tombstone at the low end and
+new rows at the high end, so it overlaps everything. Writing 2,000 MiB in 4 KiB rows while keeping the last 700:
+
+| layout | MiB written | MiB on disk at the end | CPU, s |
+| --- | --- | --- | --- |
+| level compaction | 5,546 | 920 | 12.8 |
+| values in blob files, and a 16 MiB base level | 2,069 | 796 | 8.4 |
+
+RocksDB does not notice a missing blob file when it opens a database; a test found that. The store checks the live
+files itself.
+
+## Latency spikes
+
+At 600 decisions/s, commits were grouped by their distance from a flush. All 7 replicas flushed within the same
+30 ms, because they start together and receive the same checkpoints.
+
+| | p99 within about 300 ms of a flush, ms | p99 elsewhere, ms |
+| --- | --- | --- |
+| simultaneous flushes | 55.6 | 29.2 |
+| the first flush staggered by replica index | 35.1 | 36.7 |
+
+That exposed a second spike every 10 s, at the checkpoint in which the engine rewrites its changed resources. It
+cannot be staggered, since snapshots need identical rows at each checkpoint. The checkpoint thread uses only 0.8%
+of a core, but in one burst, and it shared the core equally with the event loop.
+
+| nice value of the state's threads | p99, ms | p99.9, ms | worst commit at four such checkpoints, ms | at four control times, ms |
+| --- | --- | --- | --- | --- |
+| 0 | 30.1 | 64.5 | 79, 45, 28, 57 | 28, 21, 17, 31 |
+| 0 | 31.8 | 69.3 | 79, 73, 31, 49 | 20, 20, 29, 16 |
+| 8 | 28.1 | 41.4 | 46, 48, 27, 42 | 32, 23, 24, 19 |
+
+About 20 ms remain. The engine's capture of the rows on the event loop and the resulting garbage collection are
+the suspects; neither was isolated. 19 was not chosen because a saturated core would starve the writer until
+back-pressure stalls the loop.
+
+## Restart
+
+The log was first meant to hold the history. A restart would then read all of it, so the history moved into the
+state and the log became a redo log. A restart reads `retained_log_bytes` plus the blocks since the last flush.
+From the start of the JVM to `ACTIVE`, with 82-89 MB of log, it took 3.6 s with 313 blocks to execute again and
+4.6 s with 2,012.
+
+A damaged database sets no lost-votes marker. The first design did, but the votes are in the log, and the marker
+would make three such replicas block each other's return.
