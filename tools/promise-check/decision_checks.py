@@ -65,7 +65,9 @@ def explains_outcome(record: RunRecord, call: Json, answer: Json) -> bool:
         if outcome["branch_id"] not in ranked_ids:
             return False
         ranked_ids = ranked_ids[: ranked_ids.index(outcome["branch_id"])]
-    return all(could_be_infeasible(record, b, call["start_us"], answer["end_us"]) for b in ranked_ids)
+    return all(
+        could_be_infeasible(record, b, call["start_us"], answer["end_us"]) for b in ranked_ids
+    )
 
 
 def check_choice(record: RunRecord) -> Iterator[str]:

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 import time
 import urllib.request
@@ -15,6 +16,8 @@ FAKETIME_LIBRARY = Path("/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1")
 GATEWAY_URLS = {0: "http://127.0.0.1:19100", 1: "http://127.0.0.1:19101"}
 GATEWAY_NAMES = [f"coordinator-{index}" for index in GATEWAY_URLS]
 LEDGER_NAME = "consumer-0"
+INPUT_HOOK = "type filter hook input priority 0"
+OUTPUT_HOOK = "type filter hook output priority 0"
 
 
 def wait_until(condition: Callable[[], bool], timeout_seconds: float) -> bool:
@@ -34,15 +37,17 @@ def fetch_text(url: str) -> str | None:
         return None
 
 
-def run_nftables(script: str) -> None:
-    subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+def run_nftables(script: str) -> str:
+    return subprocess.check_output(["nft", "-f", "-"], input=script, text=True)
 
 
 class LocalCluster:
     def __init__(self, directory: Path, group_count: int) -> None:
         self.directory = directory
         sizes = ["--groups", group_count, "--terminals", 2, "--coordinators", 3]
-        result = run_command("cluster", "init", "--directory", directory, "--base-port", 19000, *sizes)
+        result = run_command(
+            "cluster", "init", "--directory", directory, "--base-port", 19000, *sizes
+        )
         if result.returncode != 0:
             raise RuntimeError(f"cluster init failed: {result.stderr}")
         self.config: Json = json.loads((directory / "cluster.json").read_text())
@@ -55,6 +60,7 @@ class LocalCluster:
         for name in ("logs", "clocks"):
             (directory / name).mkdir(exist_ok=True)
         self.set_clock_offset(self.members, 0)
+        self.mark_connections()
 
     def get_group_id(self, member: str) -> int:
         """Each member runs under its own Unix group id, by which nftables tells its sockets."""
@@ -129,23 +135,28 @@ class LocalCluster:
         metrics = self.read_metrics(replica)
         return metrics.get("fenceline_active") == 1 and not metrics["fenceline_may_have_lost_votes"]
 
-    def set_partition(self, name: str, links: list[tuple[str, str]]) -> None:
-        """Drops the data of each (sender, receiver) link. Bare TCP acknowledgements pass.
+    def mark_connections(self) -> None:
+        """Marks each connection with the group id of the member that dials it."""
+        rules = "".join(
+            f"tcp flags & (syn | ack) == syn meta skgid {group_id} ct mark set {group_id}\n"
+            for group_id in map(self.get_group_id, self.members)
+        )
+        run_nftables(f"table ip marks {{ chain marks {{ {OUTPUT_HOOK}\n{rules}}}\n}}\n")
 
-        Replaces the rules in the table `name`, and returns the count of dropped packets in
-        `count_dropped_packets`.
-        """
+    def add_partition(self, table: str, links: list[tuple[str, str]]) -> None:
+        """Drops the data of each (sender, receiver) link. Bare TCP acknowledgements pass."""
         ports = {member: replica["port"] for member, replica in self.replicas.items()}
-        rules = []
+        matches = []
         for sender, receiver in links:
             if receiver in ports:
-                rules.append(f"ct mark {self.get_group_id(sender)} tcp dport {ports[receiver]}")
+                matches.append(f"ct mark {self.get_group_id(sender)} tcp dport {ports[receiver]}")
             if sender in ports:
-                rules.append(f"ct mark {self.get_group_id(receiver)} tcp sport {ports[sender]}")
-        drops = "".join(f"{rule} meta length > 80 counter drop\n" for rule in rules)
-        run_nftables(
-            f"table ip {name}\nflush table ip {name}\ntable ip {name} {{\n"
-            "chain dialer { type filter hook output priority 0\n"
-            "tcp flags & (syn | ack) == syn ct mark set meta skgid\n}\n"
-            f"chain links {{ type filter hook input priority 0\n{drops}}}\n}}\n"
-        )
+                matches.append(f"ct mark {self.get_group_id(receiver)} tcp sport {ports[sender]}")
+        rules = "".join(f"{match} meta length > 80 counter drop\n" for match in matches)
+        run_nftables(f"table ip {table} {{ chain links {{ {INPUT_HOOK}\n{rules}}}\n}}\n")
+
+    def remove_partition(self, table: str) -> int:
+        """Returns the number of packets that the partition dropped."""
+        listing = run_nftables(f"list table ip {table}")
+        run_nftables(f"delete table ip {table}")
+        return sum(map(int, re.findall(r"counter packets (\d+)", listing)))

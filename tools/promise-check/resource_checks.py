@@ -47,7 +47,7 @@ def check_deliveries(record: RunRecord) -> Iterator[str]:
             for effect in select_writes(entry["effects"])
         ]
         if actual != expected:
-            yield f"{resource}: {len(actual)} delivered effects differ from {len(expected)} committed"
+            yield f"{resource}: the deliveries differ from the history"
 
 
 def check_commit_order(record: RunRecord) -> Iterator[str]:
@@ -56,7 +56,7 @@ def check_commit_order(record: RunRecord) -> Iterator[str]:
             yield f"{resource}: versions are not consecutive"
         for earlier, later in pairwise(entries):
             if earlier["commit_timestamp"] >= later["commit_timestamp"]:
-                yield f"{resource}: commit_timestamp does not increase at version={later['version']}"
+                yield f"{resource}: the timestamp is out of order at version={later['version']}"
 
 
 def check_feasibility(record: RunRecord) -> Iterator[str]:
@@ -67,7 +67,10 @@ def check_feasibility(record: RunRecord) -> Iterator[str]:
     for name, winner in record.winners.items():
         for effect in record.branches.get(winner["branch_id"], []):
             if effect["op"] == "expect_version":
-                entries, timestamp = record.histories[effect["resource"]], winner["commit_timestamp"]
+                entries, timestamp = (
+                    record.histories[effect["resource"]],
+                    winner["commit_timestamp"],
+                )
                 version = bisect_left(entries, timestamp, key=lambda e: e["commit_timestamp"])
                 if version != effect["version"]:
                     yield f"decision={name} committed {effect} on version={version}"

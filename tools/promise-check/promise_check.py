@@ -1,0 +1,160 @@
+#!/usr/bin/env python3
+"""Checks promises P1 to P6 from outside, on real processes. See docs/fault-model.md."""
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from check_report import print_report
+from fault_injector import FaultInjector
+from final_state import FinalStateCollector
+from fork_scenario import COLLUDERS, check_fork
+from local_cluster import FAKETIME_LIBRARY, GATEWAY_URLS, LocalCluster
+from recording_client import LAUNCHER, CommandLineClient, Gateway, JsonLinesLog
+from run_record import load_record
+from workload import Workload
+
+
+class RecordingSession:
+    """The clients of one cluster directory, and the directory that holds their record."""
+
+    def __init__(self, directory: Path, output_directory: Path, urls: dict[int, str]) -> None:
+        self.directory, self.output_directory = directory, output_directory
+        self.cluster = json.loads((directory / "cluster.json").read_text())
+        output_directory.mkdir(parents=True, exist_ok=True)
+        self.log = JsonLinesLog(output_directory / "calls.jsonl")
+        urls = urls or {0: f"http://127.0.0.1:{self.cluster['coordinators'][0]['gateway_port']}"}
+        self.gateways = [Gateway(directory, index, url, self.log) for index, url in urls.items()]
+
+    def run_load(self, seed: int, wait_for_end: Callable[[], None]) -> None:
+        command_line = CommandLineClient(self.directory, self.log)
+        Workload(self.cluster, self.gateways, command_line, seed).run_until(wait_for_end)
+
+    def collect_final_state(self) -> None:
+        FinalStateCollector(self.directory, self.gateways[0]).collect_state(self.output_directory)
+
+
+def run_fault_scenario(seed: int, output_directory: Path) -> bool:
+    cluster = LocalCluster(output_directory / "cluster", group_count=2)
+    fault_log = JsonLinesLog(output_directory / "faults.jsonl")
+    injectors = [FaultInjector(cluster, group, seed, fault_log) for group in range(2)]
+
+    def inject_faults() -> None:
+        with ThreadPoolExecutor() as pool:
+            for future in [pool.submit(injector.run_schedule) for injector in injectors]:
+                if error := future.exception():
+                    cluster.failures.append(f"the fault schedule stopped: {error!r}")
+
+    try:
+        cluster.start_all()
+        session = RecordingSession(cluster.directory, output_directory, GATEWAY_URLS)
+        session.run_load(seed, inject_faults)
+        session.collect_final_state()
+    finally:
+        cluster.kill_members(cluster.processes)
+        for failure in cluster.failures:
+            fault_log.append_row({"kind": "failure", "failure": failure})
+    return print_report(load_record(output_directory))
+
+
+def run_fork_scenario(output_directory: Path) -> bool:
+    cluster = LocalCluster(output_directory / "cluster", group_count=1)
+    for replica in COLLUDERS:
+        cluster.liar_options[replica] = ["--behavior", "twins", "--colluders", "0,1,2"]
+    try:
+        cluster.start_all()
+        session = RecordingSession(cluster.directory, output_directory, GATEWAY_URLS)
+        return check_fork(cluster, session.gateways)
+    finally:
+        cluster.kill_members(cluster.processes)
+
+
+def enter_namespaces() -> None:
+    """Re-executes as pid 1 of new namespaces, whose processes and firewall end with this one."""
+    if os.getpid() != 1:
+        if not (FAKETIME_LIBRARY.exists() and all(map(shutil.which, ["nft", "ip", "node"]))):
+            sys.exit(
+                "`run` needs root and the packages nftables, iproute2, libfaketime and nodejs."
+            )
+        subprocess.run([LAUNCHER, "--version"], check=True)
+        options = ["--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+        os.execvp("unshare", ["unshare", *options, sys.executable, *sys.argv])
+    if len(subprocess.check_output(["ip", "-o", "link", "show", "up"])) > 0:
+        sys.exit("`run` needs a new network namespace; do not start it as pid 1.")
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    # libfaketime leaves a semaphore in /dev/shm for each killed process.
+    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/dev/shm"], check=True)
+    os.environ["FENCELINE_NO_BUILD"] = "1"
+
+
+def run_scenarios(seed: int, scenario: str) -> bool:
+    enter_namespaces()
+    output_directory = Path(tempfile.mkdtemp(prefix=f"promise-check-{seed}-"))
+    print(f"seed={seed}; {output_directory} is kept if a check fails", flush=True)
+    has_passed = True
+    if scenario != "fork":
+        has_passed &= run_fault_scenario(seed, output_directory / "faults")
+    if scenario != "faults":
+        has_passed &= run_fork_scenario(output_directory / "fork")
+    if has_passed:
+        shutil.rmtree(output_directory)
+    return has_passed
+
+
+def parse_gateway(text: str) -> tuple[int, str]:
+    index, url = text.split("=", 1)
+    return int(index), url
+
+
+def build_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    run = commands.add_parser("run", help="start a cluster, inject faults under load, and check")
+    run.add_argument("--scenario", choices=["all", "faults", "fork"], default="all")
+    load = commands.add_parser("load", help="record load on a running cluster")
+    load.add_argument("--seconds", type=float, default=60)
+    check = commands.add_parser("check", help="read the final state, once, and check the record")
+    for command in (run, load):
+        command.add_argument("--seed", type=int, default=1)
+    for command in (load, check):
+        command.add_argument("--directory", type=Path, required=True, help="the cluster directory")
+        command.add_argument("--output", type=Path, required=True, help="the record's directory")
+        command.add_argument(
+            "--gateway",
+            type=parse_gateway,
+            action="append",
+            default=[],
+            metavar="COORDINATOR_INDEX=URL",
+            help="repeatable; default: coordinator 0's gateway on loopback",
+        )
+    return parser
+
+
+def run_main() -> int:
+    arguments = build_parser().parse_args()
+    if arguments.command == "run":
+        has_passed = run_scenarios(arguments.seed, arguments.scenario)
+    else:
+        if arguments.command == "load" and (arguments.output / "calls.jsonl").exists():
+            sys.exit(f"--output={arguments.output} already has a record.")
+        session = RecordingSession(arguments.directory, arguments.output, dict(arguments.gateway))
+        if arguments.command == "load":
+            session.run_load(arguments.seed, lambda: time.sleep(arguments.seconds))
+            return 0
+        if not (arguments.output / "final.json").exists():
+            session.collect_final_state()
+        has_passed = print_report(load_record(arguments.output))
+    print("PASSED" if has_passed else "FAILED")
+    return 0 if has_passed else 1
+
+
+if __name__ == "__main__":
+    sys.exit(run_main())
