@@ -21,7 +21,7 @@ final class HoldCounts {
   private final int[] counts;
   private final @Nullable String[] hotNames;
 
-  /** {@code slotCount} is a power of two. */
+  /** {@code slotCount} is a power of two, at most 65,536. */
   HoldCounts(int slotCount) {
     counts = new int[slotCount * GENERATION_COUNT];
     hotNames = new String[slotCount];

@@ -34,6 +34,20 @@ public final class ProvisionalStore {
   private static final class Account {
     final List<Segment> segments = new ArrayList<>();
     long byteCount;
+
+    /** The index of the segment with the last match. A launch's branches are stored together. */
+    int matchIndex;
+
+    /** Returns the offset of the branch's record in the segment at {@link #matchIndex}, or 0. */
+    int findRecord(int hash, byte[] branchId) {
+      int offset =
+          matchIndex < segments.size() ? segments.get(matchIndex).findRecord(hash, branchId) : 0;
+      for (int index = segments.size() - 1; index >= 0 && offset == 0; index--) {
+        offset = segments.get(index).findRecord(hash, branchId);
+        matchIndex = offset == 0 ? matchIndex : index;
+      }
+      return offset;
+    }
   }
 
   private final long generationNanos;
@@ -123,9 +137,9 @@ public final class ProvisionalStore {
     for (int index = 0; index < slots.length; index++) {
       byte[] part = parts.get(index);
       byte[] branchId = branchIds.get(index).toByteArray();
-      byte[] digest = Digests.startDigest(Digests.Domain.PART).digest(part);
-      getOpenSegment(account, part.length)
-          .appendRecord(hashBranchId(branchId), branchId, digest, part, slots[index].length);
+
+      getOpenSegment(account, Segment.computeBodyLength(part, slots[index]))
+          .appendRecord(hashBranchId(branchId), branchId, part, slots[index]);
       holds.addHolds(slots[index], generation, 1);
       entryCount += slots[index].length;
     }
@@ -140,15 +154,13 @@ public final class ProvisionalStore {
       return null;
     }
     byte[] key = branchId.toByteArray();
-    int hash = hashBranchId(key);
-    for (int index = account.segments.size() - 1; index >= 0; index--) {
-      Segment segment = account.segments.get(index);
-      int offset = segment.findRecord(hash, key);
-      if (offset != 0) {
-        return segment.hasDigest(offset, digest.toByteArray()) ? segment.readPart(offset) : null;
-      }
+    int offset = account.findRecord(hashBranchId(key), key);
+    if (offset == 0) {
+      return null;
     }
-    return null;
+    // Most parts are never named by an attempt, so the digest is not computed before this.
+    byte[] part = account.segments.get(account.matchIndex).readPart(offset);
+    return Digests.computeDigest(Digests.Domain.PART, part).equals(digest) ? part : null;
   }
 
   /** Ends a branch's holds. Its bytes are reclaimed when its segment is sparse or expires. */
@@ -158,19 +170,16 @@ public final class ProvisionalStore {
       return;
     }
     byte[] key = branchId.toByteArray();
-    int hash = hashBranchId(key);
-    for (int index = account.segments.size() - 1; index >= 0; index--) {
-      Segment segment = account.segments.get(index);
-      int offset = segment.findRecord(hash, key);
-      if (offset != 0) {
-        HoldCounts holds = getHoldCounts();
-        holds.addHolds(holds.listSlots(segment.readPart(offset)), segment.getGeneration(), -1);
-        entryCount -= segment.withdrawRecord(offset);
-        if (segment.isSparse() && index < account.segments.size() - 1) {
-          compactSegment(account, index);
-        }
-        return;
-      }
+    int offset = account.findRecord(hashBranchId(key), key);
+    if (offset == 0) {
+      return;
+    }
+    Segment segment = account.segments.get(account.matchIndex);
+    HoldCounts holds = getHoldCounts();
+    holds.addHolds(segment.readHoldSlots(offset), segment.getGeneration(), -1);
+    entryCount -= segment.withdrawRecord(offset);
+    if (segment.isSparse() && account.matchIndex < account.segments.size() - 1) {
+      compactSegment(account, account.matchIndex);
     }
   }
 
@@ -227,15 +236,15 @@ public final class ProvisionalStore {
   }
 
   /** Segment sizes follow the coordinator's usage, which keeps both the count and the slack low. */
-  private Segment getOpenSegment(Account account, int partLength) {
+  private Segment getOpenSegment(Account account, int bodyLength) {
     Segment last = account.segments.isEmpty() ? null : account.segments.getLast();
-    if (last != null && last.getGeneration() == generation && last.hasRoom(partLength)) {
+    if (last != null && last.getGeneration() == generation && last.hasRoom(bodyLength)) {
       return last;
     }
     int preferredBytes =
         Math.clamp(
             Math.min(account.byteCount / 4, quotaBytes / 8), MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
-    Segment segment = allocateSegment(account, preferredBytes, partLength, generation);
+    Segment segment = allocateSegment(account, preferredBytes, bodyLength, generation);
     account.segments.add(segment);
     return segment;
   }
@@ -250,11 +259,11 @@ public final class ProvisionalStore {
     int preferredBytes = Math.max(MIN_SEGMENT_BYTES, 3 * sparse.getLiveByteCount());
     List<Segment> older = account.segments.subList(0, index);
     sparse.copyLiveRecords(
-        partLength -> {
+        bodyLength -> {
           if (older.isEmpty()
               || older.getLast().getGeneration() != sparse.getGeneration()
-              || !older.getLast().hasRoom(partLength)) {
-            older.add(allocateSegment(account, preferredBytes, partLength, sparse.getGeneration()));
+              || !older.getLast().hasRoom(bodyLength)) {
+            older.add(allocateSegment(account, preferredBytes, bodyLength, sparse.getGeneration()));
           }
           return older.getLast();
         });
@@ -263,9 +272,9 @@ public final class ProvisionalStore {
   }
 
   private Segment allocateSegment(
-      Account account, int preferredBytes, int partLength, long segmentGeneration) {
+      Account account, int preferredBytes, int bodyLength, long segmentGeneration) {
     int capacity =
-        Integer.highestOneBit(Math.max(preferredBytes, 4 * (Segment.HEADER_BYTES + partLength)));
+        Integer.highestOneBit(Math.max(preferredBytes, 4 * (Segment.HEADER_BYTES + bodyLength)));
     account.byteCount += capacity;
     liveByteCount += capacity;
     for (long releasedBytes = 0; releasedBytes < capacity; ) {

@@ -10,11 +10,12 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An append-only block of one coordinator's parts, with its own index. A record is the part's
- * length, its entry count (0 once withdrawn), the branch id, the part's digest and the part.
+ * An append-only block of one coordinator's parts, with its own index. A record is its body's
+ * length, its entry count (0 once withdrawn), the branch id and the body: each entry's 2-byte slot
+ * in {@link HoldCounts}, then the part.
  */
 final class Segment {
-  static final int HEADER_BYTES = 8 + 2 * Digests.SIZE;
+  static final int HEADER_BYTES = 8 + Digests.SIZE;
 
   /** Smaller segments live on the heap, where they cost less than a native allocation. */
   private static final int MIN_NATIVE_BYTES = 128 << 10;
@@ -23,7 +24,6 @@ final class Segment {
   private static final int BYTES_PER_SLOT = 128;
 
   private static final int BRANCH_ID_OFFSET = 8;
-  private static final int DIGEST_OFFSET = BRANCH_ID_OFFSET + Digests.SIZE;
 
   private final @Nullable Arena arena;
   private final ByteBuffer bytes;
@@ -74,15 +74,25 @@ final class Segment {
     return entryCount;
   }
 
-  boolean hasRoom(int partLength) {
-    return recordCount < slotCount / 2 && endOffset + HEADER_BYTES + partLength <= bytes.capacity();
+  boolean hasRoom(int bodyLength) {
+    return recordCount < slotCount / 2 && endOffset + HEADER_BYTES + bodyLength <= bytes.capacity();
   }
 
-  void appendRecord(int hash, byte[] branchId, byte[] digest, byte[] part, int partEntryCount) {
+  static int computeBodyLength(byte[] part, int[] holdSlots) {
+    return Character.BYTES * holdSlots.length + part.length;
+  }
 
-    bytes.putInt(endOffset, part.length).putInt(endOffset + 4, partEntryCount);
-    bytes.put(endOffset + BRANCH_ID_OFFSET, branchId).put(endOffset + DIGEST_OFFSET, digest);
-    bytes.put(endOffset + HEADER_BYTES, part);
+  void appendRecord(int hash, byte[] branchId, byte[] part, int[] holdSlots) {
+    bytes
+        .putInt(endOffset, computeBodyLength(part, holdSlots))
+        .putInt(endOffset + 4, holdSlots.length);
+    bytes.put(endOffset + BRANCH_ID_OFFSET, branchId);
+    int position = endOffset + HEADER_BYTES;
+    for (int holdSlot : holdSlots) {
+      bytes.putChar(position, (char) holdSlot);
+      position += Character.BYTES;
+    }
+    bytes.put(position, part);
     indexRecord(hash);
   }
 
@@ -96,14 +106,14 @@ final class Segment {
     return withdrawnByteCount >= 3 * getLiveByteCount();
   }
 
-  /** Copies each live record to the segment that {@code findTarget} returns for its part length. */
+  /** Copies each live record to the segment that {@code findTarget} returns for its body length. */
   void copyLiveRecords(IntFunction<Segment> findTarget) {
     for (int slot = 0; slot < slotCount; slot++) {
       int offset = bytes.getInt(slot * 8 + 4);
       if (offset != 0 && bytes.getInt(offset + 4) != 0) {
-        int partLength = bytes.getInt(offset);
-        Segment target = findTarget.apply(partLength);
-        target.bytes.put(target.endOffset, bytes, offset, HEADER_BYTES + partLength);
+        int bodyLength = bytes.getInt(offset);
+        Segment target = findTarget.apply(bodyLength);
+        target.bytes.put(target.endOffset, bytes, offset, HEADER_BYTES + bodyLength);
         target.indexRecord(bytes.getInt(slot * 8));
       }
     }
@@ -122,13 +132,18 @@ final class Segment {
     }
   }
 
-  boolean hasDigest(int offset, byte[] digest) {
-    return hasBytes(offset + DIGEST_OFFSET, digest);
+  int[] readHoldSlots(int offset) {
+    int[] holdSlots = new int[bytes.getInt(offset + 4)];
+    for (int index = 0; index < holdSlots.length; index++) {
+      holdSlots[index] = bytes.getChar(offset + HEADER_BYTES + Character.BYTES * index);
+    }
+    return holdSlots;
   }
 
   byte[] readPart(int offset) {
-    byte[] part = new byte[bytes.getInt(offset)];
-    bytes.get(offset + HEADER_BYTES, part);
+    int slotByteCount = Character.BYTES * bytes.getInt(offset + 4);
+    byte[] part = new byte[bytes.getInt(offset) - slotByteCount];
+    bytes.get(offset + HEADER_BYTES + slotByteCount, part);
     return part;
   }
 
