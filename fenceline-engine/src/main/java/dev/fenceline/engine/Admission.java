@@ -100,7 +100,7 @@ final class Admission {
       long age) {
     for (Claim.Entry entry : contention.claims) {
       Claim claim = entry.claim;
-      if (claim.isVoid || !claim.isOlderThan(age, decisionId)) {
+      if (!claims.isBlocking(claim) || !claim.isOlderThan(age, decisionId)) {
         continue;
       }
       ReservedDecision own = reservations.findDecision(claim.decisionId);

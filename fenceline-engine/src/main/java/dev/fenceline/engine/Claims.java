@@ -24,13 +24,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The parts that blocked decisions will retry. A claim blocks conflicting parts of younger
- * decisions. It lapses unless a retry renews it, so a dead coordinator delays others only briefly.
+ * decisions. It stops blocking unless a retry renews it, so a dead coordinator delays others only
+ * briefly.
  */
 final class Claims {
   /** The age of a decision that was never blocked: younger than all others. */
   static final long NO_AGE = Long.MAX_VALUE;
 
   private static final long AGE_LIFETIME_MICROSECONDS = 30_000_000;
+
+  /** A claim's balances must outlast a slow retry, or overload would cause more retries. */
+  private static final long BALANCE_RETENTION_MS = 5_000;
 
   /** Funds that are kept for a claim are idle until its retry, so the first retries go without. */
   private static final long FUNDS_GRACE_MICROSECONDS = 40_000;
@@ -141,6 +145,10 @@ final class Claims {
     }
   }
 
+  boolean isBlocking(Claim claim) {
+    return !claim.isVoid && claim.terms.getExpiryMs() > clock.getNowMs();
+  }
+
   boolean isKeepingFunds(Claim claim) {
     return clock.getTimestamp() - claim.terms.getAge() >= FUNDS_GRACE_MICROSECONDS;
   }
@@ -161,7 +169,8 @@ final class Claims {
 
   void removeExpired() {
     while (!claims.isEmpty()
-        && claims.firstEntry().getValue().terms.getExpiryMs() <= clock.getNowMs()) {
+        && claims.firstEntry().getValue().terms.getExpiryMs() + BALANCE_RETENTION_MS
+            <= clock.getNowMs()) {
       removeClaim(claims.firstEntry().getKey());
     }
   }

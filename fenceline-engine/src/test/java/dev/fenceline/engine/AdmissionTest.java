@@ -208,6 +208,7 @@ class AdmissionTest {
     cluster.finalizeVerdict(1, cluster.commitAttempt(rival, rivalVote));
     reserveEffects(postLine(ACCOUNT, 1000));
 
+    cluster.timeMs += 4 * Setting.CLAIM_LIFETIME_MS.getDefaultValue();
     assertThat(retryAttempt(waiting, ageProof).listStatuses()).containsExactly(INFEASIBLE);
     Attempt lowerRanks =
         cluster.createAttempt(
@@ -254,6 +255,8 @@ class AdmissionTest {
     cluster.cancelAttempt(holder);
     cluster.timeMs += Setting.CLAIM_LIFETIME_MS.getDefaultValue();
     assertThat(reserveEffects(acquireLease(BERTH, 0, 10))).isEqualTo(RESERVED);
+    cluster.timeMs += 5_000;
+    cluster.getGroup(1).executeBlock(List.of());
     assertThat(cluster.getGroup(1).store.countRows(KeySpace.CLAIM)).isZero();
   }
 
