@@ -52,7 +52,8 @@ class FinalStateCollector:
             rows = [
                 row
                 for row in parse_json_lines(result.stdout)
-                if row["type"] == "delivery" and row["effects"][0]["resource"] in histories
+                if row["type"] == "delivery"
+                and any(effect["resource"] in histories for effect in row["effects"])
             ]
             delivered = {(e["resource"], e["version"]) for row in rows for e in row["effects"]}
             if expected <= delivered or time.monotonic() > self.deadline:
