@@ -36,6 +36,14 @@ or two liars could pass an old one back and forth.
 The pin must also outlive the download. Otherwise the peers drop the blocks after the snapshot just as the
 recipient starts to fetch them, and a long transfer repeats forever.
 
+## Measurement
+
+One run, with a group, its client and the ledger on 7 shared cores at 400 decisions/s, and about 400 MiB of state.
+A wiped replica first ran on a 120 MiB volume: it exited with status 1 and named the file that it could not write.
+With space, it installed the snapshot in 16.1 s and voted 2.1 s later. No decision failed. p99 was 23.6 ms before,
+77.8 ms during the transfer and 22.5 ms after; which of the recipient's cold JVM and the peers' scans caused that
+was not isolated. A state larger than memory has not been transferred.
+
 ## Not solved
 
 A liar can keep each peer reading at `snapshot_bytes_per_second`. The transfer is not incremental: a replica
