@@ -10,7 +10,9 @@ import java.util.function.Consumer;
  * @param timeout the default timeout of a commit, an abort or a read
  * @param maxDecisionCount the limit on launched decisions that have not ended
  * @param maxRequestCount the limit on unfinished commits, aborts and reads
- * @param isSpeculationEnabled if false, branches are sent only after the choice
+ * @param isSpeculationEnabled if false, branches are sent only after the choice. That saves the
+ *     replicas their provisional memory and about doubles the commit latency; use it if the planner
+ *     does not think between launch and choice (journal/speculation-on-off.md)
  * @param evidenceListener receives, on the client's thread, the proof that a group has forked
  */
 public record ClientOptions(
@@ -27,11 +29,18 @@ public record ClientOptions(
 
   /** Which branches an attempt names below the first that speculation found feasible. */
   public enum FallbackPolicy {
-    /** None. */
+    /**
+     * None. It logs a third fewer parts, but a stale hint costs a second attempt, which raises p99.
+     * Use it if the log is the bottleneck and conflicts are rare (journal/fallback-candidates.md).
+     */
     BEST_ONLY,
-    /** Those that cost no further group, and more under contention. */
+    /** The default: one that needs no further group, and more once a hint has proved stale. */
     ADAPTIVE,
-    /** All, in every group that they use. */
+    /**
+     * All, in every group that they use. It lowers a hot resource's p99, but doubles the median of
+     * single-group decisions. Use it for a coordinator that mostly bids for hot resources
+     * (journal/fallback-candidates.md).
+     */
     ALL
   }
 
