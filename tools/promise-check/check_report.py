@@ -17,6 +17,7 @@ CHECKS: dict[str, Callable[[RunRecord], Iterator[str]]] = {
     "P3 only_winners_visible": resource_checks.check_only_winners_visible,
     "P3 read_values": resource_checks.check_read_values,
     "P3 deliveries": resource_checks.check_deliveries,
+    "P3 effect_streams": resource_checks.check_effect_streams,
     "P4 commit_order": resource_checks.check_commit_order,
     "P4 feasibility": resource_checks.check_feasibility,
     "P4 read_freshness": resource_checks.check_read_freshness,
@@ -29,7 +30,8 @@ CHECKS: dict[str, Callable[[RunRecord], Iterator[str]]] = {
 
 
 def count_coverage(record: RunRecord) -> Json:
-    load_calls = [c for c in record.calls if c["start_us"] < record.final_state["start_us"]]
+    end_us = record.final_state["start_us"]
+    load_calls = [c for c in record.calls if c["start_us"] < end_us and c["kind"] != "stream"]
     winning_branches = [record.branches.get(w["branch_id"], []) for w in record.winners.values()]
     return {
         "calls": len(load_calls),
@@ -45,6 +47,7 @@ def count_coverage(record: RunRecord) -> Json:
         ),
         "certificates": sum(map(len, record.answers.values())),
         "deliveries": len(record.final_state["deliveries"]),
+        "stream_events": len(record.select_calls("stream")),
         "faults": dict(Counter(fault["kind"] for fault in record.faults)),
     }
 

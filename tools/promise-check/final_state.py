@@ -6,6 +6,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from effect_stream import EffectStream
 from recording_client import Gateway, get_time_us, parse_json_lines, run_command
 from reference_model import Json, find_group
 
@@ -60,6 +61,17 @@ class FinalStateCollector:
                 return rows
             time.sleep(1)
 
+    def drain_stream(self, stream: EffectStream, histories: dict[str, list[Json]]) -> None:
+        def is_done() -> bool:
+            return time.monotonic() > self.deadline or all(
+                stream.versions.get(resource, 0) >= len(entries)
+                for resource, entries in histories.items()
+                if resource.startswith(f"{stream.terminal}/")
+            )
+
+        while not is_done():
+            stream.follow_until(self.gateway, is_done)
+
     def collect_state(self, output_directory: Path) -> None:
         cluster = json.loads((self.directory / "cluster.json").read_text())
         calls = parse_json_lines((output_directory / "calls.jsonl").read_text())
@@ -73,6 +85,8 @@ class FinalStateCollector:
         with ThreadPoolExecutor(64) as pool:
             list(pool.map(self.settle_decision, decisions.values()))
             histories = dict(zip(resources, pool.map(self.read_entries, resources), strict=True))
+        for terminal in sorted({resource.split("/")[0] for resource in resources}):
+            self.drain_stream(EffectStream(terminal, calls), histories)
         deliveries = []
         for group in sorted({find_group(cluster, resource) for resource in resources}):
             selected = {r: each for r, each in histories.items() if find_group(cluster, r) == group}

@@ -32,9 +32,23 @@ def check_read_values(record: RunRecord) -> Iterator[str]:
 
 
 def check_deliveries(record: RunRecord) -> Iterator[str]:
-    """The external service has exactly the committed effects, in order and never early."""
+    return compare_deliveries(record, record.final_state["deliveries"])
+
+
+def check_effect_streams(record: RunRecord) -> Iterator[str]:
+    rows = [
+        branch | {"time_us": call["end_us"]}
+        for call in record.select_calls("stream")
+        for branch in call["response"]["branches"]
+        if any(effect["resource"] in record.histories for effect in branch["effects"])
+    ]
+    return compare_deliveries(record, rows)
+
+
+def compare_deliveries(record: RunRecord, rows: list[Json]) -> Iterator[str]:
+    """`rows` has exactly the committed effects, in each resource's order and never early."""
     delivered: dict[str, list[Json]] = {resource: [] for resource in record.histories}
-    for row in record.final_state["deliveries"]:
+    for row in rows:
         if row["time_us"] < record.get_request_time(row["branch_id"]):
             yield f"delivery before any commit request: {row}"
         stamp = {key: row[key] for key in ("branch_id", "commit_timestamp")}

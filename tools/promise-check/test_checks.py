@@ -55,6 +55,7 @@ class SampleRun:
             "lookup", 50, dict(self.debit["response"]), decision=self.debit["decision"]
         )
         self.calls = [self.credit, self.debit, self.rejected, self.read, history, self.lookup]
+        self.calls.append(build_call("stream", 60, {"branches": self.deliveries}))
         self.faults: list[Json] = []
         self.audit = {"exit_code": 0, "output": ""}
 
@@ -86,6 +87,8 @@ ALTERATIONS: list[tuple[str, Callable[[SampleRun], object]]] = [
     ("P3 deliveries", lambda run: run.deliveries.pop()),
     ("P3 deliveries", lambda run: run.deliveries.append(run.deliveries[1])),
     ("P3 deliveries", lambda run: run.deliveries.reverse()),
+    ("P3 effect_streams", lambda run: run.deliveries.append(run.deliveries[1])),
+    ("P3 effect_streams", lambda run: run.calls[-1].update(start_us=11, end_us=12)),
     ("P4 commit_order", lambda run: run.entries[1].update(commit_timestamp=9)),
     ("P4 commit_order", lambda run: run.entries[1].update(version=3)),
     ("P4 feasibility", lambda run: run.entries[1]["effects"][0].update(amount=-11)),

@@ -6,7 +6,9 @@ import time
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
+from effect_stream import EffectStream
 from recording_client import CommandLineClient, Gateway
 from reference_model import Effects, Json, ResourceState, compute_branch_id, parse_state
 
@@ -24,14 +26,17 @@ class Workload:
         self.run_id = f"{time.time_ns() // 10**6:x}"
         terminals = sorted(cluster["terminals"])[:2]
         self.zones = [f"{terminal}/quay-{number}" for terminal in terminals for number in (1, 2)]
+        self.streams = [EffectStream(terminal, []) for terminal in terminals]
         self.last_states: dict[str, ResourceState] = {}
         self.recent_decisions: deque[Json] = deque(maxlen=64)
         self.stop_event = threading.Event()
         self.race_pool = ThreadPoolExecutor(2 * PLANNER_COUNT)
 
     def run_until(self, wait_for_end: Callable[[], None]) -> None:
-        steps = [self.run_decision] * PLANNER_COUNT + [self.run_read] * READER_COUNT
+        steps: list[Callable[[random.Random], None]] = [self.run_decision] * PLANNER_COUNT
+        steps += [self.run_read] * READER_COUNT
         steps.append(self.run_command_line)
+        steps += [partial(self.run_stream, stream) for stream in self.streams]
         with ThreadPoolExecutor(len(steps)) as pool, self.race_pool:
             futures = [pool.submit(self.repeat_step, *each) for each in enumerate(steps)]
             try:
@@ -148,6 +153,13 @@ class Workload:
             gateway.read_history(resource, max(1, version - 1), 20)
         elif (call := gateway.read_resource(resource))["status"] == 200:
             self.last_states[resource] = parse_state(call["response"])
+
+    def run_stream(self, stream: EffectStream, generator: random.Random) -> None:
+        deadline = time.monotonic() + generator.uniform(5, 20)
+        stream.follow_until(
+            generator.choice(self.gateways),
+            lambda: self.stop_event.is_set() or time.monotonic() > deadline,
+        )
 
     def run_command_line(self, generator: random.Random) -> None:
         decision = self.draw_decision(generator)
