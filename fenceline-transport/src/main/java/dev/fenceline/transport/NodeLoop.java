@@ -101,9 +101,10 @@ final class NodeLoop implements Scheduler {
 
   /** Serializes {@code frame}, or reuses the bytes if it was the last frame sent. */
   @SuppressWarnings("ReferenceEquality")
-  byte[] encodeFrame(Frame frame) {
+  byte[] encodeFrame(Frame frame, boolean mayCompress) {
     if (frame != lastFrame) {
-      lastFrameBytes = FrameCodec.encodeFrame(frame);
+      byte[] encoded = FrameCodec.encodeFrame(frame);
+      lastFrameBytes = mayCompress ? FrameCompressor.compressFrame(encoded) : encoded;
       lastFrame = frame;
     }
     return lastFrameBytes;

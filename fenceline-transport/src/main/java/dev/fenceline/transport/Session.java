@@ -10,6 +10,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -138,7 +139,7 @@ final class Session extends ByteToMessageDecoder {
           Limits.MAX_FRAME_BYTES);
       return false;
     }
-    enqueueBytes(loop.encodeFrame(frame));
+    enqueueBytes(loop.encodeFrame(frame, frame.hasLaunch() && !isLoopback()));
     updateCharge();
     return !isClosed;
   }
@@ -187,6 +188,12 @@ final class Session extends ByteToMessageDecoder {
     } else if (hasPeerGreeted && ++ticksSinceWrite >= KEEPALIVE_TICKS && isWritable()) {
       enqueueBytes(KEEPALIVE);
     }
+  }
+
+  /** On loopback, copying bytes is cheaper than compressing them. */
+  private boolean isLoopback() {
+    return channel.remoteAddress() instanceof InetSocketAddress address
+        && address.getAddress().isLoopbackAddress();
   }
 
   private void updateCharge() {
