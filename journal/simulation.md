@@ -15,10 +15,10 @@ replay. The budget was 100,000 seeds in about 10 minutes on 12 cores, or 70 ms o
   unforgeable by construction and gives the monitor its hook.
 - **Short runs, with faults triggered by frames.** Heartbeats make idle time expensive, so most seeds last 1 to 3 s. Half of the
   faults wait for a vote, proposal, report or reply and hit its sender or receiver. The gain of this was not measured by itself.
-- **Each seed enables a subset** of faults, lies and settings. With all enabled, a group rarely has a quorum for long enough.
+- **Each seed enables a subset** of faults, lies and settings. Otherwise the frequent faults would mask the rare mixes.
 - **Liars wrap an unmodified replica** and rewrite its frames, so they follow the protocol as it changes and run as processes too.
   Twins are two replicas behind one connection set.
-- **Liars keep lying after the faults end.** Three of the findings below are starvation by a leader that is never deposed, and need this.
+- **Liars keep lying after the faults end.** The findings with a leader that is never deposed need this.
 - **Frames are serialized and parsed**, once per broadcast. It costs 10% of the time, and no node sees another's arrays.
 
 ## Speed
@@ -63,7 +63,7 @@ were added. Pipelining and pruning had needed large blocks and 16 s runs for the
 
 ## Liars on real processes
 
-The first flood sent 1,000 votes in a burst every 50 ms, and gave a p99 of 82 ms against 18. Sent evenly, the same rate gave 33 ms.
+The first flood sent 1,000 votes in a burst every 50 ms, and gave a p99 of 82 ms against 18. Sent evenly, the same rate gave 33 to 37 ms.
 The likely cause is the bursts stalling the liar's own event loop while it was the leader; that was not isolated.
 
 A leader that adds less than `slow_leader_margin_ms` to each block is never deposed, so no bound of twice the healthy p99 holds
