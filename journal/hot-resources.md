@@ -27,7 +27,7 @@ With a 10 ms round trip every latency grows about fivefold, and the attempts sta
 
 On real processes, 14 replicas, 4 coordinators and the external service shared 8 cores
 (`benchmark --groups 2 --coordinators 4 --rate 150 --seconds 90 --warmup-seconds 65 --profile P`). One run each,
-before the last change below. All passed `check`.
+before the fixes under "Collapse on real processes". All passed `check`.
 
 | profile | commit share / reference | most attempts | p99 / max, ms | read p99 | p99 of the rest |
 | --- | --- | --- | --- | --- | --- |
@@ -36,8 +36,7 @@ before the last change below. All passed `check`.
 | `hot-account` | 99.09% / 99.09% | 1 | 47 / 75 | 73 | 46 |
 | `exhausted-account` | 22.72% / 82.25% | 24 | refused | 3,494 | refused |
 
-The last run was overloaded, and the clients refused most decisions. It needs twice the attempts of
-`hot-account`, which probably exceeded the 8 cores; that is not confirmed. These runs have no baseline without
+The last run collapsed; see the end of this entry. These runs have no baseline without
 the hot load, and share their cores, so they do not test the 10% target.
 
 ## Exclusive holds
@@ -91,3 +90,26 @@ Keeping funds for each claim alone still had a bad mode: beside port traffic one
 
 Not built: blocking new credits until waiting debits have their answer. Each credit would be a barrier of two round
 trips, which 75 credits/s cannot sustain.
+
+## Collapse on real processes
+
+Virtual time hid this, because its CPU is free. A cold start puts latency near a second, and two feedback loops
+kept it there. I first put it down to too few cores, but 250 decisions/s collapsed too.
+
+1. A claim lapsed after 250 ms, with its lowest balance. Once a retry took longer than that, decisions were back to
+   the first version's many attempts. A claim now stops blocking at 250 ms but keeps its balances for 5 s more. On
+   virtual time at 400/s with a 50 ms round trip, 60% of the decisions timed out or were refused before, and none after.
+2. A profile of a replica then showed mostly hashing and parsing of batches. Each batch repeated every unacknowledged
+   `Finalize`, and one left every 8 ms, so the cost per second grew with the latency. This affects all cross-group
+   traffic. The client now holds a batch while its repeats outnumber its new requests by more than 8.
+
+Two groups on 7 cores of the shared machine with the C1 compiler alone, `--exhausted-account-rate 250 --rate 20`, one
+run each:
+
+| version | hot commit share / reference | refused or unknown | recovered after | replica peak memory |
+| --- | --- | --- | --- | --- |
+| before | 26% / 84% | 73% | not in 45 s | 792 MiB |
+| balances kept | 59% / 88% | 30% | 32 s | 779 MiB |
+| and repeats bounded | 87.2% / 86.9% | 0 | 14 s | 332 MiB |
+
+The last run had a p50 of 50 ms and a p99 of 421 ms on the account, and a p99 of 100 ms elsewhere.

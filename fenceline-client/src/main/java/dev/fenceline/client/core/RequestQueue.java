@@ -17,6 +17,12 @@ final class RequestQueue {
   private static final int MAX_BYTES = Limits.MAX_BATCH_BYTES - 1024;
   private static final int REQUEST_OVERHEAD_BYTES = 8;
 
+  /**
+   * A batch repeats at most this many Finalize requests more than it has new requests. Otherwise
+   * the repeats grow with the latency, and keep an overloaded group overloaded.
+   */
+  private static final int MAX_EXCESS_REPEATS = 8;
+
   private final ArrayDeque<Submission> requests = new ArrayDeque<>();
   private final ArrayDeque<Submission> unsentFinalizes = new ArrayDeque<>();
   private final ArrayDeque<Submission> sentFinalizes = new ArrayDeque<>();
@@ -40,12 +46,16 @@ final class RequestQueue {
 
   /**
    * Removes the requests of the next batch. It is empty if nothing is waiting, or if the Finalize
-   * requests in flight leave no room until the group acknowledges them.
+   * requests in flight leave no room, or outnumber the new requests, until the group acknowledges
+   * them.
    */
   List<Submission> pollBatch() {
     sentFinalizes.removeIf(submission -> !submission.isPending());
     requests.removeIf(submission -> !submission.isPending());
     if (!requests.isEmpty()) {
+      if (sentFinalizes.size() > requests.size() + unsentFinalizes.size() + MAX_EXCESS_REPEATS) {
+        return List.of();
+      }
       Batch batch = new Batch();
       if (batch.addAll(sentFinalizes)
           && batch.addAll(unsentFinalizes)
