@@ -9,10 +9,10 @@ import java.util.stream.IntStream;
 
 /** Finds loopback ports for a temporary cluster. */
 public final class FreePorts {
-  // Below Linux's ephemeral range, so that no outgoing connection takes the port of a stopped
-  // member.
-  private static final int FIRST_PORT = 20_000;
-  private static final int END_PORT = 32_768;
+  // Below the ephemeral range, which starts at 32768 or, on tuned hosts, lower. No outgoing
+  // connection then takes the port of a member that is starting or stopped.
+  private static final int FIRST_PORT = 10_000;
+  private static final int END_PORT = 16_384;
   private static final int MAX_ATTEMPTS = 100;
 
   private FreePorts() {}
