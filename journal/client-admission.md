@@ -33,3 +33,5 @@ expire, and stays low for 3 s, so that sustained overload does not swing between
 A launch was resent to every replica that had not acknowledged it after 400 ms. On a live TCP connection
 that only adds to an overloaded replica's queue. It is now resent only if the replica has answered a later
 launch, or has answered none for 400 ms. The gain of this change alone is not measured.
+
+Real overload later showed that this rule oscillates and that reads bypass it; see [overload.md](overload.md).

@@ -27,11 +27,17 @@ class BenchIT {
   void benchmarkSurvivesTheLossOfEveryReplica() throws IOException {
     runSuccessfully(
         "benchmark --profile port --rate 30 --seconds 10 --think-ms 0:500 --timeout-ms 60000"
-            + " --fault kill_all --fault-at 5 --repair-after 0 --report ROOT/report.json");
+            + " --fault kill_all --window outage=6:10 --fault-at 5 --repair-after 0 --report ROOT/report.json");
     JsonNode report = readReport("report.json");
     assertThat(report.path("is_check_passed").asBoolean()).isTrue();
     assertThat(report.path("faults")).hasSize(1);
-    assertThat(report.path("commit_share").asDouble()).isGreaterThan(0.95);
+    // Without a quorum a client may refuse new decisions, but each one that it admits must end.
+    assertThat(report.path("unknown").asInt()).isZero();
+    assertThat(report.path("error_counts").fieldNames())
+        .toIterable()
+        .allMatch(error -> error.endsWith("RESOURCE_EXHAUSTED"));
+    assertThat(report.path("infeasible").asInt()).isLessThan(report.path("committed").asInt() / 20);
+    assertThat(report.at("/windows/outage/committed").asInt()).isPositive();
     assertThat(report.at("/cluster/replica/cpu_us_per_commit").isMissingNode()).isFalse();
   }
 

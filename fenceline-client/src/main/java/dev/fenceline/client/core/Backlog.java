@@ -1,24 +1,33 @@
 package dev.fenceline.client.core;
 
 /**
- * Decides whether one group is too far behind to take new decisions from this client. The limit
- * follows the rate at which the group answers, so an overloaded group stays busy with work that
- * will finish before its attempts expire. See journal/client-admission.md.
+ * Decides how many new decisions and reads one group can take from this client. There is no limit
+ * until the group falls far behind. A short window then keeps it busy without the delay that causes
+ * retransmissions. See journal/client-admission.md and journal/overload.md.
  */
 final class Backlog {
-  /** The limit is the number of requests that the group answers in about this time. */
+  static final int UNLIMITED = Integer.MAX_VALUE;
+
+  /** Throttling starts above the number of requests that the group answers in about this time. */
   private static final long TARGET_NANOS = ClientContext.toNanos(750);
 
-  /** The least limit. It absorbs a burst, a failover or a cold start without a refusal. */
+  /** It starts no lower than this, which absorbs a burst, a failover or a cold start. */
   private static final int BURST_LIMIT = 1024;
 
-  /** A request of this age is about to expire. The least limit is then lower, for some time. */
+  /** A request of this age is about to expire. Throttling then starts at a lower count. */
   private static final long STALL_AGE_NANOS = ClientContext.toNanos(1500);
 
-  private static final long STALL_MEMORY_NANOS = ClientContext.toNanos(3000);
   private static final int STALLED_LIMIT = 64;
 
-  private long remainingStallNanos;
+  /** The window is this time's answers plus a constant, which evens out the clients' shares. */
+  private static final long WINDOW_NANOS = ClientContext.toNanos(250);
+
+  private static final int MIN_WINDOW = 16;
+
+  /** Throttling lasts this long after the last refusal at which the group was slow. */
+  private static final long THROTTLE_NANOS = ClientContext.toNanos(2000);
+
+  private long remainingThrottleNanos;
   private double recentAnswerCount;
   private long lastCheckNanos;
   private int requestCount;
@@ -28,25 +37,31 @@ final class Backlog {
     recentAnswerCount += count;
   }
 
-  /** Counts unanswered requests toward the next {@link #checkOverload}. */
+  /** Counts unanswered requests toward the next {@link #computeAllowance}. */
   void addRequests(int count, long ageNanos) {
     requestCount += count;
     oldestAgeNanos = Math.max(oldestAgeNanos, ageNanos);
   }
 
-  /** Returns whether the requests added since the last call exceed the limit. */
-  boolean checkOverload(long nowNanos) {
+  /**
+   * Returns how many decisions and reads may start before the next call, or {@link #UNLIMITED}.
+   *
+   * @param wasExhausted whether the last allowance was used up
+   */
+  int computeAllowance(long nowNanos, boolean wasExhausted) {
     long elapsedNanos = Math.max(0, nowNanos - lastCheckNanos);
     recentAnswerCount *= Math.max(0, 1 - (double) elapsedNanos / TARGET_NANOS);
-    remainingStallNanos =
-        oldestAgeNanos > STALL_AGE_NANOS
-            ? STALL_MEMORY_NANOS
-            : Math.max(0, remainingStallNanos - elapsedNanos);
-    int minimumLimit = remainingStallNanos > 0 ? STALLED_LIMIT : BURST_LIMIT;
-    boolean isOverloaded = requestCount > Math.max(minimumLimit, recentAnswerCount);
+    int minimumLimit = oldestAgeNanos > STALL_AGE_NANOS ? STALLED_LIMIT : BURST_LIMIT;
+    boolean isOverloaded =
+        requestCount > Math.max(minimumLimit, recentAnswerCount)
+            || (wasExhausted && oldestAgeNanos > WINDOW_NANOS / 2);
+    remainingThrottleNanos =
+        isOverloaded ? THROTTLE_NANOS : Math.max(0, remainingThrottleNanos - elapsedNanos);
+    int window = MIN_WINDOW + (int) (recentAnswerCount * WINDOW_NANOS / TARGET_NANOS);
+    int allowance = remainingThrottleNanos == 0 ? UNLIMITED : Math.max(0, window - requestCount);
     lastCheckNanos = nowNanos;
     requestCount = 0;
     oldestAgeNanos = 0;
-    return isOverloaded;
+    return allowance;
   }
 }

@@ -11,6 +11,7 @@ import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -43,7 +44,7 @@ final class ClientContext {
   private final @Nullable GroupLink[] linksByGroup;
   private final List<GroupLink> links = new ArrayList<>();
   private final Set<PendingCall<?>> calls = new LinkedHashSet<>();
-  private final AtomicIntegerArray overloadFlags;
+  private final AtomicIntegerArray allowances;
   private long lastMessageId;
   private long tickDueNanos;
   private long smoothedLagNanos;
@@ -59,7 +60,9 @@ final class ClientContext {
     this.forkListener = forkListener;
     this.verifier = new CertificateVerifier(config, environment.keyring());
     this.linksByGroup = new GroupLink[config.groupCount()];
-    this.overloadFlags = new AtomicIntegerArray(config.groupCount());
+    int[] unlimited = new int[config.groupCount()];
+    Arrays.fill(unlimited, Backlog.UNLIMITED);
+    this.allowances = new AtomicIntegerArray(unlimited);
     this.lastMessageId = environment.random().nextLong() >>> 2;
     this.forkDetector = new ForkDetector(verifier, this::onFork);
   }
@@ -111,13 +114,17 @@ final class ClientContext {
     calls.remove(call);
   }
 
-  void setOverloaded(int group, boolean isOverloaded) {
-    overloadFlags.set(group, isOverloaded ? 1 : 0);
+  /** An idle group has no limit, since no tick would renew its allowance. */
+  void renewAllowance(int group, Backlog backlog, long nowNanos, boolean isIdle) {
+    int allowance = backlog.computeAllowance(nowNanos, allowances.get(group) == 0);
+    allowances.set(group, isIdle ? Backlog.UNLIMITED : allowance);
   }
 
-  /** Refuses a new decision that needs an overloaded group. Any thread may call this. */
+  /** Counts a new decision or read against a group, or refuses it. Any thread may call this. */
   void checkLoad(int group) {
-    if (overloadFlags.get(group) != 0) {
+    if (allowances.getAndUpdate(
+            group, count -> count == Backlog.UNLIMITED ? count : Math.max(0, count - 1))
+        == 0) {
       throw new FencelineException(
           FencelineException.Code.RESOURCE_EXHAUSTED,
           "group=" + group + " is overloaded or has no quorum");

@@ -123,22 +123,26 @@ public final class ClientNode implements ClientEndpoint {
   @Override
   public CompletableFuture<ResourceState> readResource(
       String resource, TimeWindow window, int leaseLimit) {
+    admitRead(resource);
     return queries.readResource(resource, window, leaseLimit);
   }
 
   @Override
   public CompletableFuture<List<TimeWindow>> findFreeWindows(
       String resource, TimeWindow window, Duration minimumLength) {
+    admitRead(resource);
     return queries.findFreeWindows(resource, window, minimumLength);
   }
 
   @Override
   public CompletableFuture<HistoryPage> readHistory(String resource, long fromVersion, int limit) {
+    admitRead(resource);
     return queries.readHistory(resource, fromVersion, limit);
   }
 
   @Override
   public CompletableFuture<Optional<Outcome.Certified>> readOutcome(DecisionId id) {
+    admitRead(id.home());
     return queries.readOutcome(id);
   }
 
@@ -183,6 +187,13 @@ public final class ClientNode implements ClientEndpoint {
     }
   }
 
+  /**
+   * Reads share the allowance of an overloaded group, which they would otherwise keep overloaded.
+   */
+  private void admitRead(String zoneOrResource) {
+    context.checkLoad(encoder.routeRead(zoneOrResource));
+  }
+
   private LiveDecision createDecision(DecisionId id, DecisionListener listener) {
     DecisionKey key = id.toKey();
     return new LiveDecision(context, id, key, encoder.routeDecision(key), listener);
@@ -196,7 +207,11 @@ public final class ClientNode implements ClientEndpoint {
       encoded.add(encoder.encodeBranch(decision.key, decision.homeGroup, branch));
     }
     // A lower rank is rarely needed, so its groups must not spread their outage to the decision.
-    encoded.get(0).parts.forEach(part -> context.checkLoad(part.group));
+    for (EncodedBranch.Part part : encoded.get(0).parts) {
+      if (part.group != decision.homeGroup) {
+        context.checkLoad(part.group);
+      }
+    }
     return encoded;
   }
 }

@@ -154,7 +154,7 @@ final class GroupLink {
   boolean onTick(long nowNanos) {
     boolean hasLaunches = launcher.onTick(nowNanos);
     boolean hasBatches = submitter.onTick(nowNanos);
-    context.setOverloaded(group, backlog.checkOverload(nowNanos));
+    context.renewAllowance(group, backlog, nowNanos, !hasLaunches && !hasBatches);
     return hasLaunches || hasBatches;
   }
 

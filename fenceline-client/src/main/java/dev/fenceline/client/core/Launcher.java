@@ -219,6 +219,7 @@ final class Launcher {
   }
 
   private void retransmitLaunches(long nowNanos) {
+    link.backlog.addRequests(queued.size(), 0);
     List<PartLaunch> overdue = new ArrayList<>();
     for (PartLaunch launch : unanswered) {
       if (!launch.isAnswered()) {
