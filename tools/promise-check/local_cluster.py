@@ -110,7 +110,9 @@ class LocalCluster:
     def kill_members(self, members: Iterable[str]) -> None:
         processes = {member: self.processes.pop(member) for member in list(members)}
         for member, process in processes.items():
-            if process.poll() is not None and member not in self.liar_options:
+            if process.poll() is not None and member in self.liar_options:
+                print(f"warning: the liar {member} exited by itself with {process.returncode}")
+            elif process.poll() is not None:
                 self.failures.append(f"{member} exited by itself with {process.returncode}")
             process.kill()
         for process in processes.values():
