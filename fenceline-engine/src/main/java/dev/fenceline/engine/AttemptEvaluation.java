@@ -190,7 +190,7 @@ final class AttemptEvaluation {
     Map<Integer, Vote> votes = new HashMap<>();
     for (Certificate certificate : request.getVotesList()) {
       CertificateVerifier.CertifiedResult certified =
-          Results.verifyCertificate(state.verifier, "a vote", certificate);
+          state.authorizer.verifyCertificate("a vote", certificate);
       int group = certified.receipt().getGroup();
       Vote vote = certified.result().getVote();
       if (!vote.getAttemptId().equals(attempt.id()) || votes.put(group, vote) != null) {

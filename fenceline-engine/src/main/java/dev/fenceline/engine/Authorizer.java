@@ -4,12 +4,19 @@ import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ConfigException;
+import dev.fenceline.protocol.config.GroupConfigs;
 import dev.fenceline.protocol.wire.Attempt;
+import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.GroupConfig;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -17,22 +24,46 @@ import java.util.Objects;
 final class Authorizer {
   private static final BitSet NO_GRANTS = new BitSet();
 
-  private final ClusterConfig config;
+  private final ClusterConfig clusterFile;
   private final int group;
   private final Map<String, Integer> terminalIndexes = new HashMap<>();
   private final Map<Principal, BitSet> grantedTerminalIndexes = new HashMap<>();
 
-  Authorizer(ClusterConfig config, int group) {
-    this.config = config;
+  /** The cluster file, with the terminals, grants and consumers of the replicated state. */
+  private ClusterConfig config;
+
+  private CertificateVerifier verifier;
+
+  Authorizer(ClusterConfig clusterFile, int group, CertificateVerifier verifier) {
+    this.clusterFile = clusterFile;
+    this.config = clusterFile;
     this.group = group;
-    for (String terminal : config.terminals().keySet()) {
+    this.verifier = verifier;
+    for (String terminal : clusterFile.terminals().keySet()) {
       terminalIndexes.put(terminal, terminalIndexes.size());
     }
-    for (Principal coordinator : config.getPrincipals(Principal.Role.COORDINATOR)) {
-      BitSet granted = new BitSet();
-      terminalIndexes.forEach(
-          (terminal, index) -> granted.set(index, config.isGranted(coordinator, terminal)));
-      grantedTerminalIndexes.put(coordinator, granted);
+    indexGrants();
+  }
+
+  /** Throws {@link ConfigException} if the cluster file contradicts {@code groupConfig}. */
+  void applyConfig(GroupConfig groupConfig) {
+    config = GroupConfigs.applyConfig(clusterFile, group, groupConfig);
+    verifier = verifier.withConfig(config);
+    indexGrants();
+  }
+
+  List<Integer> listConsumers() {
+    return GroupConfigs.listConsumers(config, group);
+  }
+
+  /** Verifies a certificate that a request carries in {@code field}. */
+  CertificateVerifier.CertifiedResult verifyCertificate(String field, Certificate certificate)
+      throws RefusalException {
+    try {
+      return verifier.verifyCertificate(certificate);
+    } catch (InvalidCertificateException exception) {
+      throw new RefusalException(
+          ErrorCode.INVALID_ARGUMENT, field + " is invalid: " + exception.getMessage());
     }
   }
 
@@ -112,6 +143,16 @@ final class Authorizer {
       throws RefusalException {
     if (!isAllowed) {
       throw new RefusalException(ErrorCode.PERMISSION_DENIED, sender + " may not " + action);
+    }
+  }
+
+  private void indexGrants() {
+    grantedTerminalIndexes.clear();
+    for (Principal coordinator : config.getPrincipals(Principal.Role.COORDINATOR)) {
+      BitSet granted = new BitSet();
+      terminalIndexes.forEach(
+          (terminal, index) -> granted.set(index, config.isGranted(coordinator, terminal)));
+      grantedTerminalIndexes.put(coordinator, granted);
     }
   }
 

@@ -148,7 +148,7 @@ final class BlockExecutor {
             ReadResult.newBuilder()
                 .setRequestDigest(
                     Digests.computeDigest(Digests.Domain.ORDERED_READ, read.toByteString()))
-                .setAnswer(queries.answerQuery(read.getQuery())))
+                .setAnswer(queries.answerQuery(reader, read.getQuery())))
         .build()
         .toByteString();
   }
@@ -165,7 +165,7 @@ final class BlockExecutor {
 
   private void recordWatermark(Certificate certificate) throws RefusalException {
     CertificateVerifier.CertifiedResult certified =
-        Results.verifyCertificate(state.verifier, "watermark", certificate);
+        state.authorizer.verifyCertificate("watermark", certificate);
     Watermark watermark = certified.result().getWatermark();
     if (!certified.result().hasWatermark() || watermark.getHomeGroup() != state.group) {
       throw new RefusalException(

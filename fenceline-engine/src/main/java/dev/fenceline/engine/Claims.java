@@ -6,7 +6,6 @@ import dev.fenceline.engine.state.ResidentRows;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.Attempt;
@@ -40,7 +39,7 @@ final class Claims {
   private static final long FUNDS_GRACE_MICROSECONDS = 40_000;
 
   private final long lifetimeMs;
-  private final CertificateVerifier verifier;
+  private final Authorizer authorizer;
   private final GroupClock clock;
   private final Quotas quotas;
   private final ResidentRows rows = new ResidentRows(KeySpace.CLAIM);
@@ -48,9 +47,9 @@ final class Claims {
   /** In order of creation, and so of expiry. */
   private final LinkedHashMap<RowKey, Claim> claims = new LinkedHashMap<>();
 
-  Claims(ClusterConfig config, CertificateVerifier verifier, GroupClock clock, Quotas quotas) {
+  Claims(ClusterConfig config, Authorizer authorizer, GroupClock clock, Quotas quotas) {
     this.lifetimeMs = config.getSetting(Setting.CLAIM_LIFETIME_MS);
-    this.verifier = verifier;
+    this.authorizer = authorizer;
     this.clock = clock;
     this.quotas = quotas;
   }
@@ -188,7 +187,7 @@ final class Claims {
   }
 
   private long verifyAge(DecisionKey decision, Certificate proof) throws RefusalException {
-    Result result = Results.verifyCertificate(verifier, "age_proof", proof).result();
+    Result result = authorizer.verifyCertificate("age_proof", proof).result();
     Vote vote = result.getVote();
     if (vote.getDecision().equals(decision)
         && vote.getCandidatesList().stream()

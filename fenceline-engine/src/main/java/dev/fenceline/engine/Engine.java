@@ -13,6 +13,7 @@ import dev.fenceline.protocol.crypto.MerkleTree;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.ConsumerPosition;
+import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Receipt;
 import java.util.ArrayList;
@@ -98,13 +99,18 @@ public final class Engine implements StateMachine {
   }
 
   @Override
-  public Answer answerQuery(Query query) {
-    return queries.answerQuery(query);
+  public Answer answerQuery(Principal reader, Query query) {
+    return queries.answerQuery(reader, query);
   }
 
   @Override
   public long getGroupClockMs(long wallClockMs) {
     return state.clock.projectTimeMs(GroupClock.clampTimeMs(wallClockMs));
+  }
+
+  @Override
+  public @Nullable GroupConfig getGroupConfig() {
+    return state.groupConfig;
   }
 
   @Override

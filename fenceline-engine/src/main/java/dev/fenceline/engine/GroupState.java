@@ -12,8 +12,11 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.EngineRow;
 import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.Receipt;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The components of one group's replicated state, restored from the store's last checkpoint. */
 final class GroupState {
@@ -21,7 +24,7 @@ final class GroupState {
 
   final ClusterConfig config;
   final int group;
-  final CertificateVerifier verifier;
+
   final Authorizer authorizer;
   final GroupClock clock;
   final Retention retention;
@@ -41,6 +44,11 @@ final class GroupState {
 
   Receipt lastReceipt;
 
+  /** Null until a block carries one. The cluster file applies until then. */
+  @Nullable GroupConfig groupConfig;
+
+  private boolean isConfigChanged;
+
   /** The epoch and sequence of the block under execution. */
   long epoch;
 
@@ -54,12 +62,17 @@ final class GroupState {
   GroupState(ClusterConfig config, int group, CertificateVerifier verifier, StateReader reader) {
     this.config = config;
     this.group = group;
-    this.verifier = verifier;
+
     EngineRow row = loadEngineRow(reader);
     lastReceipt = row.getLastReceipt();
-    authorizer = new Authorizer(config, group);
+    authorizer = new Authorizer(config, group, verifier);
+    byte[] configRow = reader.get(KeySpace.CONFIG.createKey(0));
+    if (configRow != null) {
+      groupConfig = KeySpace.parseRow(GroupConfig.parser(), configRow);
+      authorizer.applyConfig(groupConfig);
+    }
     clock = new GroupClock(config, group, row.getClock());
-    retention = new Retention(config, authorizer, row.getRetention());
+    retention = new Retention(config, authorizer.listConsumers(), row.getRetention());
 
     cache = new RowCache(config.getSetting(Setting.ENGINE_CACHE_BYTES));
     resources = new ResourceTable(authorizer, reader, cache);
@@ -67,7 +80,7 @@ final class GroupState {
     decisions = new DecisionIndex(reader, retention);
     quotas = new Quotas(config);
     reservations = new Reservations(quotas);
-    claims = new Claims(config, verifier, clock, quotas);
+    claims = new Claims(config, authorizer, clock, quotas);
     admission = new Admission(config, group, reservations, claims);
     commitOrder = new CommitOrder(resources, decisions, quotas, claims, redoLog);
     outbox = new Outbox(reader, lastReceipt.getSequence());
@@ -79,6 +92,13 @@ final class GroupState {
   }
 
   void startBlock(StateMachine.BlockInput block) {
+    GroupConfig blockConfig = block.config();
+    if (blockConfig != null) {
+      authorizer.applyConfig(blockConfig);
+      retention.setConsumers(authorizer.listConsumers());
+      groupConfig = blockConfig;
+      isConfigChanged = true;
+    }
     epoch = block.epoch();
     sequence = block.sequence();
     committedDecisionCount = 0;
@@ -105,6 +125,11 @@ final class GroupState {
 
   Checkpoint captureCheckpoint() {
     Checkpoint checkpoint = new Checkpoint(sequence);
+    if (isConfigChanged) {
+      byte[] configRow = Objects.requireNonNull(groupConfig).toByteArray();
+      checkpoint.addChange(writer -> writer.put(KeySpace.CONFIG.createKey(0), configRow));
+      isConfigChanged = false;
+    }
     decisions.captureChanges(checkpoint);
     reservations.captureChanges(checkpoint);
     claims.captureChanges(checkpoint);

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Executes the requests for decisions with another home. */
 final class ParticipantRequests {
   private static final int MAX_REMEMBERED_VOTES_PER_COORDINATOR = 1 << 17;
+  private static final int MAX_TOMBSTONES = 1 << 17;
   private static final Release CANCELLED =
       Results.createRelease(ReleaseReason.CANCELLED, "the home group has settled the attempt");
 
@@ -76,7 +77,7 @@ final class ParticipantRequests {
 
   void finalizeVerdict(Certificate certificate) throws RefusalException {
     CertificateVerifier.CertifiedResult certified =
-        Results.verifyCertificate(state.verifier, "verdict", certificate);
+        state.authorizer.verifyCertificate("verdict", certificate);
     Verdict verdict = certified.result().getVerdict();
     if (!verdict.hasOutcome() && !verdict.hasRelease()) {
       throw new RefusalException(
@@ -200,8 +201,7 @@ final class ParticipantRequests {
       tombstoneExpiryMs = Math.max(fence.getExpiryMs(), state.clock.getNowMs() + 1);
     }
     releasedResources.forEach(state.commitOrder::drainQueue);
-    state.recentRecords.addRecord(
-        decisionId, ByteString.EMPTY, tombstoneExpiryMs, ExpiringRecords.NO_OWNER);
+    addTombstone(decisionId, ByteString.EMPTY, tombstoneExpiryMs);
   }
 
   private void commitWinner(ReservedAttempt winner, DecisionOutcome outcome) {
@@ -221,11 +221,17 @@ final class ParticipantRequests {
     if (reserved != null) {
       state.reservations.removeReservation(reserved).forEach(state.commitOrder::drainQueue);
     } else {
-      state.recentRecords.addRecord(
+      addTombstone(
           new RowKey(verdict.getAttemptId().toByteArray()),
           encodeDeclinedVote(verdict.getDecision(), verdict.getAttemptId(), CANCELLED),
-          state.getMaximumExpiryMs(),
-          ExpiringRecords.NO_OWNER);
+          state.getMaximumExpiryMs());
+    }
+  }
+
+  /** Without a tombstone a late attempt is reserved, and then released by its own verdict. */
+  private void addTombstone(RowKey key, ByteString value, long expiryMs) {
+    if (state.recentRecords.getRecordCount(ExpiringRecords.NO_OWNER) < MAX_TOMBSTONES) {
+      state.recentRecords.addRecord(key, value, expiryMs, ExpiringRecords.NO_OWNER);
     }
   }
 

@@ -61,7 +61,7 @@ final class Queries {
     };
   }
 
-  Answer answerQuery(Query query) {
+  Answer answerQuery(Principal reader, Query query) {
     Answer.Builder answer = Answer.newBuilder();
     try {
       switch (query.getKindCase()) {
@@ -71,7 +71,8 @@ final class Queries {
         }
         case HISTORY -> answer.setHistory(readHistory(query.getHistory()));
         case OUTCOME -> answer.setOutcome(readOutcome(query.getOutcome()));
-        case APPLIED_EFFECTS -> answer.setAppliedEffects(readApplied(query.getAppliedEffects()));
+        case APPLIED_EFFECTS ->
+            answer.setAppliedEffects(readApplied(reader, query.getAppliedEffects()));
         case KIND_NOT_SET -> throw new IllegalArgumentException("the query has no known kind");
       }
     } catch (RefusalException exception) {
@@ -154,7 +155,8 @@ final class Queries {
   }
 
   /** Merges the decision's results into one, since each of them repeats the whole part. */
-  private AppliedEffectsAnswer readApplied(DecisionKey decision) throws RefusalException {
+  private AppliedEffectsAnswer readApplied(Principal reader, DecisionKey decision)
+      throws RefusalException {
     Applied merged = null;
     for (long location : readDecision(decision).getAppliedLocationsList()) {
       long sequence = Outbox.getSequence(location);
@@ -164,9 +166,15 @@ final class Queries {
       Applied applied = Outbox.parseApplied(state.outbox.getBlock(sequence), location);
       merged = merged == null ? applied : mergeApplied(merged, applied);
     }
-    return merged == null
-        ? AppliedEffectsAnswer.getDefaultInstance()
-        : AppliedEffectsAnswer.newBuilder().addApplied(merged).build();
+    if (merged == null) {
+      return AppliedEffectsAnswer.getDefaultInstance();
+    }
+    // The part may have effects on terminals other than the decision's home.
+    for (EffectCursor cursor = new EffectCursor(merged.getPart().toByteArray());
+        cursor.advance(); ) {
+      state.authorizer.checkReader(reader, cursor.getResource());
+    }
+    return AppliedEffectsAnswer.newBuilder().addApplied(merged).build();
   }
 
   private static Applied mergeApplied(Applied first, Applied second) {

@@ -2,11 +2,7 @@ package dev.fenceline.engine;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.certificate.CertificateVerifier;
-import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.wire.Acknowledged;
-import dev.fenceline.protocol.wire.Certificate;
-import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.Refusal;
 import dev.fenceline.protocol.wire.RefusedRequest;
@@ -67,16 +63,5 @@ final class Results {
                 .setRefusal(refusal))
         .build()
         .toByteString();
-  }
-
-  /** Verifies a certificate that a request carries in {@code field}. */
-  static CertificateVerifier.CertifiedResult verifyCertificate(
-      CertificateVerifier verifier, String field, Certificate certificate) throws RefusalException {
-    try {
-      return verifier.verifyCertificate(certificate);
-    } catch (InvalidCertificateException exception) {
-      throw new RefusalException(
-          ErrorCode.INVALID_ARGUMENT, field + " is invalid: " + exception.getMessage());
-    }
   }
 }

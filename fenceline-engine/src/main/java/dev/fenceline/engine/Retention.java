@@ -3,7 +3,6 @@ package dev.fenceline.engine;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.StateReader;
-import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
@@ -43,7 +42,7 @@ final class Retention {
   private long prunedSequence;
   private long prunedBeforeDate;
 
-  Retention(ClusterConfig config, Authorizer authorizer, RetentionState state) {
+  Retention(ClusterConfig config, List<Integer> consumers, RetentionState state) {
     retentionSeconds = config.getSetting(Setting.RETENTION_SECONDS);
     granularitySeconds = config.getSetting(Setting.DATE_GRANULARITY_SECONDS);
     forwardJumpMs = config.getSetting(Setting.CLOCK_JUMP_THRESHOLD_SECONDS) * 1000;
@@ -53,14 +52,16 @@ final class Retention {
     prunedBeforeDate = state.getPrunedBeforeDate();
     marks = new ArrayDeque<>(state.getMarksList());
     state.getParticipantsList().forEach(dates -> unsettledDates.put(dates.getGroup(), dates));
-    for (Principal consumer : config.getPrincipals(Principal.Role.CONSUMER)) {
-      if (authorizer.isConsumer(consumer)) {
-        acknowledgedSequences.put(consumer.index(), 0L);
-      }
-    }
+    setConsumers(consumers);
     for (ConsumerPosition position : state.getConsumersList()) {
       acknowledgedSequences.replace(position.getConsumer(), position.getAcknowledgedSequence());
     }
+  }
+
+  /** Pruning waits for these consumers. A new one has acknowledged nothing. */
+  void setConsumers(List<Integer> consumers) {
+    acknowledgedSequences.keySet().retainAll(consumers);
+    consumers.forEach(consumer -> acknowledgedSequences.putIfAbsent(consumer, 0L));
   }
 
   /** A large step forward stops the retention time until the clock returns or an operator acts. */

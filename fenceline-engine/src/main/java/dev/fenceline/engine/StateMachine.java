@@ -11,6 +11,7 @@ import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.ConsumerPosition;
 import dev.fenceline.protocol.wire.EffectFailure;
+import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Receipt;
 import java.util.List;
@@ -35,7 +36,19 @@ public interface StateMachine {
       long timeMs,
       ByteString blockHash,
       List<ParsedBatch> batches,
-      List<byte[]> parts) {}
+      List<byte[]> parts,
+      @Nullable GroupConfig config) {
+    /** Creates the input of a block that keeps the configuration. */
+    public BlockInput(
+        long sequence,
+        long epoch,
+        long timeMs,
+        ByteString blockHash,
+        List<ParsedBatch> batches,
+        List<byte[]> parts) {
+      this(sequence, epoch, timeMs, blockHash, batches, parts, null);
+    }
+  }
 
   /**
    * One block's output.
@@ -65,7 +78,7 @@ public interface StateMachine {
   /** A reservation that awaits its home group's verdict. */
   record Reservation(ParsedAttempt attempt, long ageMs, List<String> resources) {}
 
-  /** Executes the next block. No content of a block makes it throw. */
+  /** Executes the next block. It throws only if the cluster file contradicts the block's config. */
   BlockOutput executeBlock(BlockInput block);
 
   /** Signals that the store now returns the rows of every checkpoint up to {@code sequence}. */
@@ -81,10 +94,13 @@ public interface StateMachine {
   Barrier createBarrier(Principal reader, Query query) throws RefusalException;
 
   /** Answers a query that {@link #createBarrier} accepted. */
-  Answer answerQuery(Query query);
+  Answer answerQuery(Principal reader, Query query);
 
   /** Returns the group's monotonic clock as a block with this wall clock time would set it. */
   long getGroupClockMs(long wallClockMs);
+
+  /** Returns the last configuration that a block carried, or null if none did. */
+  @Nullable GroupConfig getGroupConfig();
 
   int getReservationCount();
 

@@ -278,4 +278,22 @@ class ReadTest {
   private static Query createQuery(String resource) {
     return Query.newBuilder().setResource(ResourceQuery.newBuilder().setResource(resource)).build();
   }
+
+  @Test
+  void refusesAppliedEffectsOnATerminalWithoutAGrant() {
+    DecisionKey decision = cluster.createDecision().toBuilder().setHome("T02/z0").build();
+    cluster.commitAttempt(
+        cluster.createAttempt(
+            decision, List.of(List.of(TestCluster.postLine("T01/z0/account", 1)))));
+    Query query = Query.newBuilder().setAppliedEffects(decision).build();
+    Engine engine = cluster.getGroup(0).engine;
+    assertThat(
+            engine
+                .answerQuery(Principal.ofCoordinator(1), query)
+                .getAppliedEffects()
+                .getAppliedCount())
+        .isEqualTo(1);
+    assertThat(engine.answerQuery(Principal.ofCoordinator(2), query).getRefusal().getCode())
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
+  }
 }

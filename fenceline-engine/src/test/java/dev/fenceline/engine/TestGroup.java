@@ -124,8 +124,8 @@ final class TestGroup {
   }
 
   Answer readAnswer(Query.Builder query) {
-    Answer answer = engine.answerQuery(query.build());
-    assertThat(shadow.answerQuery(query.build())).isEqualTo(answer);
+    Answer answer = engine.answerQuery(Principal.OPERATOR, query.build());
+    assertThat(shadow.answerQuery(Principal.OPERATOR, query.build())).isEqualTo(answer);
     return answer;
   }
 

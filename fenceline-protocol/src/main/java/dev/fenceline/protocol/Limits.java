@@ -9,6 +9,7 @@ public final class Limits {
   public static final int MAX_NAME_BYTES = 128;
   public static final int MAX_TEXT_BYTES = 1024;
   public static final int MAX_PAGE_SIZE = 1000;
+  public static final int MAX_LAUNCHES_PER_BATCH = 4096;
   public static final int MAX_REQUESTS_PER_BATCH = 256;
   public static final int MAX_BATCH_BYTES = 512 << 10;
 

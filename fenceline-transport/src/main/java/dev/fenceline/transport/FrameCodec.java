@@ -1,7 +1,9 @@
 package dev.fenceline.transport;
 
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import dev.fenceline.protocol.wire.Frame;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -22,6 +24,11 @@ final class FrameCodec {
   static final int HEADER_BYTES = 4;
   static final int COMPRESSED_FLAG = 1 << 31;
   private static final int MAGIC = 0x464e434c;
+
+  /**
+   * Retained unknown fields would let a peer pad valid proofs, which recipients cache and relay.
+   */
+  private static final Parser<Frame> PARSER = DiscardUnknownFieldsParser.wrap(Frame.parser());
 
   private FrameCodec() {}
 
@@ -85,7 +92,7 @@ final class FrameCodec {
 
   private static Frame parseFrame(ByteBuffer content) {
     try {
-      return Frame.parseFrom(content);
+      return PARSER.parseFrom(content);
     } catch (InvalidProtocolBufferException exception) {
       throw new CorruptedFrameException("malformed frame: " + exception.getMessage());
     }

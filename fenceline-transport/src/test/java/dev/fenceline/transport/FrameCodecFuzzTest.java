@@ -3,6 +3,7 @@ package dev.fenceline.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import dev.fenceline.protocol.wire.BranchPart;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -133,5 +134,20 @@ class FrameCodecFuzzTest {
     } catch (CorruptedFrameException exception) {
       return new Decoded(frames, true);
     }
+  }
+
+  @Test
+  void discardsUnknownFields() {
+    CommitProof proof =
+        CommitProof.newBuilder().addReceipts(ByteString.copyFromUtf8("receipt")).build();
+    UnknownFieldSet padding =
+        UnknownFieldSet.newBuilder()
+            .addField(99, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
+            .build();
+    Frame.Builder frame = Frame.newBuilder();
+    frame.getSubmitReplyBuilder().setProof(proof.toBuilder().setUnknownFields(padding));
+    Frame parsed =
+        FrameCodec.readFrame(Unpooled.wrappedBuffer(FrameCodec.encodeFrame(frame.build())), 1024);
+    assertThat(parsed.getSubmitReply().getProof()).isEqualTo(proof);
   }
 }

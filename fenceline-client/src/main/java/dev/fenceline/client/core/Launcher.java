@@ -3,6 +3,7 @@ package dev.fenceline.client.core;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.DecisionListener;
 import dev.fenceline.client.FencelineException;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.crypto.Digests;
@@ -312,7 +313,11 @@ final class Launcher {
         batch.addWithdrawnBranchIds(withdrawnIds.get(withdrawnIndex));
         byteCount += Digests.SIZE;
       }
-      for (; byteCount < FRAME_TARGET_BYTES && messageIndex < messages.size(); messageIndex++) {
+      for (;
+          byteCount < FRAME_TARGET_BYTES
+              && messageIndex < messages.size()
+              && batch.getLaunchesCount() < Limits.MAX_LAUNCHES_PER_BATCH;
+          messageIndex++) {
         batch.addLaunches(messages.get(messageIndex));
         byteCount += messages.get(messageIndex).getSerializedSize();
       }

@@ -31,7 +31,9 @@ public enum KeySpace {
   /** By checkpoint sequence. */
   EXPIRING_RECORDS(10),
   /** By checkpoint sequence. */
-  REDO(11);
+  REDO(11),
+  /** One row, with number 0. */
+  CONFIG(12);
 
   private final byte prefix;
 

@@ -1,7 +1,9 @@
 package dev.fenceline.protocol.batch;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -20,13 +22,19 @@ import org.jspecify.annotations.Nullable;
 public record ParsedAttempt(
     ByteString bytes, ByteString id, Attempt attempt, int homeGroup, List<ByteString> branchIds) {
 
+  private static final Parser<Attempt> PARSER = DiscardUnknownFieldsParser.wrap(Attempt.parser());
+
   /** Throws {@link IllegalArgumentException} if the attempt is malformed. */
   public static ParsedAttempt parseAttempt(ClusterConfig config, ByteString bytes) {
     Attempt attempt;
     try {
-      attempt = Attempt.parseFrom(bytes);
+      attempt = PARSER.parseFrom(bytes);
     } catch (InvalidProtocolBufferException exception) {
       throw new IllegalArgumentException("malformed attempt: " + exception.getMessage(), exception);
+    }
+    // A padded attempt could be reserved, and then be too large for the batch that resolves it.
+    if (attempt.getSerializedSize() != bytes.size()) {
+      throw new IllegalArgumentException("the attempt has an unknown or redundant field");
     }
     int homeGroup = checkDecision(config, attempt.getDecision());
     checkCount("candidate", attempt.getCandidatesCount(), Limits.MAX_BRANCHES);
@@ -104,10 +112,6 @@ public record ParsedAttempt(
                 + " is out of order, or lacks a fence or a digest");
       }
       previousGroup = part.getGroup();
-    }
-    // Every reply for a committed decision repeats its winner, so padding would be amplified.
-    if (candidate.getSerializedSize() > candidate.getPartsCount() * (Digests.SIZE + 8)) {
-      throw new IllegalArgumentException("a candidate has an unknown field");
     }
   }
 

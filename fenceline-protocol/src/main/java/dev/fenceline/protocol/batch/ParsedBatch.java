@@ -1,7 +1,9 @@
 package dev.fenceline.protocol.batch;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 /** A structurally valid batch for one group. Its signature is checked separately. */
 public record ParsedBatch(
     SignedBatch signed, ByteString digest, Principal sender, List<ParsedRequest> requests) {
+
+  private static final Parser<RequestBatch> PARSER =
+      DiscardUnknownFieldsParser.wrap(RequestBatch.parser());
 
   /** A request, with its attempt if it is a commit, reserve or resolve request. */
   public record ParsedRequest(Request request, @Nullable ParsedAttempt attempt) {
@@ -43,7 +48,7 @@ public record ParsedBatch(
     }
     RequestBatch body;
     try {
-      body = RequestBatch.parseFrom(signed.getBody());
+      body = PARSER.parseFrom(signed.getBody());
     } catch (InvalidProtocolBufferException exception) {
       throw new IllegalArgumentException("malformed batch: " + exception.getMessage(), exception);
     }
@@ -58,6 +63,11 @@ public record ParsedBatch(
     }
     List<ParsedRequest> requests = new ArrayList<>(body.getRequestsCount());
     for (Request request : body.getRequestsList()) {
+      if (request.getCommit().getVotesCount() > Limits.MAX_GROUPS_PER_ATTEMPT) {
+        throw new IllegalArgumentException(
+            "vote count=%d exceeds %d"
+                .formatted(request.getCommit().getVotesCount(), Limits.MAX_GROUPS_PER_ATTEMPT));
+      }
       ByteString attempt =
           switch (request.getKindCase()) {
             case COMMIT -> request.getCommit().getAttempt();

@@ -17,6 +17,7 @@ import dev.fenceline.protocol.wire.ReplicaSignature;
 import dev.fenceline.protocol.wire.Result;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The one verifier of proofs and certificates, for clients, replicas and consumers. Its answer
@@ -35,11 +36,22 @@ public final class CertificateVerifier {
 
   // The key includes the signatures. A cache keyed by receipt would accept a forged proof only on
   // replicas that had seen a valid one, and their states would diverge.
-  private final LinkedHashMap<CommitProof, Receipt> verifiedProofs = new LinkedHashMap<>();
+  private final Map<CommitProof, Receipt> verifiedProofs;
 
   public CertificateVerifier(ClusterConfig config, Keyring keyring) {
+    this(config, keyring, new LinkedHashMap<>());
+  }
+
+  private CertificateVerifier(
+      ClusterConfig config, Keyring keyring, Map<CommitProof, Receipt> verifiedProofs) {
     this.config = config;
     this.keyring = keyring;
+    this.verifiedProofs = verifiedProofs;
+  }
+
+  /** Returns a verifier that shares this one's cache, for the same cluster with other terminals. */
+  public CertificateVerifier withConfig(ClusterConfig newConfig) {
+    return new CertificateVerifier(newConfig, keyring, verifiedProofs);
   }
 
   public static Certificate createCertificate(IncludedResult included, CommitProof proof) {

@@ -95,6 +95,11 @@ public enum Setting {
     return name().toLowerCase(Locale.ROOT);
   }
 
+  /** Returns whether the replicated state depends on this setting. */
+  public boolean isReplicated() {
+    return compareTo(EXCLUSIVE_RESERVATIONS) <= 0;
+  }
+
   public long getDefaultValue() {
     return defaultValue;
   }

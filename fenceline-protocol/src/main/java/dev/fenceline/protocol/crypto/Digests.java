@@ -27,7 +27,8 @@ public final class Digests {
     ANSWER(8),
     ORDERED_READ(9),
     SNAPSHOT(10),
-    PROOF(11);
+    PROOF(11),
+    REPLICA_KEYS(12);
 
     private final byte tag;
 

@@ -4,6 +4,7 @@ import dev.fenceline.consensus.WriteAheadLog;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.Evidence;
@@ -134,6 +135,8 @@ public final class ReplicaProcess {
     try {
       if (failure instanceof StorageException) {
         LOGGER.error("stopping after a storage failure: {}", failure.getMessage());
+      } else if (failure instanceof ConfigException) {
+        LOGGER.error("stopping: {}", failure.getMessage());
       } else {
         LOGGER.error("stopping after an internal error", failure);
       }

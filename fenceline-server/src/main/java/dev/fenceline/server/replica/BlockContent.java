@@ -1,19 +1,25 @@
 package dev.fenceline.server.replica;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fenceline.consensus.Application;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.wire.BlockPayload;
-import dev.fenceline.protocol.wire.SignedBatch;
-import java.util.ArrayList;
+import dev.fenceline.protocol.wire.GroupConfig;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A block's verified batches, and the parts that they require. */
-record BlockContent(ByteString payload, List<ParsedBatch> batches, List<byte[]> parts)
+/** A block's verified batches, the parts that they require, and its configuration if it has one. */
+record BlockContent(
+    ByteString payload, List<ParsedBatch> batches, List<byte[]> parts, @Nullable GroupConfig config)
     implements Application.Content {
+  private static final Parser<BlockPayload> PARSER =
+      DiscardUnknownFieldsParser.wrap(BlockPayload.parser());
+
   @Override
   public ByteString getPayload() {
     return payload;
@@ -24,16 +30,19 @@ record BlockContent(ByteString payload, List<ParsedBatch> batches, List<byte[]> 
     return parts.stream().map(UnsafeByteOperations::unsafeWrap).toList();
   }
 
-  /** Throws {@link IllegalArgumentException} if the payload or one of its batches is malformed. */
-  static List<ParsedBatch> parseBatches(ClusterConfig config, int group, ByteString payload) {
-    List<ParsedBatch> batches = new ArrayList<>();
+  /** Throws {@link IllegalArgumentException} if the payload is malformed. */
+  static BlockPayload parsePayload(ByteString payload) {
     try {
-      for (SignedBatch signed : BlockPayload.parseFrom(payload).getBatchesList()) {
-        batches.add(ParsedBatch.parseBatch(config, group, signed));
-      }
+      return PARSER.parseFrom(payload);
     } catch (InvalidProtocolBufferException exception) {
       throw new IllegalArgumentException("malformed payload: " + exception.getMessage(), exception);
     }
-    return batches;
+  }
+
+  /** Throws {@link IllegalArgumentException} if a batch is malformed. */
+  static List<ParsedBatch> parseBatches(ClusterConfig config, int group, BlockPayload payload) {
+    return payload.getBatchesList().stream()
+        .map(signed -> ParsedBatch.parseBatch(config, group, signed))
+        .toList();
   }
 }

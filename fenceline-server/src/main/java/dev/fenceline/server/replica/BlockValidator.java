@@ -4,9 +4,13 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.consensus.Application;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.config.ConfigException;
+import dev.fenceline.protocol.config.GroupConfigs;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.Block;
+import dev.fenceline.protocol.wire.BlockPayload;
+import dev.fenceline.protocol.wire.GroupConfig;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +23,10 @@ final class BlockValidator {
   private final Environment environment;
   private final int group;
   private final RequestPool pool;
+  private final GroupConfig fileConfig;
 
-  BlockValidator(Environment environment, RequestPool pool) {
+  BlockValidator(Environment environment, RequestPool pool, GroupConfig fileConfig) {
+    this.fileConfig = fileConfig;
     this.environment = environment;
     this.group = environment.keyring().getPrincipal().group();
     this.pool = pool;
@@ -29,8 +35,15 @@ final class BlockValidator {
   Application.Validation validateBlock(
       Block block, @Nullable List<ByteString> attachments, boolean isTrusted) {
     try {
-      List<ParsedBatch> batches =
-          BlockContent.parseBatches(environment.config(), group, block.getPayload());
+      BlockPayload payload = BlockContent.parsePayload(block.getPayload());
+      GroupConfig config = payload.hasConfig() ? payload.getConfig() : null;
+      if (config != null && isTrusted) {
+        GroupConfigs.checkFixedEntries(fileConfig, config);
+      } else if (config != null && !config.equals(fileConfig)) {
+        return new Application.Validation.Invalid(
+            "the leader's cluster file differs from this replica's");
+      }
+      List<ParsedBatch> batches = BlockContent.parseBatches(environment.config(), group, payload);
       List<byte[]> parts =
           attachments == null
               ? findLocalParts(block, batches)
@@ -42,7 +55,11 @@ final class BlockValidator {
         checkSize(block, batches, parts);
         checkSignatures(batches);
       }
-      return new Application.Validation.Valid(new BlockContent(block.getPayload(), batches, parts));
+      return new Application.Validation.Valid(
+          new BlockContent(block.getPayload(), batches, parts, config));
+    } catch (ConfigException exception) {
+      // The block is certified, so the fault is in this replica's cluster file.
+      throw exception;
     } catch (IllegalArgumentException exception) {
       return new Application.Validation.Invalid(String.valueOf(exception.getMessage()));
     }

@@ -2,6 +2,7 @@ package dev.fenceline.server.replica;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.crypto.MerkleTree;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.CommitProof;
@@ -26,7 +27,7 @@ record CommittedBlock(
     List<ReplicaSignature> signatures) {
 
   /** The results that reply to one batch. */
-  record BatchRange(ByteString digest, int firstIndex, int count) {}
+  record BatchRange(ByteString digest, Principal sender, int firstIndex, int count) {}
 
   /** Returns null if the signed receipt is too many blocks ahead. */
   @Nullable CommitProof createProof() {

@@ -12,6 +12,7 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.server.storage.StateStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExecutionChain {
   /** What it takes to execute a block again. */
-  private record BlockSource(Block block, ByteString hash, List<byte[]> parts) {}
+  private record BlockSource(
+      Block block, ByteString hash, List<byte[]> parts, @Nullable GroupConfig config) {}
 
   private record TentativeBlock(
       BlockSource source,
@@ -99,13 +101,14 @@ final class ExecutionChain {
           "sequence=%d does not follow executedSequence=%d"
               .formatted(block.getSequence(), getExecutedSequence()));
     }
-    BlockSource source = new BlockSource(block, hash, content.parts());
+    BlockSource source = new BlockSource(block, hash, content.parts(), content.config());
     StateMachine.BlockOutput output = runEngine(source, content.batches());
     List<CommittedBlock.BatchRange> ranges = new ArrayList<>(content.batches().size());
     int resultIndex = 0;
     for (ParsedBatch batch : content.batches()) {
       ranges.add(
-          new CommittedBlock.BatchRange(batch.digest(), resultIndex, batch.requests().size()));
+          new CommittedBlock.BatchRange(
+              batch.digest(), batch.sender(), resultIndex, batch.requests().size()));
       resultIndex += batch.requests().size();
     }
     tentativeBlocks.add(new TentativeBlock(source, ranges, output));
@@ -206,7 +209,10 @@ final class ExecutionChain {
   }
 
   private StateMachine.BlockOutput executeAgain(BlockSource source) {
-    return runEngine(source, BlockContent.parseBatches(config, group, source.block().getPayload()));
+    return runEngine(
+        source,
+        BlockContent.parseBatches(
+            config, group, BlockContent.parsePayload(source.block().getPayload())));
   }
 
   private StateMachine.BlockOutput runEngine(BlockSource source, List<ParsedBatch> batches) {
@@ -218,7 +224,8 @@ final class ExecutionChain {
             block.getTimeMs(),
             source.hash(),
             batches,
-            source.parts()));
+            source.parts(),
+            source.config()));
   }
 
   private void storeCheckpoint(Checkpoint checkpoint, @Nullable CommitProof proof) {

@@ -13,8 +13,11 @@ import java.util.Map;
 final class PendingBatch {
   final ParsedBatch batch;
 
-  /** The principal whose queue holds it: its sender, or the follower that forwarded it. */
+  /** The principal that brought it: its sender, or the follower that forwarded it. */
   final Principal source;
+
+  /** The principals whose queues hold it now: {@link #source}, and followers that time it. */
+  final List<Principal> queuedSources = new ArrayList<>(1);
 
   final long arrivalNanos;
 

@@ -70,13 +70,18 @@ final class ReadBarrier {
 
   /** Adds an evaluated waiter that retains about {@code byteCount} bytes. */
   void addWaiter(Waiter waiter, int byteCount) {
-    waiter.byteCount = byteCount;
+    chargeWaiter(waiter, byteCount);
     waiter.arrivalNanos = scheduler.getMonotonicNanos();
-    waitingBytes.merge(waiter.connection.getPeer(), (long) byteCount, Long::sum);
     if (!tryAdvance(waiter)) {
       awaitingSettlement.add(waiter);
     }
     releaseCommitted();
+  }
+
+  /** Counts retained bytes against the capacity of the waiter's principal. */
+  void chargeWaiter(Waiter waiter, int byteCount) {
+    waiter.byteCount += byteCount;
+    waitingBytes.merge(waiter.connection.getPeer(), (long) byteCount, Long::sum);
   }
 
   void onBlockExecuted() {

@@ -3,20 +3,17 @@ package dev.fenceline.server.replica;
 import com.google.protobuf.ByteString;
 import dev.fenceline.consensus.Consensus;
 import dev.fenceline.engine.StateMachine;
-import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Frame;
-import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ReadReply;
 import dev.fenceline.protocol.wire.ReadRequest;
 
 /** Answers unordered reads after the read barrier. */
 final class ReadService {
   private static final int BYTES_PER_READ = 512;
-  private static final int BYTES_PER_RECORD = 128;
 
   private final Consensus consensus;
   private final ExecutionChain chain;
@@ -40,14 +37,8 @@ final class ReadService {
     }
     WaitingRead read = new WaitingRead(connection, request);
     read.evaluate(chain.getEngine());
-    Query query = request.getQuery();
-    int recordCount =
-        Math.clamp(
-            (long) query.getResource().getLeaseLimit() + query.getHistory().getLimit(),
-            0,
-            Limits.MAX_PAGE_SIZE);
-    readBarrier.addWaiter(
-        read, BYTES_PER_READ + request.getSerializedSize() + recordCount * BYTES_PER_RECORD);
+
+    readBarrier.addWaiter(read, BYTES_PER_READ + request.getSerializedSize());
   }
 
   private static void sendReply(
@@ -56,7 +47,7 @@ final class ReadService {
         Frame.newBuilder().setReadReply(reply.setRequestId(request.getRequestId())).build());
   }
 
-  private static final class WaitingRead extends ReadBarrier.Waiter {
+  private final class WaitingRead extends ReadBarrier.Waiter {
     private final ReadRequest request;
     private final ReadReply.Builder reply = ReadReply.newBuilder();
     private StateMachine.Barrier barrier = StateMachine.Barrier.CLEARED;
@@ -83,11 +74,24 @@ final class ReadService {
         return false;
       }
       if (!reply.hasRefusal()) {
-        ByteString answer = engine.answerQuery(request.getQuery()).toByteString();
-        reply.setAnswerDigest(Digests.computeDigest(Digests.Domain.ANSWER, answer));
-        reply.setAnswer(request.getDigestOnly() ? ByteString.EMPTY : answer);
+        captureAnswer(engine);
       }
       return true;
+    }
+
+    /** One block can clear the barriers of all waiting reads, so capacity is checked again. */
+    private void captureAnswer(StateMachine engine) {
+      try {
+        readBarrier.checkCapacity(connection.getPeer());
+      } catch (RefusalException exception) {
+        reply.setRefusal(exception.getRefusal());
+        return;
+      }
+      ByteString answer =
+          engine.answerQuery(connection.getPeer(), request.getQuery()).toByteString();
+      reply.setAnswerDigest(Digests.computeDigest(Digests.Domain.ANSWER, answer));
+      reply.setAnswer(request.getDigestOnly() ? ByteString.EMPTY : answer);
+      readBarrier.chargeWaiter(this, reply.getAnswer().size());
     }
 
     @Override

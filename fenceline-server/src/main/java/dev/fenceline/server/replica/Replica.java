@@ -10,6 +10,7 @@ import dev.fenceline.engine.provisional.ProvisionalStore;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.config.GroupConfigs;
 import dev.fenceline.protocol.evidence.EvidenceVerifier;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.evidence.ForkDetector;
@@ -21,6 +22,7 @@ import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.EpochNotice;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.ReplicaState;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.StatusRequest;
@@ -54,6 +56,7 @@ public final class Replica implements Endpoint {
   private final ProvisionalStore provisional;
   private final SnapshotTransfer snapshots;
   private final ExecutionChain chain;
+  private final GroupConfig fileConfig;
   private final RequestPool pool;
   private final BlockValidator validator;
   private final Consensus consensus;
@@ -65,6 +68,8 @@ public final class Replica implements Endpoint {
   private final Resolver resolver;
   private final Set<Connection> clients = new LinkedHashSet<>();
   private long epoch;
+  private @Nullable GroupConfig comparedConfig;
+  private boolean isComparedConfigEqual;
 
   public Replica(
       Environment environment, WriteAheadLog log, StateStore store, ReplicaObserver observer) {
@@ -82,7 +87,8 @@ public final class Replica implements Endpoint {
     snapshots = new SnapshotTransfer(environment, store, _ -> loadSnapshot());
     chain = new ExecutionChain(environment, verifier, store, snapshots::onCheckpointStored);
     pool = new RequestPool(self.group(), provisional);
-    validator = new BlockValidator(environment, pool);
+    fileConfig = GroupConfigs.createConfig(environment.config(), self.group());
+    validator = new BlockValidator(environment, pool, fileConfig);
     consensus = new ConsensusNode(environment, log, new ConsensusListener());
     readBarrier = new ReadBarrier(environment, chain);
     submitService = new SubmitService(environment, consensus, pool, chain, store);
@@ -236,10 +242,29 @@ public final class Replica implements Endpoint {
     readBarrier.onTick(now);
     speculationService.sendReplies();
     submitService.dispatchBatches();
+    if (consensus.isLeader() && isConfigChangePending()) {
+      consensus.onRequestsPending();
+    }
     streamService.servePolls();
     resolver.onTick(now);
     consensus.releaseBlocksThrough(
         Math.min(store.getDurableSequence(), snapshots.getOldestRetainedSequence()));
+  }
+
+  /** Compares the contents only when the state has another instance. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isFileConfigApplied() {
+    GroupConfig applied = chain.getEngine().getGroupConfig();
+    if (applied != comparedConfig) {
+      comparedConfig = applied;
+      isComparedConfigEqual = fileConfig.equals(applied);
+    }
+    return isComparedConfigEqual;
+  }
+
+  /** A change needs a block even on an idle group. The first configuration waits for a request. */
+  private boolean isConfigChangePending() {
+    return chain.getEngine().getGroupConfig() != null && !isFileConfigApplied();
   }
 
   private void synchronizeEpoch() {
@@ -273,13 +298,13 @@ public final class Replica implements Endpoint {
   private final class ConsensusListener implements Application {
     @Override
     public boolean hasPendingRequests() {
-      return pool.hasQueuedBatches();
+      return pool.hasQueuedBatches() || isConfigChangePending();
     }
 
     @Override
     public Content createContent(long blockEpoch) {
       synchronizeEpoch();
-      return pool.takeContent();
+      return pool.takeContent(isFileConfigApplied() ? null : fileConfig);
     }
 
     @Override

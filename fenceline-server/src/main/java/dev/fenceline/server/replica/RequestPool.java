@@ -8,12 +8,14 @@ import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.wire.BlockPayload;
 import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.GroupConfig;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,10 @@ final class RequestPool {
     final LinkedHashSet<PendingBatch> batches = new LinkedHashSet<>();
     long byteCount;
     int requestCount;
+
+    boolean isFull() {
+      return byteCount > MAX_QUEUE_BYTES || batches.size() >= MAX_QUEUE_BATCHES;
+    }
   }
 
   private final int group;
@@ -75,9 +81,7 @@ final class RequestPool {
             && queue.requestCount >= MIN_REFUSED_QUEUE_REQUESTS
             && pending.arrivalNanos - queue.batches.getFirst().arrivalNanos > MAX_QUEUE_DELAY_NANOS
             && pending.hasNewWork();
-    if (isDelayed
-        || queue.byteCount > MAX_QUEUE_BYTES
-        || queue.batches.size() >= MAX_QUEUE_BATCHES) {
+    if (isDelayed || queue.isFull()) {
       throw new RefusalException(
           ErrorCode.RESOURCE_EXHAUSTED,
           pending.source + " has " + queue.requestCount + " requests queued in group=" + group);
@@ -119,7 +123,26 @@ final class RequestPool {
   /** Queues a batch whose signature is verified and whose parts are attached. */
   void addBatch(PendingBatch pending) {
     batchesByDigest.put(pending.batch.digest(), pending);
-    SourceQueue queue = queues.computeIfAbsent(pending.source, _ -> new SourceQueue());
+    pending.queuedSources.clear();
+    enqueueBatch(pending, pending.source);
+  }
+
+  /**
+   * Puts a queued batch in the queue of a follower that has forwarded it, too. Otherwise a source
+   * could have followers time the last batch of its long queue, and so depose the leader.
+   */
+  void addSource(PendingBatch pending, Principal follower) {
+    SourceQueue queue = queues.get(follower);
+    if (!pending.queuedSources.isEmpty()
+        && !pending.queuedSources.contains(follower)
+        && (queue == null || !queue.isFull())) {
+      enqueueBatch(pending, follower);
+    }
+  }
+
+  private void enqueueBatch(PendingBatch pending, Principal source) {
+    pending.queuedSources.add(source);
+    SourceQueue queue = queues.computeIfAbsent(source, _ -> new SourceQueue());
     queue.batches.add(pending);
     queue.byteCount += pending.byteCount;
     queue.requestCount += pending.batch.requests().size();
@@ -166,11 +189,14 @@ final class RequestPool {
   }
 
   /** Takes the batches of the next block. They stay findable until they commit. */
-  BlockContent takeContent() {
+  BlockContent takeContent(@Nullable GroupConfig config) {
     BlockPayload.Builder payload = BlockPayload.newBuilder();
+    if (config != null) {
+      payload.setConfig(config);
+    }
     List<ParsedBatch> batches = new ArrayList<>();
     List<byte[]> parts = new ArrayList<>();
-    int byteCount = 0;
+    int byteCount = config == null ? 0 : BATCH_OVERHEAD_BYTES + config.getSerializedSize();
     int requestCount = 0;
     while (!queues.isEmpty()) {
       SourceQueue queue = queues.firstEntry().getValue();
@@ -181,13 +207,13 @@ final class RequestPool {
           || requestCount > BlockValidator.MAX_REQUESTS_PER_BLOCK) {
         break;
       }
-      queues.putLast(pending.source, queue);
+      queues.putLast(queues.firstEntry().getKey(), queue);
       dequeueBatch(pending);
       payload.addBatches(pending.batch.signed());
       batches.add(pending.batch);
       parts.addAll(pending.parts);
     }
-    return new BlockContent(payload.build().toByteString(), batches, parts);
+    return new BlockContent(payload.build().toByteString(), batches, parts, config);
   }
 
   /** Lists up to {@code depth} of each source's oldest queued batches, the first of each first. */
@@ -206,13 +232,15 @@ final class RequestPool {
   }
 
   private void dequeueBatch(PendingBatch pending) {
-    SourceQueue queue = queues.get(pending.source);
-    if (queue != null && queue.batches.remove(pending)) {
+    for (Principal source : pending.queuedSources) {
+      SourceQueue queue = Objects.requireNonNull(queues.get(source));
+      queue.batches.remove(pending);
       queue.byteCount -= pending.byteCount;
       queue.requestCount -= pending.batch.requests().size();
       if (queue.batches.isEmpty()) {
-        queues.remove(pending.source);
+        queues.remove(source);
       }
     }
+    pending.queuedSources.clear();
   }
 }

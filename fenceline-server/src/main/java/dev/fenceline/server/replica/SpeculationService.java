@@ -19,6 +19,7 @@ import dev.fenceline.protocol.wire.LaunchAnswer;
 import dev.fenceline.protocol.wire.LaunchBatch;
 import dev.fenceline.protocol.wire.LaunchReply;
 import dev.fenceline.protocol.wire.PartHint;
+import dev.fenceline.protocol.wire.Refusal;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -26,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs launched parts early and acknowledges them after the read barrier. The answers to one batch
@@ -82,11 +84,23 @@ final class SpeculationService {
           .getWithdrawnBranchIdsList()
           .forEach(branchId -> provisional.withdrawBranch(coordinator.index(), branchId));
     }
+    // An answer takes far more memory than an empty launch, so excess launches get none.
+    List<Launch> launches =
+        batch
+            .getLaunchesList()
+            .subList(0, Math.min(batch.getLaunchesCount(), Limits.MAX_LAUNCHES_PER_BATCH));
     ReplyBuffer buffer =
-        new ReplyBuffer(
-            connection, environment.scheduler().getMonotonicNanos(), batch.getLaunchesCount());
-    for (Launch launch : batch.getLaunchesList()) {
+        new ReplyBuffer(connection, environment.scheduler().getMonotonicNanos(), launches.size());
+    for (Launch launch : launches) {
       try {
+        if (launches.size() < batch.getLaunchesCount()) {
+          throw new RefusalException(
+              ErrorCode.INVALID_ARGUMENT,
+              "launch count="
+                  + batch.getLaunchesCount()
+                  + " exceeds "
+                  + Limits.MAX_LAUNCHES_PER_BATCH);
+        }
         runLaunch(coordinator, launch, buffer);
       } catch (RefusalException exception) {
         refusalCount++;
@@ -200,6 +214,9 @@ final class SpeculationService {
 
     private boolean areHintsSent;
 
+    /** Set if a grant was revoked while the launch waited. */
+    private @Nullable Refusal refusal;
+
     WaitingLaunch(long launchId, List<byte[]> parts, ReplyBuffer buffer) {
       super(buffer.connection);
       this.launchId = launchId;
@@ -222,13 +239,15 @@ final class SpeculationService {
       try {
         runParts(engine);
       } catch (RefusalException exception) {
-        throw new IllegalStateException(
-            "launchId=" + launchId + " was valid before the rollback", exception);
+        refusal = exception.getRefusal();
       }
     }
 
     @Override
     boolean tryCapture(StateMachine engine) {
+      if (refusal != null) {
+        return true;
+      }
       while (clearedCount < speculations.length
           && speculations[clearedCount].barrier().isCleared()) {
         clearedCount++;
@@ -248,7 +267,7 @@ final class SpeculationService {
       try {
         speculations[index] = engine.speculate(connection.getPeer(), parts.get(index));
       } catch (RefusalException exception) {
-        throw new IllegalStateException("launchId=" + launchId + " was valid at first", exception);
+        refusal = exception.getRefusal();
       }
     }
 
@@ -270,6 +289,9 @@ final class SpeculationService {
     }
 
     private LaunchAnswer createAnswer(boolean isBarrierPending) {
+      if (refusal != null) {
+        return LaunchAnswer.newBuilder().setLaunchId(launchId).setRefusal(refusal).build();
+      }
       LaunchAnswer.Builder answer =
           LaunchAnswer.newBuilder().setLaunchId(launchId).setIsBarrierPending(isBarrierPending);
       for (int index = 0; index < speculations.length; index++) {

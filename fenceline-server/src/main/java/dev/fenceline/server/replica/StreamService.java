@@ -81,7 +81,9 @@ final class StreamService {
             switch (reader.role()) {
               case REPLICA -> reader.group() == group;
               case OPERATOR -> true;
-              case CONSUMER -> config.getMember(reader).consumedGroups().contains(group);
+              case CONSUMER ->
+                  config.members().containsKey(reader)
+                      && config.getMember(reader).consumedGroups().contains(group);
               case COORDINATOR -> config.isGrantedGroup(reader, group);
             });
   }

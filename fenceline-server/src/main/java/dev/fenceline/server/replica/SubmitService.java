@@ -62,7 +62,8 @@ final class SubmitService {
       // A follower that has passed the batch's block has forgotten it, and times a new copy.
       if (isForwarded
           ? committed.block().sequence() >= submit.getForwardedAtSequence()
-          : sendReply(connection, committed.block(), committed.range())) {
+          : committed.range().sender().equals(connection.getPeer())
+              && sendReply(connection, committed.block(), committed.range())) {
         return;
       }
     }
@@ -70,6 +71,8 @@ final class SubmitService {
       PendingBatch pending = pool.findBatch(digest);
       if (pending == null) {
         pending = admitBatch(connection.getPeer(), submit, isForwarded);
+      } else if (isForwarded && consensus.isLeader()) {
+        pool.addSource(pending, connection.getPeer());
       }
       if (!isForwarded
           && pending.batch.sender().equals(connection.getPeer())

@@ -2,6 +2,7 @@ package dev.fenceline.testkit.bench;
 
 import dev.fenceline.client.BranchId;
 import dev.fenceline.client.ledger.LedgerClient;
+import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.testkit.workload.PlannedDecision;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -11,12 +12,15 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Remembers each commit in about 30 bytes, and after the run joins them with the external service's
  * record. A decision is delivered once the service has applied its effects of every group.
  */
 final class DeliveryLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DeliveryLog.class);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final int NEVER_DELIVERED = Integer.MAX_VALUE;
@@ -25,11 +29,14 @@ final class DeliveryLog {
   private final LongArrayList launchNanos = new LongArrayList();
   private final LongArrayList choiceNanos = new LongArrayList();
   private final IntArrayList coordinators = new IntArrayList();
-  private final BitSet duplicateIndexes = new BitSet();
+  private final BitSet skippedIndexes = new BitSet();
   private final IntArrayList missingGroupCounts = new IntArrayList();
 
   /** For each group, the commits whose delivery in it has not been seen. */
   private final Map<Integer, BitSet> undelivered = new TreeMap<>();
+
+  /** For each group, the time of the earliest delivery that was read from the record. */
+  private final Map<Integer, Long> firstDeliveryMicros = new TreeMap<>();
 
   synchronized void addCommit(PlannedDecision plan, BranchId winner, List<Integer> groups) {
     if (plan.category() != PlannedDecision.Category.DISRUPTIVE && !groups.isEmpty()) {
@@ -54,8 +61,9 @@ final class DeliveryLog {
       return;
     }
     long[] deliveredMicros = readDeliveryTimes(ledger, run.clock());
+    skipPrunedDeliveries(ledger, run.clock());
     for (int index = 0; index < deliveredMicros.length; index++) {
-      if (duplicateIndexes.get(index)) {
+      if (skippedIndexes.get(index)) {
         continue;
       }
       long choiceMicros = run.clock().convertToUnixMicros(choiceNanos.getLong(index));
@@ -86,6 +94,7 @@ final class DeliveryLog {
         BitSet pending = group.getValue();
         LedgerClient.DeliveryVisitor visitor =
             (prefix, micros) -> {
+              firstDeliveryMicros.merge(group.getKey(), micros, Math::min);
               int index = indexes.get(prefix);
               if (index >= 0) {
                 deliveredMicros[index] = Math.max(deliveredMicros[index], micros);
@@ -103,10 +112,33 @@ final class DeliveryLog {
     }
   }
 
+  /** A commit that precedes what is left of a pruned record has an unknown delivery time. */
+  private void skipPrunedDeliveries(LedgerClient ledger, RunContext.Clock clock) {
+    int duplicateCount = skippedIndexes.cardinality();
+    LedgerRecordQuery query =
+        LedgerRecordQuery.newBuilder().setFromSequence(Long.MAX_VALUE).build();
+    undelivered.forEach(
+        (group, pending) -> {
+          Long firstMicros = firstDeliveryMicros.get(group);
+          if (firstMicros != null
+              && ledger.readRecordPage(group, query).join().getFirstRetainedSequence() > 1) {
+            pending.stream()
+                .filter(
+                    index -> clock.convertToUnixMicros(choiceNanos.getLong(index)) < firstMicros)
+                .forEach(skippedIndexes::set);
+          }
+        });
+    if (skippedIndexes.cardinality() > duplicateCount) {
+      LOGGER.warn(
+          "delivery_latency_ms omits {} commits that precede the external service's retained record; raise `ledger --record-retention-seconds` to measure them",
+          skippedIndexes.cardinality() - duplicateCount);
+    }
+  }
+
   private void markDuplicate(int index) {
     if (missingGroupCounts.getInt(index) != NEVER_DELIVERED) {
       undelivered.values().forEach(pending -> pending.clear(index));
-      duplicateIndexes.set(index);
+      skippedIndexes.set(index);
     }
   }
 

@@ -33,7 +33,7 @@ public final class SimulatedCluster {
   private static final int MAX_EVENTS_PER_INSTANT = 1_000_000;
 
   private final ClusterPlan plan;
-  private final ClusterConfig config;
+  private ClusterConfig config;
   private final SplittableRandom random;
   private final EventQueue queue = new EventQueue();
   private final Trace trace;
@@ -80,6 +80,11 @@ public final class SimulatedCluster {
 
   public ClusterConfig getConfig() {
     return config;
+  }
+
+  /** Replaces the cluster file for the processes that start from now on. */
+  public void setConfig(ClusterConfig newConfig) {
+    config = newConfig;
   }
 
   public EventQueue getQueue() {

@@ -1,0 +1,63 @@
+package dev.fenceline.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.wire.Attempt;
+import dev.fenceline.protocol.wire.CandidateStatus;
+import dev.fenceline.protocol.wire.ReleaseReason;
+import dev.fenceline.protocol.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TombstoneLimitTest {
+  private final TestCluster cluster = new TestCluster();
+
+  @Test
+  void storesNoTombstonePastTheLimitAndStillReleasesALateAttempt() {
+    assertThat(reserveAfterAbort(createAttempt()).getReleaseReason())
+        .isEqualTo(ReleaseReason.CANCELLED);
+    Principal sender = Principal.ofCoordinator(0);
+    for (int blockIndex = 0; blockIndex < 8; blockIndex++) {
+      List<Request> aborts = new ArrayList<>();
+      for (int index = 0; index < 1 << 14; index++) {
+        aborts.add(TestCluster.createAbort(cluster.createDecision()));
+      }
+      executeRequests(
+          1,
+          sender,
+          executeRequests(0, sender, aborts).stream().map(TestCluster::createFinalize).toList());
+    }
+    Attempt attempt = createAttempt();
+    assertThat(reserveAfterAbort(attempt).listStatuses()).containsExactly(CandidateStatus.RESERVED);
+    cluster.finalizeVerdict(1, cluster.resolveAttempt(Principal.ofReplica(1, 0), attempt));
+    assertThat(cluster.getGroup(1).engine.getReservationCount()).isZero();
+  }
+
+  private Attempt createAttempt() {
+    return cluster.createAttempt(TestCluster.postLine("T01/z1/account", 1));
+  }
+
+  private TestGroup.Reply reserveAfterAbort(Attempt attempt) {
+    cluster.finalizeVerdict(1, cluster.abortDecision(attempt.getDecision()));
+    return cluster.reserveAttempt(1, attempt);
+  }
+
+  private List<TestGroup.Reply> executeRequests(
+      int groupIndex, Principal sender, List<Request> requests) {
+    TestGroup group = cluster.getGroup(groupIndex);
+    List<ParsedBatch> batches = new ArrayList<>();
+    for (int start = 0; start < requests.size(); start += Limits.MAX_REQUESTS_PER_BATCH) {
+      batches.add(
+          group.createBatch(
+              sender,
+              requests
+                  .subList(start, start + Limits.MAX_REQUESTS_PER_BATCH)
+                  .toArray(Request[]::new)));
+    }
+    return group.executeBlock(batches);
+  }
+}
