@@ -1,0 +1,74 @@
+# An independent check of the promises
+
+## Problem
+
+`fenceline check` and the simulator share their authors, their model and their Java classes with the product, so one misreading of
+a promise could pass both. `tools/promise-check` was written from P1 to P6 and the user docs, without reading any Java source.
+[The fault model](../docs/fault-model.md#the-black-box-check) has its commands.
+
+## What the docs promise, and the check of each
+
+| promise | check |
+| --- | --- |
+| A decision's first outcome is final, on any gateway and after any retry | `single_outcome` |
+| A winner applies once to each of its resources, in all its groups | `atomicity` |
+| The first feasible branch wins; only a request aborts, never a timeout | `choice`: each branch above the winner fails on a version that could have been current |
+| Each outcome has a certificate for that decision and those effects | `certificates`; the checker computes branch ids itself |
+| A certified outcome survives any crash | `durability`, with a final lookup of every decision after a kill of all 7 |
+| Reads show only committed effects | `only_winners_visible`, `read_values` |
+| The external service and the effect stream get each effect once, in order, never early | `deliveries`, `effect_streams` |
+| Histories are in timestamp order; no overlapping lease, overdraft or wrong `expect_version` | `commit_order`, `feasibility` |
+| Reads, launches and a client's next commit follow earlier certificates | `read_freshness`, `real_time_order` |
+| No decision without a quorum; only documented statuses; progress and rejoining after faults | `no_quorum`, `statuses`, `progress` |
+| No alarm with 2 faulty members; an alarm and verifiable evidence with 3 | `no_alarm`, and the fork scenario |
+
+## Choices
+
+- **Partitions.** A TCP proxy needs a different cluster file for each member. Instead each process has its own Unix group id, and nftables
+  marks a connection with its dialer's. Dropping every packet in one direction would also stop the other, through the lost acknowledgements,
+  so only packets above 80 bytes are dropped. A partition within a group that drops nothing fails the run.
+- **No search for a linearization.** Versions give each resource's order, so each check is a comparison with real-time bounds.
+- **Short timeouts.** 2 of 5 commit calls have a timeout of 10 or 100 ms, so that `UNKNOWN` and its retries are common between faults too.
+
+## Results
+
+Each run had 7 cores of a shared machine, and includes the fork scenario. Calls are those during the load. The faults are 13 for each group;
+a liar start draws 3 behaviors. Seeds 1 and 2 predate `effect_streams`.
+
+| seed | commit | calls | `UNKNOWN` | decisions | committed | in 2 groups | faults | liar starts | result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | af1aff2 | 23,068 | 2,790 | 6,840 | 3,816 | 1,132 | 28 | 11 | passed |
+| 2 | af1aff2 | 21,009 | 2,545 | 6,277 | 3,495 | 1,050 | 28 | 11 | passed |
+| 3 | 682d5f6 | 21,423 | 2,722 | 6,407 | 3,578 | 1,017 | 28 | 11 | passed |
+| 4 | 682d5f6 | 20,938 | 2,660 | 6,039 | 3,313 | 970 | 28 | 12 | passed |
+| 5 | 36cb2c1 | 17,247 | 2,465 | 5,362 | 2,918 | 816 | 28 | 11 | passed |
+| 6 | 36cb2c1 | 18,713 | 2,488 | 5,649 | 3,246 | 1,010 | 28 | 11 | passed |
+| 7 | 8e1983b | 21,082 | 2,734 | 6,267 | 3,547 | 1,037 | 28 | 12 | passed |
+| 8 | 8e1983b | 21,626 | 2,514 | 6,494 | 3,690 | 1,119 | 28 | 12 | passed |
+| 10 | 4ec686d | 20,055 | 2,831 | 5,857 | 3,169 | 943 | 28 | 11 | passed |
+| all | | 185,161 | 23,749 | 55,192 | 30,772 | 9,094 | 252 | 102 | |
+
+Besides the altered records of the self-test, 4 of the planted bugs ran on real processes, each for 15 s of load with no fault.
+
+| planted bug | failed checks, with their violation counts |
+| --- | --- |
+| `no-escrow` | `choice` 58, `read_values` 63, `feasibility` 3, `no_alarm` 1 |
+| `no-read-barrier` | `read_freshness` 31 |
+| `no-skeen-wait` | `commit_order` 23, `deliveries` 1, `effect_streams` 1, `no_alarm` 1 |
+| `blocked-is-infeasible` | `choice` 6 |
+
+## Findings and mistakes
+
+- After one group's 7 clocks jumped 2 days forward for a few seconds, commit timestamps stayed 2 days ahead in both groups. The order
+  holds, so no promise is broken, but the docs did not say that a commit timestamp is not the time of day.
+- The docs did not say that `expect_version` leaves the version unchanged, or that a delivery can have no effects. The second crashed the
+  checker, so the first run of seed 1 has no verdict.
+- The first fork run reported that altered evidence was accepted. The checker was wrong: its alteration replaced a string that the file
+  does not contain. It now alters `double_signers` and `bytes`, and both are rejected.
+
+## Limits
+
+SIGKILL keeps the page cache, so these runs do not test syncing; that takes a power loss, with `load` and `check`. "Never early" means not
+before a commit request for the winner was sent, since a client cannot see the moment of the commit. Agreement among replicas rests on the
+certificates and on `fenceline audit`. The fork scenario checks the external service's alarm, not the gateway's. The load is about
+50 decisions a second, so each run has small states and no pruning.
