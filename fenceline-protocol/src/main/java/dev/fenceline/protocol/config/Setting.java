@@ -21,6 +21,7 @@ public enum Setting {
 
   // Speculation and admission.
   ENGINE_CACHE_BYTES(192 << 20, 0, 1L << 40),
+  LAUNCH_RATE_FLOOR(1_500, 1, 10_000_000),
   PROVISIONAL_TTL_MS(15_000, 100, 3_600_000),
   PROVISIONAL_QUOTA_BYTES(64 << 20, 64 << 10, 1L << 40),
   PROVISIONAL_TOTAL_BYTES(384 << 20, 64 << 10, 1L << 40),

@@ -240,7 +240,7 @@ public final class Replica implements Endpoint {
     long now = environment.scheduler().getMonotonicNanos();
     provisional.reclaim(now);
     readBarrier.onTick(now);
-    speculationService.sendReplies();
+    speculationService.onTick(now);
     submitService.dispatchBatches();
     if (consensus.isLeader() && isConfigChangePending()) {
       consensus.onRequestsPending();

@@ -7,6 +7,7 @@ import dev.fenceline.engine.provisional.ProvisionalStore;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
@@ -58,6 +59,7 @@ final class SpeculationService {
   private final ExecutionChain chain;
   private final ReadBarrier readBarrier;
   private final ProvisionalStore provisional;
+  private final LaunchThrottle throttle;
 
   /** Buffers with unsent answers. */
   private final Set<ReplyBuffer> filledBuffers = new LinkedHashSet<>();
@@ -75,6 +77,15 @@ final class SpeculationService {
     this.chain = chain;
     this.readBarrier = readBarrier;
     this.provisional = provisional;
+    this.throttle =
+        new LaunchThrottle(
+            (int) environment.config().getSetting(Setting.LAUNCH_RATE_FLOOR),
+            environment.scheduler().getMonotonicNanos());
+  }
+
+  void onTick(long nowNanos) {
+    throttle.onTick(nowNanos);
+    sendReplies();
   }
 
   void onLaunchBatch(Connection connection, LaunchBatch batch) {
@@ -170,6 +181,7 @@ final class SpeculationService {
           "part count=%d exceeds %d".formatted(launch.getPartsCount(), Limits.MAX_BRANCHES));
     }
     readBarrier.checkCapacity(coordinator);
+    throttle.admitLaunch(coordinator.index());
     List<ByteString> branchIds = new ArrayList<>(launch.getPartsCount());
     List<byte[]> parts = new ArrayList<>(launch.getPartsCount());
     int byteCount = BYTES_PER_LAUNCH;
