@@ -108,6 +108,10 @@ public final class SimulatedCluster {
     return signatures.createKeyring(principal);
   }
 
+  SignatureRegistry getSignatures() {
+    return signatures;
+  }
+
   SplittableRandom splitRandom() {
     return random.split();
   }
