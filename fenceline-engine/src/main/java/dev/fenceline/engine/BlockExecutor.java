@@ -36,8 +36,8 @@ final class BlockExecutor {
   BlockExecutor(GroupState state, Queries queries) {
     this.state = state;
     this.queries = queries;
+    this.home = new HomeRequests(state);
     this.participant = new ParticipantRequests(state);
-    this.home = new HomeRequests(state, participant);
   }
 
   List<ByteString> executeRequests(StateMachine.BlockInput block) {
@@ -89,16 +89,10 @@ final class BlockExecutor {
       case COMMIT ->
           home.commitAttempt(sender, request.getCommit(), Objects.requireNonNull(attempt), parts);
       case RESERVE ->
-          Objects.requireNonNull(attempt).attempt().getIsParallel()
-                  && attempt.homeGroup() == state.group
-              ? home.reserveAttempt(sender, request.getReserve(), attempt, parts)
-              : participant.reserveAttempt(sender, request.getReserve(), attempt, parts);
+          participant.reserveAttempt(
+              sender, request.getReserve(), Objects.requireNonNull(attempt), parts);
 
-      case RESOLVE ->
-          Objects.requireNonNull(attempt).attempt().getIsParallel()
-                  && attempt.homeGroup() != state.group
-              ? participant.resolveVote(sender, attempt)
-              : home.resolveAttempt(sender, attempt, request.getResolve().getVotesList());
+      case RESOLVE -> home.resolveAttempt(sender, Objects.requireNonNull(attempt));
       case ABORT -> home.abortDecision(sender, request.getAbort().getDecision());
       case READ -> ByteString.EMPTY;
 

@@ -1,14 +1,10 @@
 package dev.fenceline.engine;
 
 import com.google.protobuf.ByteString;
-import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;
-import dev.fenceline.protocol.batch.VoteTally;
-import dev.fenceline.protocol.certificate.InvalidCertificateException;
-import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitRequest;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
@@ -18,11 +14,7 @@ import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Release;
 import dev.fenceline.protocol.wire.ReleaseReason;
-import dev.fenceline.protocol.wire.ReserveRequest;
-import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
-import dev.fenceline.protocol.wire.Vote;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -31,97 +23,10 @@ final class HomeRequests {
   private static final Release OUT_OF_RETENTION =
       Results.createRelease(ReleaseReason.OUT_OF_RETENTION, "");
 
-  private static final Release LOCKED =
-      Results.createRelease(ReleaseReason.CANCELLED, "another attempt has locked the decision");
-
   private final GroupState state;
-  private final ParticipantRequests participant;
 
-  HomeRequests(GroupState state, ParticipantRequests participant) {
+  HomeRequests(GroupState state) {
     this.state = state;
-    this.participant = participant;
-  }
-
-  /**
-   * Votes on a parallel attempt, or releases it. The reservation of a vote locks the decision:
-   * until the other votes settle that attempt, no other attempt and no abort can decide it.
-   */
-  ByteString reserveAttempt(
-      Principal sender, ReserveRequest request, ParsedAttempt attempt, byte[][] parts)
-      throws RefusalException {
-    state.authorizer.checkAttemptSender(sender, attempt.attempt());
-    DecisionKey decision = attempt.attempt().getDecision();
-    RowKey decisionId = DecisionIndex.createDecisionId(decision);
-    Verdict.Builder verdict = Verdict.newBuilder().setDecision(decision).setAttemptId(attempt.id());
-    if (findVerdict(attempt, decisionId, verdict)) {
-      return Results.encodeVerdict(verdict);
-    }
-    ReservedAttempt lock = state.reservations.findAttempt(decisionId, attempt.id());
-    if (lock != null) {
-      return lock.vote();
-    }
-    state.retention.checkDate(decision.getDate());
-    GroupFence fence = Objects.requireNonNull(attempt.findFence(state.group));
-    if (isExpired(fence)) {
-      return Results.encodeVerdict(verdict.setRelease(Results.EXPIRED));
-    }
-    Release release = LOCKED;
-    if (state.reservations.findDecision(decisionId) == null) {
-      try {
-        state.checkExpiryCap(fence);
-        checkCompensatedDecision(decision);
-        ByteString vote = participant.decideVote(request, attempt, decisionId, fence, parts);
-        if (state.reservations.findDecision(decisionId) != null) {
-          for (GroupFence other : attempt.attempt().getFencesList()) {
-            if (other.getGroup() != state.group) {
-              state.retention.recordCommit(other.getGroup(), decision.getDate());
-            }
-          }
-          return vote;
-        }
-        release = parseVote(vote).getDeclined();
-      } catch (RefusalException exception) {
-        release = Results.createInvalidRelease(exception);
-      }
-    }
-    state.decisions.recordRelease(attempt, decisionId, release);
-    return Results.encodeVerdict(verdict.setRelease(release));
-  }
-
-  /** Returns the verdict that the votes determine, and records it; null if a vote is missing. */
-  private Verdict.@Nullable Builder settleLock(ReservedAttempt lock, List<Certificate> votes)
-      throws RefusalException {
-    VoteTally tally = new VoteTally(lock.attempt());
-    tally.addVote(state.group, parseVote(lock.vote()));
-    try {
-      for (Certificate vote : votes) {
-        tally.addCertificate(state.authorizer.verifyCertificate("a vote", vote));
-      }
-    } catch (InvalidCertificateException exception) {
-      throw new RefusalException(
-          ErrorCode.INVALID_ARGUMENT, "a vote is invalid: " + exception.getMessage());
-    }
-    Verdict.Builder verdict = tally.computeVerdict();
-    if (verdict == null) {
-      return null;
-    }
-    if (verdict.hasOutcome()) {
-      verdict.getOutcomeBuilder().setEpoch(state.epoch).setSequence(state.sequence);
-      participant.settleDecision(lock.decisionId(), verdict.getOutcome());
-      recordOutcome(lock.decisionId(), verdict.getOutcome());
-      state.committedDecisionCount +=
-          verdict.getOutcome().getKind() == OutcomeKind.COMMITTED ? 1 : 0;
-    } else {
-      participant.releaseAttempt(lock.decisionId(), verdict.build());
-      if (!state.retention.isPruned(verdict.getDecision().getDate())) {
-        state.decisions.recordRelease(lock.attempt(), lock.decisionId(), verdict.getRelease());
-      }
-    }
-    return verdict;
-  }
-
-  private static Vote parseVote(ByteString result) {
-    return KeySpace.parseRow(Result.parser(), result.toByteArray()).getVote();
   }
 
   /** {@code parts} has this group's part of each candidate, if the attempt passes the fence. */
@@ -130,9 +35,6 @@ final class HomeRequests {
       throws RefusalException {
     state.authorizer.checkHomeGroup(attempt.homeGroup());
     state.authorizer.checkAttemptSender(sender, attempt.attempt());
-    if (attempt.attempt().getIsParallel()) {
-      throw new RefusalException(ErrorCode.INVALID_ARGUMENT, "is_parallel=true requires Reserve");
-    }
     DecisionKey decision = attempt.attempt().getDecision();
     RowKey decisionId = DecisionIndex.createDecisionId(decision);
     Verdict.Builder verdict = Verdict.newBuilder().setDecision(decision).setAttemptId(attempt.id());
@@ -144,9 +46,7 @@ final class HomeRequests {
     if (isExpired(fence)) {
       return Results.encodeVerdict(verdict.setRelease(Results.EXPIRED));
     }
-    if (state.reservations.findDecision(decisionId) != null) {
-      verdict.setRelease(LOCKED);
-    } else if (fence.getEpoch() != state.epoch) {
+    if (fence.getEpoch() != state.epoch) {
       state.staleEpochCount++;
       verdict.setRelease(Results.createStaleEpochRelease(fence, state.epoch));
     } else {
@@ -166,8 +66,7 @@ final class HomeRequests {
     return Results.encodeVerdict(verdict);
   }
 
-  ByteString resolveAttempt(Principal sender, ParsedAttempt attempt, List<Certificate> votes)
-      throws RefusalException {
+  ByteString resolveAttempt(Principal sender, ParsedAttempt attempt) throws RefusalException {
     state.authorizer.checkHomeGroup(attempt.homeGroup());
     DecisionKey decision = attempt.attempt().getDecision();
     if (sender.role() != Principal.Role.REPLICA) {
@@ -177,11 +76,6 @@ final class HomeRequests {
     Verdict.Builder verdict = Verdict.newBuilder().setDecision(decision).setAttemptId(attempt.id());
     if (findVerdict(attempt, decisionId, verdict)) {
       return Results.encodeVerdict(verdict);
-    }
-    ReservedAttempt lock = state.reservations.findAttempt(decisionId, attempt.id());
-    if (lock != null) {
-      // The attempt may have committed, so neither its expiry nor a cancellation releases it.
-      return Results.encodeVerdict(Objects.requireNonNullElse(settleLock(lock, votes), verdict));
     }
     // The date floor and the clock never decrease, so the first two releases need no record.
     GroupFence fence = Objects.requireNonNull(attempt.findFence(state.group));
@@ -205,9 +99,6 @@ final class HomeRequests {
     RowKey decisionId = DecisionIndex.createDecisionId(decision);
     DecisionRow row = state.decisions.getRow(decision, decisionId);
     DecisionOutcome outcome = row.getOutcome();
-    if (state.reservations.findDecision(decisionId) != null) {
-      return Results.encodeVerdict(Verdict.newBuilder().setDecision(decision));
-    }
     if (!DecisionIndex.isDecided(row)) {
       state.retention.checkDate(decision.getDate());
       outcome =

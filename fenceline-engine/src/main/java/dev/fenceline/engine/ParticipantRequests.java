@@ -75,50 +75,9 @@ final class ParticipantRequests {
     return vote;
   }
 
-  /**
-   * Returns this group's vote on a parallel attempt. If it has none and may decline, it declines
-   * for good: the record lasts until the expiry, however late that is.
-   */
-  ByteString resolveVote(Principal sender, ParsedAttempt attempt) throws RefusalException {
-    GroupFence fence = attempt.findFence(state.group);
-    if (fence == null) {
-      throw new RefusalException(
-          ErrorCode.INVALID_ARGUMENT, "group=" + state.group + " is no participant of the attempt");
-    }
-    boolean isOwner = sender.equals(Principal.ofCoordinator(attempt.attempt().getCoordinator()));
-    Authorizer.checkRole(
-        isOwner || sender.isReplicaOf(attempt.homeGroup()), sender, "resolve this attempt");
-    DecisionKey decision = attempt.attempt().getDecision();
-    RowKey attemptKey = new RowKey(attempt.id().toByteArray());
-    ReservedAttempt reserved =
-        state.reservations.findAttempt(DecisionIndex.createDecisionId(decision), attempt.id());
-    ByteString vote = reserved != null ? reserved.vote() : state.recentRecords.getValue(attemptKey);
-    if (vote != null) {
-      return vote;
-    }
-    if (fence.getExpiryMs() <= state.clock.getNowMs()) {
-      return encodeDeclinedVote(decision, attempt.id(), Results.EXPIRED);
-    }
-    if (!isOwner
-        && Long.compareUnsigned(fence.getEpoch(), state.epoch) >= 0
-        && fence.getExpiryMs() <= state.getMaximumExpiryMs()) {
-      throw new RefusalException(ErrorCode.UNAVAILABLE, "the attempt can still get a vote");
-    }
-    vote =
-        encodeDeclinedVote(
-            decision, attempt.id(), Results.createRelease(ReleaseReason.CANCELLED, ""));
-    state.recentRecords.addRecord(attemptKey, vote, fence.getExpiryMs(), ExpiringRecords.NO_OWNER);
-    return vote;
-  }
-
   void finalizeVerdict(Certificate certificate) throws RefusalException {
     CertificateVerifier.CertifiedResult certified =
         state.authorizer.verifyCertificate("verdict", certificate);
-    if (certified.result().hasVote()) {
-      // Orders the sender's next request after a parallel commit that has no verdict yet.
-      state.clock.observeTimestamp(certified.result().getVote().getProposedTimestamp());
-      return;
-    }
     Verdict verdict = certified.result().getVerdict();
     if (!verdict.hasOutcome() && !verdict.hasRelease()) {
       throw new RefusalException(
@@ -151,7 +110,7 @@ final class ParticipantRequests {
         .toByteString();
   }
 
-  ByteString decideVote(
+  private ByteString decideVote(
       ReserveRequest request,
       ParsedAttempt attempt,
       RowKey decisionId,
@@ -200,18 +159,14 @@ final class ParticipantRequests {
         firstBlocked = part;
       }
     }
-    // A parallel vote is a part of the commit point, so it is kept even if it reserves nothing.
-    boolean isParallel = attempt.attempt().getIsParallel();
-    boolean isKept = isParallel || firstReserved != null;
-    if (isKept
+    if (firstReserved != null
         && !state.quotas.hasRoom(
             coordinator, ReservedAttempt.computeCost(attempt, reservedParts))) {
       return encodeDeclinedVote(decision, attempt.id(), state.quotas.createRelease(coordinator));
     }
-    // The highest proposal of a parallel attempt is its commit timestamp, so it must be unique.
-    long proposal = isParallel ? state.clock.issueCommitTimestamp() : state.clock.issueTimestamp();
+    long proposal = state.clock.issueTimestamp();
     ByteString encodedVote = Results.encodeVote(vote.setProposedTimestamp(proposal));
-    if (isKept) {
+    if (firstReserved != null) {
       state.reservations.addReservation(
           new ReservedAttempt(
               attempt, decisionId, proposal, state.clock.getNowMs(), encodedVote, reservedParts));
@@ -228,7 +183,7 @@ final class ParticipantRequests {
     return encodedVote;
   }
 
-  void settleDecision(RowKey decisionId, DecisionOutcome outcome) {
+  private void settleDecision(RowKey decisionId, DecisionOutcome outcome) {
     state.clock.observeTimestamp(outcome.getCommitTimestamp());
     state.claims.removeClaim(decisionId);
     ReservedAttempt winner = state.reservations.findAttempt(decisionId, outcome.getAttemptId());
@@ -246,9 +201,7 @@ final class ParticipantRequests {
       tombstoneExpiryMs = Math.max(fence.getExpiryMs(), state.clock.getNowMs() + 1);
     }
     releasedResources.forEach(state.commitOrder::drainQueue);
-    if (winner == null || winner.attempt().homeGroup() != state.group) {
-      addTombstone(decisionId, ByteString.EMPTY, tombstoneExpiryMs);
-    }
+    addTombstone(decisionId, ByteString.EMPTY, tombstoneExpiryMs);
   }
 
   private void commitWinner(ReservedAttempt winner, DecisionOutcome outcome) {
@@ -257,13 +210,12 @@ final class ParticipantRequests {
         index >= 0 && index < winner.parts().size() ? winner.parts().get(index) : null;
     if (part != null) {
       Commit commit = Commit.createWinner(winner.attempt(), winner.decisionId(), outcome, part);
-      commit.isHome = winner.attempt().homeGroup() == state.group;
       commit.admittedTimestamp = winner.proposedTimestamp();
       state.commitOrder.addCommit(commit);
     }
   }
 
-  void releaseAttempt(RowKey decisionId, Verdict verdict) {
+  private void releaseAttempt(RowKey decisionId, Verdict verdict) {
     state.clock.observeTimestamp(verdict.getRelease().getTimestamp());
     ReservedAttempt reserved = state.reservations.findAttempt(decisionId, verdict.getAttemptId());
     if (reserved != null) {

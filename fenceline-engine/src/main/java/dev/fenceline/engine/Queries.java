@@ -46,10 +46,7 @@ final class Queries {
       case OUTCOME -> {
         state.authorizer.checkHomeGroup(state.authorizer.checkDecision(query.getOutcome()));
         state.authorizer.checkReader(reader, query.getOutcome().getHome());
-        // A client may hold the votes of the attempt that has locked the decision.
-        RowKey decisionId = DecisionIndex.createDecisionId(query.getOutcome());
-        ReservedDecision lock = state.reservations.findDecision(decisionId);
-        yield lock == null ? StateMachine.Barrier.CLEARED : lock.attempts::isEmpty;
+        yield StateMachine.Barrier.CLEARED;
       }
       case APPLIED_EFFECTS -> {
         state.authorizer.checkDecision(query.getAppliedEffects());

@@ -2,19 +2,15 @@ package dev.fenceline.client.core;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.FencelineException;
-import dev.fenceline.protocol.batch.ParsedAttempt;
-import dev.fenceline.protocol.batch.VoteTally;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.crypto.Digests;
-import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitRequest;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.GroupFence;
-import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Release;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Request;
@@ -22,7 +18,6 @@ import dev.fenceline.protocol.wire.ReserveRequest;
 import dev.fenceline.protocol.wire.ResolveRequest;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
-import dev.fenceline.protocol.wire.Vote;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -60,18 +55,6 @@ final class AttemptRun {
   private final ByteString id;
   private final @Nullable Certificate ageProof;
   private final long expiryNanos;
-  private final long homeEpoch;
-
-  /** The votes so far, if the home group votes in parallel with the participants. */
-  private final @Nullable VoteTally tally;
-
-  private final List<Submission> timestampHints = new ArrayList<>(0);
-  private @Nullable Submission homeReserve;
-  private @Nullable Certificate homeVote;
-  private @Nullable Certificate highestVote;
-  private long highestProposal;
-  private int highestGroup;
-  private Scheduler.@Nullable Timer cleanupTimer;
   private @Nullable Owner owner;
   private @Nullable Submission homeRequest;
 
@@ -91,7 +74,6 @@ final class AttemptRun {
     this.home = context.getLink(liveDecision.homeGroup);
     this.candidates = selection.getCandidates();
     this.ageProof = ageProof;
-    this.homeEpoch = home.getEpoch();
     long lifetimeMs = computeLifetimeMs(context.config, liveDecision.expiredAttemptCount);
     this.expiryNanos = context.getNowNanos() + ClientContext.toNanos(lifetimeMs);
     Attempt.Builder attempt =
@@ -114,21 +96,8 @@ final class AttemptRun {
         participants.add(link);
       }
     }
-    attempt.setIsParallel(
-        !participants.isEmpty() && context.config.getSetting(Setting.PARALLEL_VOTES) != 0);
-    Attempt built = attempt.build();
-    this.bytes = built.toByteString();
+    this.bytes = attempt.build().toByteString();
     this.id = Digests.computeDigest(Digests.Domain.ATTEMPT, bytes);
-    this.tally =
-        built.getIsParallel()
-            ? new VoteTally(
-                new ParsedAttempt(
-                    bytes,
-                    id,
-                    built,
-                    home.group,
-                    candidates.stream().map(candidate -> candidate.id.bytes()).toList()))
-            : null;
   }
 
   /**
@@ -149,10 +118,7 @@ final class AttemptRun {
     if (participants.isEmpty()) {
       sendCommit();
     }
-    participants.forEach(participant -> reserves.add(sendReserve(participant)));
-    if (tally != null) {
-      homeReserve = sendReserve(home);
-    }
+    participants.forEach(this::sendReserve);
   }
 
   /** Releases the attempt if a participant has not voted by the expiry. */
@@ -171,10 +137,6 @@ final class AttemptRun {
     owner = null;
     if (homeRequest == null) {
       cancel(Release.newBuilder().setReason(ReleaseReason.CANCELLED).build());
-    }
-    if (tally != null) {
-      cleanupTimer = context.scheduler.schedule(CLEANUP_NANOS, this::cancelRequests);
-      return;
     }
     Submission request = Objects.requireNonNull(homeRequest);
     if (participants.isEmpty()) {
@@ -197,7 +159,7 @@ final class AttemptRun {
     return outcome.getAttemptId().equals(id);
   }
 
-  private Submission sendReserve(GroupLink participant) {
+  private void sendReserve(GroupLink participant) {
     ReserveRequest.Builder request = ReserveRequest.newBuilder().setAttempt(bytes);
     if (ageProof != null) {
       request.setAgeProof(ageProof);
@@ -206,120 +168,14 @@ final class AttemptRun {
         new Submission(
             Request.newBuilder().setReserve(request),
             listParts(participant.group),
-            this::isVoteOrVerdict,
-            (result, certificate) -> onVote(participant.group, result, certificate),
+            result -> result.hasVote() && result.getVote().getAttemptId().equals(id),
+            this::onVote,
             (failure, isCertified) -> onReserveRefused(failure));
+    reserves.add(reserve);
     participant.submitter.submit(reserve);
-    return reserve;
   }
 
-  private boolean isVoteOrVerdict(Result result) {
-    return result.getVote().getAttemptId().equals(id) || (tally != null && isVerdict(result));
-  }
-
-  private void onParallelVote(VoteTally tally, int group, Vote vote, Certificate certificate) {
-    tally.addVote(group, vote);
-    if (group == home.group) {
-      homeVote = certificate;
-    } else {
-      votes.add(certificate);
-    }
-    if (vote.getProposedTimestamp() > highestProposal) {
-      highestProposal = vote.getProposedTimestamp();
-      highestVote = certificate;
-      highestGroup = group;
-    }
-    Verdict.Builder verdict = tally.computeVerdict();
-    if (verdict == null) {
-      if (cancellation != null && votes.size() == participants.size()) {
-        sendVotes();
-      }
-      return;
-    }
-    sendVotes();
-    Owner receiver = owner;
-    if (receiver != null && verdict.getOutcome().getKind() == OutcomeKind.COMMITTED) {
-      for (GroupLink participant : participants) {
-        if (participant.group != highestGroup) {
-          timestampHints.add(
-              participant.submitter.attachTimestampHint(Objects.requireNonNull(highestVote)));
-        }
-      }
-      detach();
-      verdict.getOutcomeBuilder().setEpoch(homeEpoch);
-      receiver.onOutcome(
-          verdict.build(),
-          Objects.requireNonNull(homeVote).toBuilder()
-              .setAttempt(bytes)
-              .addAllParticipantVotes(votes)
-              .build());
-    }
-  }
-
-  /** Asks the home group to record the verdict that the votes determine. */
-  private void sendVotes() {
-    cancelRequests();
-    homeRequest =
-        new Submission(
-            Request.newBuilder()
-                .setResolve(ResolveRequest.newBuilder().setAttempt(bytes).addAllVotes(votes)),
-            List.of(),
-            this::isVerdict,
-            this::onVerdict,
-            (failure, isCertified) -> reportFailure(failure, !isCertified));
-    home.submitter.submitSettlement(homeRequest);
-  }
-
-  /** Asks each participant that has not voted for its vote or its final refusal. */
-  private void resolveVotes(VoteTally tally) {
-    if (votes.size() == participants.size()) {
-      sendVotes();
-      return;
-    }
-    for (int index = 0; index < participants.size(); index++) {
-      GroupLink participant = participants.get(index);
-      if (!tally.hasVote(participant.group)) {
-        Submission resolve =
-            new Submission(
-                Request.newBuilder().setResolve(ResolveRequest.newBuilder().setAttempt(bytes)),
-                List.of(),
-                this::isVoteOrVerdict,
-                (result, certificate) -> onVote(participant.group, result, certificate),
-                (failure, isCertified) -> reportFailure(failure, true));
-        reserves.set(index, resolve).cancel();
-        participant.submitter.submit(resolve);
-      }
-    }
-  }
-
-  private void reportFailure(FencelineException failure, boolean isInDoubt) {
-    Owner receiver = owner;
-    owner = null;
-    cancelRequests();
-    if (receiver != null) {
-      receiver.onFailed(refusal == null ? failure : refusal, isInDoubt);
-    }
-  }
-
-  private void cancelRequests() {
-    reserves.forEach(Submission::cancel);
-    if (homeReserve != null) {
-      homeReserve.cancel();
-    }
-    if (homeRequest != null) {
-      homeRequest.cancel();
-    }
-  }
-
-  private void onVote(int group, Result result, Certificate certificate) {
-    if (result.hasVerdict()) {
-      onVerdict(result, certificate);
-      return;
-    }
-    if (tally != null) {
-      onParallelVote(tally, group, result.getVote(), certificate);
-      return;
-    }
+  private void onVote(Result result, Certificate certificate) {
     if (result.getVote().hasDeclined()) {
       cancel(result.getVote().getDeclined());
       return;
@@ -360,13 +216,6 @@ final class AttemptRun {
   }
 
   private void cancel(Release cause) {
-    if (tally != null) {
-      if (cancellation == null) {
-        cancellation = cause;
-        resolveVotes(tally);
-      }
-      return;
-    }
     cancellation = cause;
     reserves.forEach(Submission::cancel);
     boolean isCommitSent = homeRequest != null;
@@ -397,11 +246,6 @@ final class AttemptRun {
 
   private void onVerdict(Result result, Certificate certificate) {
     Verdict verdict = result.getVerdict();
-    cancelRequests();
-    timestampHints.forEach(Submission::cancel);
-    if (cleanupTimer != null) {
-      cleanupTimer.cancel();
-    }
     for (GroupLink participant : participants) {
       participant.submitter.submitFinalize(certificate, /* isUrgent= */ ageProof != null);
     }

@@ -10,16 +10,12 @@ import java.util.function.Predicate;
 /** A call that is one request through a group's log. */
 abstract class OrderedCall<T> extends PendingCall<T> {
   private final int group;
-  private final Request.Builder request;
-  private final Predicate<Result> matcher;
-  private Submission submission;
+  private final Submission submission;
 
   OrderedCall(
       ClientContext context, int group, Request.Builder request, Predicate<Result> matcher) {
     super(context, context.options.timeout());
     this.group = group;
-    this.request = request;
-    this.matcher = matcher;
     this.submission = new Submission(request, List.of(), matcher, this::onResult, this::onFailure);
   }
 
@@ -39,13 +35,6 @@ abstract class OrderedCall<T> extends PendingCall<T> {
   @Override
   final void onStart() {
     context.getLink(group).submitter.submit(submission);
-  }
-
-  final void resubmitRequest() {
-    if (!isFinished()) {
-      submission = new Submission(request, List.of(), matcher, this::onResult, this::onFailure);
-      onStart();
-    }
   }
 
   @Override

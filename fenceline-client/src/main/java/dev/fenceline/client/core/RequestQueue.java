@@ -25,7 +25,6 @@ final class RequestQueue {
 
   private final ArrayDeque<Submission> requests = new ArrayDeque<>();
   private final ArrayDeque<Submission> unsentFinalizes = new ArrayDeque<>();
-  private final ArrayDeque<Submission> prefixes = new ArrayDeque<>();
   private final ArrayDeque<Submission> sentFinalizes = new ArrayDeque<>();
 
   void addRequest(Submission submission) {
@@ -34,12 +33,6 @@ final class RequestQueue {
 
   void addFinalize(Submission submission) {
     unsentFinalizes.add(submission);
-  }
-
-  /** Adds a request that leads every batch while it is pending, but never causes a batch. */
-  void addPrefix(Submission submission) {
-    prefixes.removeIf(prefix -> !prefix.isPending());
-    prefixes.add(submission);
   }
 
   /** Counts the waiting requests other than Finalize. */
@@ -60,8 +53,6 @@ final class RequestQueue {
     sentFinalizes.removeIf(submission -> !submission.isPending());
     requests.removeIf(submission -> !submission.isPending());
     if (!requests.isEmpty()) {
-      prefixes.stream().filter(Submission::isPending).forEach(unsentFinalizes::add);
-      prefixes.clear();
       if (sentFinalizes.size() > requests.size() + unsentFinalizes.size() + MAX_EXCESS_REPEATS) {
         return List.of();
       }

@@ -59,7 +59,7 @@ final class SentBatch {
   int countRequests() {
     int count = 0;
     for (Submission submission : submissions) {
-      count += submission.isPending() && !submission.isSettlement() ? 1 : 0;
+      count += submission.isPending() && !submission.request.hasFinalize() ? 1 : 0;
     }
     return count;
   }

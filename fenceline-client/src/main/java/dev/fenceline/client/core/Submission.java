@@ -49,11 +49,6 @@ final class Submission {
     isPending = false;
   }
 
-  /** Returns whether the request settles an attempt whose verdict is already determined. */
-  boolean isSettlement() {
-    return request.hasFinalize() || request.getResolve().getVotesCount() > 0;
-  }
-
   boolean isPending() {
     return isPending;
   }

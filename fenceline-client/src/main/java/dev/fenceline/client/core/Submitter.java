@@ -80,32 +80,16 @@ final class Submitter {
 
   /** Carries a home group's verdict to this group. Unless urgent, it waits for another request. */
   void submitFinalize(Certificate verdict, boolean isUrgent) {
-    queue.addFinalize(createFinalize(verdict));
-    requestFlush(isUrgent ? 0 : finalizeLingerNanos);
-  }
-
-  /** Queues a request that, like Finalize, precedes every later request until it is answered. */
-  void submitSettlement(Submission submission) {
-    queue.addFinalize(submission);
-    requestFlush(0);
-  }
-
-  /** Adds {@code vote} to the next batches, so that the group's clock passes its proposal. */
-  Submission attachTimestampHint(Certificate vote) {
-    Submission hint = createFinalize(vote);
-    queue.addPrefix(hint);
-    return hint;
-  }
-
-  private static Submission createFinalize(Certificate carried) {
     var request =
-        Request.newBuilder().setFinalize(FinalizeRequest.newBuilder().setVerdict(carried));
-    return new Submission(
-        request,
-        List.of(),
-        result -> false,
-        (result, certificate) -> {},
-        (failure, isCertified) -> LOGGER.debug("Finalize failed: {}", failure.getMessage()));
+        Request.newBuilder().setFinalize(FinalizeRequest.newBuilder().setVerdict(verdict));
+    queue.addFinalize(
+        new Submission(
+            request,
+            List.of(),
+            result -> false,
+            (result, certificate) -> {},
+            (failure, isCertified) -> LOGGER.debug("Finalize failed: {}", failure.getMessage())));
+    requestFlush(isUrgent ? 0 : finalizeLingerNanos);
   }
 
   void flushQueue() {
@@ -312,9 +296,9 @@ final class Submitter {
    * Fails a refused batch's requests. Finalize requests that shared it get a batch of their own.
    */
   private void failBatch(SentBatch batch, FencelineException failure) {
-    boolean isMixed = batch.submissions.stream().anyMatch(entry -> !entry.isSettlement());
+    boolean isMixed = batch.submissions.stream().anyMatch(entry -> !entry.request.hasFinalize());
     for (Submission submission : batch.submissions) {
-      if (isMixed && submission.isSettlement()) {
+      if (isMixed && submission.request.hasFinalize()) {
         queue.requeueFinalize(submission);
       } else {
         submission.fail(failure, false);

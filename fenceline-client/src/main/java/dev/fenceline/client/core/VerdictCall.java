@@ -21,8 +21,6 @@ import java.util.List;
 
 /** Gets a decision's certified outcome from its home group, without proposing a branch. */
 final class VerdictCall extends OrderedCall<Outcome> {
-  private static final long LOCK_RETRY_NANOS = ClientContext.toNanos(20);
-
   private final DecisionKey decision;
 
   private VerdictCall(ClientContext context, DecisionKey decision, Request.Builder request) {
@@ -31,10 +29,7 @@ final class VerdictCall extends OrderedCall<Outcome> {
         context.config.getGroup(decision.getHome()),
         request,
         result ->
-            (request.hasAbort()
-                    ? result.hasVerdict() && !result.getVerdict().hasRelease()
-                    : result.getVerdict().hasOutcome())
-                && result.getVerdict().getDecision().equals(decision));
+            result.getVerdict().hasOutcome() && result.getVerdict().getDecision().equals(decision));
     this.decision = decision;
   }
 
@@ -72,11 +67,6 @@ final class VerdictCall extends OrderedCall<Outcome> {
   @Override
   void onResult(Result result, Certificate certificate) {
     Verdict verdict = result.getVerdict();
-    if (!verdict.hasOutcome()) {
-      // A parallel attempt has locked the decision.
-      context.scheduler.schedule(LOCK_RETRY_NANOS, this::resubmitRequest);
-      return;
-    }
     if (context.principal.role() == Principal.Role.COORDINATOR) {
       Outcomes.finalizeWinner(context, verdict, certificate);
     }

@@ -39,10 +39,6 @@ public record ParsedAttempt(
     int homeGroup = checkDecision(config, attempt.getDecision());
     checkCount("candidate", attempt.getCandidatesCount(), Limits.MAX_BRANCHES);
     checkCount("fence", attempt.getFencesCount(), Limits.MAX_GROUPS_PER_ATTEMPT);
-    // The home's resolver asks only participants, so such an attempt would keep its lock forever.
-    if (attempt.getIsParallel() && attempt.getFencesCount() == 1) {
-      throw new IllegalArgumentException("is_parallel=true requires a participant");
-    }
     int previousGroup = -1;
     for (GroupFence fence : attempt.getFencesList()) {
       if (fence.getGroup() <= previousGroup || fence.getGroup() >= config.groupCount()) {

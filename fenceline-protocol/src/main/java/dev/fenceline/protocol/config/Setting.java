@@ -69,9 +69,6 @@ public enum Setting {
 
   // Clients.
   LAUNCH_LINGER_MS(80, 0, 1_000),
-  // 1 makes all groups vote in one round. It is off because an outage of any group leaves the
-  // others in doubt. Turn it on only to compare: journal/cross-group-commit.md.
-  PARALLEL_VOTES(0, 0, 1),
   FINALIZE_LINGER_MS(8, 0, 1_000),
   ATTEMPT_LIFETIME_MS(2_000, 50, 600_000);
 

@@ -1,13 +1,11 @@
 package dev.fenceline.server.replica;
 
-import com.google.protobuf.ByteString;
 import dev.fenceline.consensus.Consensus;
 import dev.fenceline.engine.StateMachine;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.batch.Batches;
-import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.Setting;
@@ -17,7 +15,6 @@ import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.FinalizeRequest;
 import dev.fenceline.protocol.wire.Frame;
-import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.IncludedResult;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Request;
@@ -29,7 +26,6 @@ import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.protocol.wire.WatermarkReport;
 import dev.fenceline.protocol.wire.WatermarkRequest;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -62,9 +58,6 @@ final class Resolver {
     }
   }
 
-  /** {@code votes} has the participants' certificates so far, by group. */
-  private record LockedAttempt(ParsedAttempt attempt, Map<Integer, Certificate> votes) {}
-
   private final Environment environment;
   private final Principal self;
   private final Consensus consensus;
@@ -73,10 +66,6 @@ final class Resolver {
   private final CertificateVerifier verifier;
   private final ForkDetector forkDetector;
   private final Map<Integer, Remote> remotes = new TreeMap<>();
-
-  /** The parallel attempts on which this group has voted as the home, by id. */
-  private Map<ByteString, LockedAttempt> lockedAttempts = new HashMap<>();
-
   private long round;
   private long lastRoundNanos;
 
@@ -156,25 +145,15 @@ final class Resolver {
             ? LEADER_AGE_MS
             : environment.config().getSetting(Setting.ATTEMPT_LIFETIME_MS)
                 + FOLLOWER_DELAY_MS * (2 + self.index());
-    Map<ByteString, LockedAttempt> previousLocks = lockedAttempts;
-    lockedAttempts = new HashMap<>();
     for (StateMachine.Reservation reservation :
         engine.listReservations(
             environment.scheduler().getWallClockMillis(), minimumAgeMs, MAX_LISTED_RESERVATIONS)) {
-      ParsedAttempt attempt = reservation.attempt();
-      boolean isHome = attempt.homeGroup() == self.group();
-      if (isHome) {
-        lockedAttempts.put(
-            attempt.id(),
-            previousLocks.getOrDefault(attempt.id(), new LockedAttempt(attempt, new TreeMap<>())));
-      }
-      Request request = createResolve(attempt, List.of());
-      for (GroupFence fence : attempt.attempt().getFencesList()) {
-        int group = fence.getGroup();
-        if (isHome ? group != self.group() : group == attempt.homeGroup()) {
-          requests.computeIfAbsent(group, _ -> new ArrayList<>()).add(request);
-        }
-      }
+      requests
+          .computeIfAbsent(reservation.attempt().homeGroup(), _ -> new ArrayList<>())
+          .add(
+              Request.newBuilder()
+                  .setResolve(ResolveRequest.newBuilder().setAttempt(reservation.attempt().bytes()))
+                  .build());
     }
     return requests;
   }
@@ -218,15 +197,6 @@ final class Resolver {
             Request.newBuilder()
                 .setFinalize(FinalizeRequest.newBuilder().setVerdict(certificate))
                 .build());
-      } else if (result.hasVote()) {
-        LockedAttempt lock = lockedAttempts.get(result.getVote().getAttemptId());
-        if (lock != null && lock.attempt().findFence(receipt.getGroup()) != null) {
-          lock.votes().put(receipt.getGroup(), certificate);
-          if (result.getVote().hasDeclined()
-              || lock.votes().size() == lock.attempt().attempt().getFencesCount() - 1) {
-            requests.add(createResolve(lock.attempt(), lock.votes().values()));
-          }
-        }
       } else if (result.hasWatermark()) {
         requests.add(
             Request.newBuilder()
@@ -235,12 +205,6 @@ final class Resolver {
       }
     }
     return forkDetector.isForked(receipt.getGroup()) ? List.of() : requests;
-  }
-
-  private static Request createResolve(ParsedAttempt attempt, Iterable<Certificate> votes) {
-    return Request.newBuilder()
-        .setResolve(ResolveRequest.newBuilder().setAttempt(attempt.bytes()).addAllVotes(votes))
-        .build();
   }
 
   /** Returns the leading requests that fit in one batch. The next round repeats the rest. */

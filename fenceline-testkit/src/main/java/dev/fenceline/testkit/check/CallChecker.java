@@ -3,8 +3,6 @@ package dev.fenceline.testkit.check;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.ledger.state.CommitPosition;
 import dev.fenceline.protocol.Names;
-import dev.fenceline.protocol.batch.ParsedAttempt;
-import dev.fenceline.protocol.batch.VoteTally;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -194,18 +192,14 @@ final class CallChecker {
       long claim,
       boolean isCommitCall) {
     CertificateVerifier.CertifiedResult certified;
-    Verdict verdict;
-    boolean isBundle = !certificate.getAttempt().isEmpty();
     try {
       certified = verifyCertificate(certificate);
-      verdict = isBundle ? verifyBundle(certificate, certified) : certified.result().getVerdict();
-    } catch (InvalidCertificateException
-        | InvalidProtocolBufferException
-        | IllegalArgumentException exception) {
+    } catch (InvalidCertificateException | InvalidProtocolBufferException exception) {
       report.addViolation(
           Promise.P2, decision + " has an invalid certificate: " + exception.getMessage());
       return;
     }
+    Verdict verdict = certified.result().getVerdict();
     DecisionOutcome outcome = verdict.getOutcome();
     if (!verdict.getDecision().equals(decision.key)
         || DecisionRecord.computeClaimFingerprint(outcome) != claim) {
@@ -233,12 +227,6 @@ final class CallChecker {
         .forEach(part -> index.getGroup(part.getGroup()).isTouched = true);
     long fingerprint = Fingerprints.computeFingerprint(outcome);
     synchronized (decision) {
-      if (isBundle) {
-        // The home records the epoch and the sequence later, so only the claim can be compared.
-        decision.hasBundle = true;
-        decision.isOwnAttempt |= isCommitCall;
-        return;
-      }
       if (decision.outcomeFingerprint != 0 && decision.outcomeFingerprint != fingerprint) {
         report.addViolation(
             Promise.P6, decision + " has certificates for two outcomes; run `fenceline audit`");
@@ -248,20 +236,6 @@ final class CallChecker {
       decision.isOwnAttempt |=
           isCommitCall && verdict.getAttemptId().equals(outcome.getAttemptId());
     }
-  }
-
-  private Verdict verifyBundle(Certificate bundle, CertificateVerifier.CertifiedResult homeVote)
-      throws InvalidCertificateException, InvalidProtocolBufferException {
-    VoteTally tally = new VoteTally(ParsedAttempt.parseAttempt(config, bundle.getAttempt()));
-    tally.addCertificate(homeVote);
-    for (Certificate vote : bundle.getParticipantVotesList()) {
-      tally.addCertificate(verifyCertificate(vote));
-    }
-    Verdict.Builder verdict = tally.computeVerdict();
-    if (verdict == null) {
-      throw new InvalidCertificateException("the bundle lacks the vote of a group");
-    }
-    return verdict.build();
   }
 
   private CertificateVerifier.CertifiedResult verifyCertificate(Certificate certificate)

@@ -48,9 +48,6 @@ final class DecisionRecord {
   /** Whether a certificate shows that the winning attempt was made by a call of the histories. */
   boolean isOwnAttempt;
 
-  /** Whether a call returned the votes of a parallel commit. */
-  boolean hasBundle;
-
   /** Whether the home group's stream has the outcome. Only that group's thread uses it. */
   boolean isInStream;
 

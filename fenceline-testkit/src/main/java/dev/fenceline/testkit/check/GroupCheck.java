@@ -186,7 +186,7 @@ final class GroupCheck {
         Instant.now().getEpochSecond() - context.config().getSetting(Setting.RETENTION_SECONDS) / 2;
     for (DecisionRecord decision : history.decisions.reversed()) {
       if (answers.size() < SAMPLED_DECISION_COUNT
-          && (decision.outcomeFingerprint != 0 || decision.hasBundle)
+          && decision.outcomeFingerprint != 0
           && decision.key.getDate() > retentionStart) {
         Answer answer =
             context.cluster().runQuery(group, Query.newBuilder().setOutcome(decision.key).build());

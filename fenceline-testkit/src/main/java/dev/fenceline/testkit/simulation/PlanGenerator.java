@@ -48,7 +48,6 @@ final class PlanGenerator {
     // The provisional store sizes its hold table by this limit, and a small table is faster to
     // create.
     settings.put(Setting.PROVISIONAL_TOTAL_BYTES, dice.selectOne(256L << 10, 4L << 20));
-    settings.put(Setting.PARALLEL_VOTES, 1L);
     drawSetting(Setting.LEADER_TIMEOUT_MS, 70, 105, 175);
     drawSetting(Setting.LEADER_STARTUP_GRACE_MS, 0, 200, 1_000);
     drawSetting(Setting.MIN_ROUND_INTERVAL_US, 0, 10_000);

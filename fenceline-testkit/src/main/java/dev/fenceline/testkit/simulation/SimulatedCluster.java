@@ -108,10 +108,6 @@ public final class SimulatedCluster {
     return signatures.createKeyring(principal);
   }
 
-  SignatureRegistry getSignatures() {
-    return signatures;
-  }
-
   SplittableRandom splitRandom() {
     return random.split();
   }

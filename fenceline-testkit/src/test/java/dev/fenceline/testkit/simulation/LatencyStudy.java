@@ -3,7 +3,6 @@ package dev.fenceline.testkit.simulation;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.FencelineClient;
-import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.ParsedBatch;
@@ -24,7 +23,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the port profile on simulated machines with a 2 ms round trip and free CPU, once for each
@@ -34,19 +32,9 @@ import org.jspecify.annotations.Nullable;
  * System properties such as {@code -Dlaunch_linger_ms=15} override settings.
  */
 final class LatencyStudy {
-  private static final int GROUP_COUNT = Integer.getInteger("groups", 3);
+  private static final int GROUP_COUNT = 3;
   private static final int RATE = 500;
   private static final int SECONDS = 16;
-
-  /**
-   * What happens to group 0 for 5 s. "kill": its leader is killed. "outage": 3 replicas are killed.
-   * "home" and "participant": an outage, without the decisions that use it in the other role.
-   */
-  private static final String FAULT = System.getProperty("fault", "none");
-
-  private static final long FAULT_START_NANOS = 9_000_000_000L;
-  private static final long FAULT_END_NANOS = 14_000_000_000L;
-  private static final long FAILED_LATENCY_NANOS = 99_000_000_000L;
   private static final long WARMUP_NANOS = 4_000_000_000L;
 
   private static final Map<String, UnaryOperator<ClientOptions>> VARIANTS =
@@ -64,9 +52,6 @@ final class LatencyStudy {
   private long firstChoiceCount;
   private long messageCount;
   private long batchCount;
-  private long certificateByteCount;
-  private long multiGroupCount;
-  private long strandedCount;
   private long loggedPartCount;
 
   private LatencyStudy(long seed) {
@@ -108,43 +93,9 @@ final class LatencyStudy {
         new ProfileWorkload(cluster.getConfig(), profile, "study").openAllSources(0);
     for (PlannedDecision next = source.readDecision(); next != null; next = source.readDecision()) {
       PlannedDecision plan = next;
-      if (!FAULT.equals("home") || !findRole(plan).equals("participant")) {
-        if (!FAULT.equals("participant") || !findRole(plan).equals("home")) {
-          cluster.getQueue().schedule(plan.launchNanos(), () -> launchDecision(plan));
-        }
-      }
+      cluster.getQueue().schedule(plan.launchNanos(), () -> launchDecision(plan));
     }
-    if (!FAULT.equals("none")) {
-      injectFault();
-    }
-    cluster.runFor(Duration.ofSeconds(SECONDS + 15));
-    cluster.runUntilClear(Duration.ofSeconds(60), cluster::findUnsettledNode);
-  }
-
-  private void injectFault() {
-    cluster.runFor(Duration.ofNanos(FAULT_START_NANOS));
-    List<ReplicaNode> killed =
-        FAULT.equals("kill")
-            ? List.of(cluster.getLeader(0))
-            : cluster.listReplicas(0).subList(4, 7);
-    killed.forEach(Node::kill);
-    cluster.runFor(Duration.ofNanos(FAULT_END_NANOS - FAULT_START_NANOS));
-    for (int group = 1; group < GROUP_COUNT; group++) {
-      strandedCount += cluster.getLeader(group).getStatus().getReservationCount();
-    }
-    killed.forEach(Node::start);
-  }
-
-  /** Returns the role of group 0 in the decision. */
-  private String findRole(PlannedDecision plan) {
-    if (cluster.getConfig().getGroup(plan.home()) == 0) {
-      return "home";
-    }
-    return plan.branches().stream()
-            .flatMap(branch -> branch.effects().stream())
-            .anyMatch(effect -> cluster.getConfig().getGroup(effect.resource()) == 0)
-        ? "participant"
-        : "unrelated";
+    cluster.runFor(Duration.ofSeconds(SECONDS + 10));
   }
 
   private boolean countFrame(Principal sender, Principal receiver, Frame frame) {
@@ -165,13 +116,9 @@ final class LatencyStudy {
 
   private void launchDecision(PlannedDecision plan) {
     FencelineClient client = cluster.getCoordinator(plan.coordinator()).getClient();
-    try {
-      Decision decision =
-          client.launch(client.createDecisionId(plan.home(), plan.name()), plan.branches());
-      cluster.getQueue().schedule(plan.thinkNanos(), () -> chooseBranch(plan, decision));
-    } catch (FencelineException refusal) {
-      recordOutcome(plan, null, FAILED_LATENCY_NANOS);
-    }
+    Decision decision =
+        client.launch(client.createDecisionId(plan.home(), plan.name()), plan.branches());
+    cluster.getQueue().schedule(plan.thinkNanos(), () -> chooseBranch(plan, decision));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -188,8 +135,7 @@ final class LatencyStudy {
                 recordOutcome(plan, outcome, cluster.getQueue().getNowNanos() - startNanos));
   }
 
-  private void recordOutcome(PlannedDecision plan, @Nullable Outcome outcome, long elapsedNanos) {
-    long latencyNanos = outcome instanceof Outcome.Certified ? elapsedNanos : FAILED_LATENCY_NANOS;
+  private void recordOutcome(PlannedDecision plan, Outcome outcome, long latencyNanos) {
     decisionCount++;
     attemptCount += outcome == null ? 0 : outcome.attemptCount();
     String latencyClass = outcome instanceof Outcome.Rejected ? "rejected" : "failed";
@@ -199,24 +145,11 @@ final class LatencyStudy {
           committed.groups().equals(List.of(cluster.getConfig().getGroup(plan.home())))
               ? "single"
               : "multi";
-      if (latencyClass.equals("multi")) {
-        multiGroupCount++;
-        certificateByteCount += committed.certificate().getSerializedSize();
-      }
     }
     if (plan.category() == PlannedDecision.Category.HOT) {
       latencyClass = "hot";
     }
-    if (!FAULT.equals("none")) {
-      // The last second is left out, because its decisions cannot wait long.
-      long endNanos =
-          FAULT.equals("kill")
-              ? FAULT_START_NANOS + 1_000_000_000
-              : FAULT_END_NANOS - 1_000_000_000;
-      if (plan.getChoiceNanos() >= FAULT_START_NANOS && plan.getChoiceNanos() < endNanos) {
-        latenciesByClass.computeIfAbsent(findRole(plan), _ -> new ArrayList<>()).add(latencyNanos);
-      }
-    } else if (plan.getChoiceNanos() >= WARMUP_NANOS) {
+    if (plan.getChoiceNanos() >= WARMUP_NANOS) {
       latenciesByClass.computeIfAbsent(latencyClass, _ -> new ArrayList<>()).add(latencyNanos);
     }
   }
@@ -231,28 +164,16 @@ final class LatencyStudy {
                     (double) messageCount / decisionCount,
                     (double) batchCount / decisionCount,
                     (double) loggedPartCount / decisionCount));
-    line.append(
-        ", certificate bytes %d, signature checks %.1f (client) %.1f (replicas), stranded %d"
-            .formatted(
-                certificateByteCount / multiGroupCount,
-                (double) cluster.getSignatures().getVerificationCount(Principal.Role.COORDINATOR)
-                    / decisionCount,
-                (double) cluster.getSignatures().getVerificationCount(Principal.Role.REPLICA)
-                    / decisionCount,
-                strandedCount));
     latenciesByClass.forEach(
         (latencyClass, nanos) -> {
           Collections.sort(nanos);
           line.append(
-              "; %s (%d) p50 %.1f p99 %.1f over 500 ms %.1f%%"
+              "; %s (%d) p50 %.1f p99 %.1f"
                   .formatted(
                       latencyClass,
                       nanos.size(),
                       nanos.get(nanos.size() / 2) / 1e6,
-                      nanos.get(nanos.size() * 99 / 100) / 1e6,
-                      100.0
-                          * nanos.stream().filter(sample -> sample > 500_000_000).count()
-                          / nanos.size()));
+                      nanos.get(nanos.size() * 99 / 100) / 1e6));
         });
     return line.toString();
   }

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.ParsedAttempt;
-import dev.fenceline.protocol.batch.VoteTally;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
@@ -64,7 +63,6 @@ public final class CommittedState {
   private final Set<ByteString> releasedAttempts = new HashSet<>();
   private final Map<ReleaseReason, Integer> releaseCounts = new EnumMap<>(ReleaseReason.class);
   private final Set<List<Long>> epochs = new HashSet<>();
-  private final Set<ByteString> unrecordedAttempts = new HashSet<>();
   private long blockCount;
 
   CommittedState(ClusterConfig config, Violations violations, RequestMonitor requests) {
@@ -166,10 +164,7 @@ public final class CommittedState {
     }
     Vote first = votes.putIfAbsent(new VoteKey(vote.getAttemptId(), receipt.getGroup()), vote);
     if (first == null) {
-      ParsedAttempt attempt = checkFence(receipt, vote.getDecision(), vote.getAttemptId());
-      if (attempt != null && attempt.attempt().getIsParallel()) {
-        observeParallelVotes(receipt, attempt);
-      }
+      checkFence(receipt, vote.getDecision(), vote.getAttemptId());
     } else {
       violations.check(
           first.equals(vote),
@@ -178,35 +173,6 @@ public final class CommittedState {
           receipt.getGroup(),
           first,
           vote);
-    }
-  }
-
-  /** The last vote is the commit point, whether or not any principal collects the votes. */
-  private void observeParallelVotes(Receipt receipt, ParsedAttempt attempt) {
-    VoteTally tally = new VoteTally(attempt);
-    for (GroupFence fence : attempt.attempt().getFencesList()) {
-      Vote vote = votes.get(new VoteKey(attempt.id(), fence.getGroup()));
-      if (vote != null) {
-        tally.addVote(fence.getGroup(), vote);
-      }
-    }
-    Verdict.Builder verdict = tally.computeVerdict();
-    if (verdict != null && verdict.getOutcome().getKind() == OutcomeKind.COMMITTED) {
-      DecisionKey decision = verdict.getDecision();
-      violations.check(
-          !decisions.containsKey(decision),
-          Invariant.AGREEMENT,
-          "the votes decide %s again",
-          decision);
-      recordOutcome(
-          receipt,
-          decision,
-          verdict
-              .getOutcomeBuilder()
-              .setEpoch(receipt.getEpoch())
-              .setSequence(receipt.getSequence())
-              .build());
-      unrecordedAttempts.add(attempt.id());
     }
   }
 
@@ -233,21 +199,6 @@ public final class CommittedState {
   private void observeVerdict(Receipt receipt, Verdict verdict) {
     DecisionKey decision = verdict.getDecision();
     Decided known = decisions.get(decision);
-    violations.check(
-        !verdict.hasRelease() || !unrecordedAttempts.contains(verdict.getAttemptId()),
-        Invariant.ATOMICITY,
-        "the home released an attempt of %s that its votes had committed",
-        decision);
-    if (known != null && unrecordedAttempts.remove(verdict.getOutcome().getAttemptId())) {
-      DecisionOutcome recorded =
-          known.outcome().toBuilder()
-              .setEpoch(receipt.getEpoch())
-              .setSequence(receipt.getSequence())
-              .build();
-      known =
-          new Decided(decision, recorded, known.effects(), known.coordinator(), known.blockIndex());
-      decisions.put(decision, known);
-    }
     if (verdict.hasRelease() && releasedAttempts.add(verdict.getAttemptId())) {
       releaseCounts.merge(verdict.getRelease().getReason(), 1, Integer::sum);
     } else if (verdict.hasOutcome() && known != null) {
@@ -279,10 +230,7 @@ public final class CommittedState {
       decisions.put(decision, new Decided(decision, outcome, Map.of(), -1, blockCount));
       return;
     }
-    ParsedAttempt attempt = requests.findAttempt(outcome.getAttemptId());
-    if (attempt == null || !attempt.attempt().getIsParallel()) {
-      attempt = checkFence(receipt, decision, outcome.getAttemptId());
-    }
+    ParsedAttempt attempt = checkFence(receipt, decision, outcome.getAttemptId());
     if (attempt == null) {
       return;
     }
@@ -318,7 +266,7 @@ public final class CommittedState {
     for (PartReference part : outcome.getBranch().getPartsList()) {
       Vote vote = votes.get(new VoteKey(attempt.id(), part.getGroup()));
       violations.check(
-          (part.getGroup() == attempt.homeGroup() && !attempt.attempt().getIsParallel())
+          part.getGroup() == attempt.homeGroup()
               || (vote != null
                   && vote.getCandidates(index).getStatus() == CandidateStatus.RESERVED),
           Invariant.ATOMICITY,

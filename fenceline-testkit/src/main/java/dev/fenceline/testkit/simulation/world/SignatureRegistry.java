@@ -25,16 +25,11 @@ public final class SignatureRegistry {
 
   private final List<Entry> entries = new ArrayList<>();
   private final Map<Statement, ByteString> signatures = new HashMap<>();
-  private final Map<Principal.Role, Long> verificationCounts = new HashMap<>();
   private final Consumer<Statement> listener;
 
   /** {@code listener} receives each statement when it is first signed. */
   public SignatureRegistry(Consumer<Statement> listener) {
     this.listener = listener;
-  }
-
-  public long getVerificationCount(Principal.Role verifier) {
-    return verificationCounts.getOrDefault(verifier, 0L);
   }
 
   public Keyring createKeyring(Principal principal) {
@@ -52,7 +47,6 @@ public final class SignatureRegistry {
       @Override
       public boolean verify(
           Principal signer, Domain domain, ByteString message, ByteString signature) {
-        verificationCounts.merge(principal.role(), 1L, Long::sum);
         return verifyStatement(new Statement(signer, domain, message), signature);
       }
     };
