@@ -26,8 +26,9 @@ class BenchIT {
   @Test
   void benchmarkSurvivesTheLossOfEveryReplica() throws IOException {
     runSuccessfully(
-        "benchmark --profile port --rate 30 --seconds 10 --think-ms 0:500 --timeout-ms 60000"
-            + " --fault kill_all --window outage=6:10 --fault-at 5 --repair-after 0 --report ROOT/report.json");
+        "benchmark --profile port --rate 30 --seconds 45 --think-ms 0:500 --timeout-ms 60000"
+            + " --fault kill_all --fault-at 5 --repair-after 0 --report ROOT/report.json"
+            + " --window before=0:5 --window outage=6:10 --window after=35:45");
     JsonNode report = readReport("report.json");
     assertThat(report.path("is_check_passed").asBoolean()).isTrue();
     assertThat(report.path("faults")).hasSize(1);
@@ -38,6 +39,12 @@ class BenchIT {
         .allMatch(error -> error.endsWith("RESOURCE_EXHAUSTED"));
     assertThat(report.path("infeasible").asInt()).isLessThan(report.path("committed").asInt() / 20);
     assertThat(report.at("/windows/outage/committed").asInt()).isPositive();
+    double admittedCount = report.path("decision_count").asInt() - report.path("refused").asInt();
+    assertThat(report.path("committed").asInt() / admittedCount).isGreaterThan(0.95);
+    // With a quorum it refuses none, either before the fault or after the restart.
+    assertThat(report.at("/windows/before/refused").asInt(-1)).isZero();
+    assertThat(report.at("/windows/after/refused").asInt(-1)).isZero();
+    assertThat(report.at("/windows/after/commit_share").asDouble()).isGreaterThan(0.95);
     assertThat(report.at("/cluster/replica/cpu_us_per_commit").isMissingNode()).isFalse();
   }
 
