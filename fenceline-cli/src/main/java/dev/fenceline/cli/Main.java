@@ -1,8 +1,10 @@
 package dev.fenceline.cli;
 
 import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
@@ -68,7 +70,9 @@ public final class Main {
   private static int reportUsageError(ParameterException exception, String[] arguments) {
     CommandLine command = exception.getCommandLine();
     command.getErr().println("fenceline: " + exception.getMessage());
-    if (!command.getSubcommands().isEmpty()) {
+    boolean needsSubcommand =
+        !command.getSubcommands().isEmpty() && !(command.getCommand() instanceof Callable<?>);
+    if (needsSubcommand) {
       command.usage(command.getErr());
     } else if (!UnmatchedArgumentException.printSuggestions(exception, command.getErr())) {
       command
@@ -91,14 +95,19 @@ public final class Main {
         failure instanceof NullPointerException
             || failure instanceof IndexOutOfBoundsException
             || failure instanceof ClassCastException;
-    // The message of a FileSystemException can be a bare path.
-    boolean needsClassName = failure.getMessage() == null || failure instanceof FileSystemException;
-    command
-        .getErr()
-        .println("fenceline: " + (needsClassName ? failure.toString() : failure.getMessage()));
+    command.getErr().println("fenceline: " + describeFailure(failure));
     if (isDefect || System.getenv("FENCELINE_DEBUG") != null) {
       exception.printStackTrace(command.getErr());
     }
     return ExitCode.SOFTWARE;
+  }
+
+  /** The message of a {@link FileSystemException} can be a bare path. */
+  private static String describeFailure(Throwable failure) {
+    return switch (failure) {
+      case NoSuchFileException missing -> missing.getFile() + " does not exist";
+      case FileSystemException _ -> failure.toString();
+      default -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+    };
   }
 }

@@ -38,6 +38,16 @@ class MainTest {
     assertThat(result.errors()).hasLineCount(1).contains("cluster.json does not exist");
   }
 
+  @Test
+  void namesAMissingInputFile(@TempDir Path directory) {
+    Path file = directory.resolve("absent.json");
+    CommandResult result =
+        runCommand("certificate", "verify", "--directory", "../docs/certificate-vectors", file);
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.errors()).isEqualToIgnoringNewLines("fenceline: " + file + " does not exist");
+  }
+
   private static void checkHelp(CommandLine command, List<String> path) {
     List<String> arguments = new ArrayList<>(path);
     arguments.add("--help");

@@ -28,6 +28,6 @@ class BenchUsageTest {
     CommandResult result =
         CommandResult.runCommand((Object[]) ("bench --directory absent " + options).split(" ", -1));
     assertThat(result.exitCode()).isEqualTo(2);
-    assertThat(result.errors()).contains(message);
+    assertThat(result.errors()).hasLineCount(2).contains(message);
   }
 }

@@ -56,6 +56,9 @@ final class Tasks {
       if (cause instanceof Error error) {
         throw error;
       }
+      if (cause instanceof IOException failure) {
+        throw failure;
+      }
       throw new IOException(
           Objects.requireNonNullElse(cause.getMessage(), cause.toString()), exception);
     }
