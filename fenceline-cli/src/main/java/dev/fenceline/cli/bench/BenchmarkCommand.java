@@ -2,12 +2,12 @@ package dev.fenceline.cli.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.fenceline.cli.SettingsOption;
 import dev.fenceline.cli.bench.Subprocesses.CommandResult;
 import dev.fenceline.cli.cluster.LocalCluster;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
-import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.testkit.bench.BenchOptions;
 import dev.fenceline.testkit.bench.BenchRun;
 import dev.fenceline.testkit.bench.Measurements;
@@ -17,10 +17,7 @@ import dev.fenceline.testkit.workload.Workload;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.util.EnumMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -64,11 +61,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
       description = "Each has one thread. Default: 1 for every 3,000 decisions/s, and at least 2.")
   @Nullable Integer coordinatorCount;
 
-  @Option(
-      names = "--set",
-      paramLabel = "KEY=VALUE",
-      description = "Override a setting; see docs/configuration.md. Repeatable.")
-  Map<String, Long> settingValues = new LinkedHashMap<>();
+  @Mixin SettingsOption settingsOption;
 
   @Option(
       names = "--directory",
@@ -142,8 +135,6 @@ public final class BenchmarkCommand implements Callable<Integer> {
   private LocalCluster createCluster(Path root) throws IOException {
     double rate = Objects.requireNonNullElse(workloadOptions.rate, 0.0);
     try {
-      Map<Setting, Long> settings = new EnumMap<>(Setting.class);
-      settingValues.forEach((key, value) -> settings.put(Setting.parseKey(key), value));
       return LocalCluster.initialize(
           root,
           groupCount,
@@ -151,7 +142,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
           coordinatorCount == null
               ? Math.max(2, (int) Math.ceil(rate / DECISIONS_PER_COORDINATOR))
               : coordinatorCount,
-          settings);
+          settingsOption.parseSettings());
     } catch (IllegalArgumentException exception) {
       throw new ParameterException(command.commandLine(), exception.getMessage(), exception);
     }

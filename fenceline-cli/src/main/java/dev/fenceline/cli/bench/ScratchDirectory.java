@@ -1,12 +1,11 @@
 package dev.fenceline.cli.bench;
 
+import dev.fenceline.server.storage.DurableFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
-import java.util.stream.Stream;
 
 /** A temporary directory that is deleted on close or on exit, unless it is kept. */
 final class ScratchDirectory implements AutoCloseable {
@@ -43,10 +42,8 @@ final class ScratchDirectory implements AutoCloseable {
   /** After an interrupt, the cluster's processes may still be creating files, so it retries. */
   private void deleteTree() {
     for (int attempt = 1; Files.exists(path); attempt++) {
-      try (Stream<Path> files = Files.walk(path)) {
-        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-          Files.deleteIfExists(file);
-        }
+      try {
+        DurableFiles.deleteRecursively(path);
       } catch (IOException | UncheckedIOException exception) {
         if (attempt == DELETE_ATTEMPT_COUNT) {
           progress.println("Cannot delete " + path + ": " + exception);

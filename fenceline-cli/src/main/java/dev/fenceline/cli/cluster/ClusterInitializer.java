@@ -6,6 +6,7 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ClusterGenerator;
 import dev.fenceline.server.storage.DataDirectory;
+import dev.fenceline.server.storage.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -15,7 +16,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** Creates the directory of a new cluster. */
 final class ClusterInitializer {
@@ -88,11 +88,7 @@ final class ClusterInitializer {
                   + " with mv");
         }
       }
-      try (Stream<Path> files = Files.walk(source)) {
-        for (Path file : files.toList().reversed()) {
-          Files.delete(file);
-        }
-      }
+      DurableFiles.deleteRecursively(source);
       DataDirectory.format(directory.getDataDirectory(replica), clusterId, replica);
     }
   }

@@ -1,14 +1,13 @@
 package dev.fenceline.cli.cluster;
 
+import dev.fenceline.cli.SettingsOption;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ClusterGenerator;
 import dev.fenceline.protocol.config.ClusterLayout;
-import dev.fenceline.protocol.config.Setting;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -76,11 +76,7 @@ final class InitCommand implements Callable<Integer> {
           "A host list, with lines `HOST [replica|coordinator|ledger]...`. Each host gets a bundle in D/hosts with only its own private keys. Default: everything on loopback.")
   @Nullable Path hostFile;
 
-  @Option(
-      names = "--set",
-      paramLabel = "KEY=VALUE",
-      description = "Override a setting; see docs/configuration.md. Repeatable.")
-  Map<String, Long> settingValues = new LinkedHashMap<>();
+  @Mixin SettingsOption settingsOption;
 
   @Option(
       names = "--grant",
@@ -92,9 +88,7 @@ final class InitCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ClusterGenerator generator;
     try {
-      Map<Setting, Long> settings = new EnumMap<>(Setting.class);
-      settingValues.forEach((key, value) -> settings.put(Setting.parseKey(key), value));
-      generator = new ClusterGenerator(createLayout(), settings);
+      generator = new ClusterGenerator(createLayout(), settingsOption.parseSettings());
     } catch (IllegalArgumentException exception) {
       throw new ParameterException(spec.commandLine(), exception.getMessage(), exception);
     }

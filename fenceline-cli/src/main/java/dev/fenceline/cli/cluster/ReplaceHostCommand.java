@@ -4,7 +4,6 @@ import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
-import dev.fenceline.protocol.config.ClusterConfig.Member;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ClusterFileReader;
 import dev.fenceline.protocol.config.ClusterFileWriter;
@@ -12,7 +11,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -45,7 +43,7 @@ final class ReplaceHostCommand implements Callable<Integer> {
     ClusterDirectory directory = directoryOption.open();
     Path bundleRoot = ClusterInitializer.getBundleRoot(directory.getRoot());
     List<Principal> movedMembers = findMovedMembers(directory, bundleRoot);
-    ClusterConfig config = moveMembers(directory.getConfig(), movedMembers);
+    ClusterConfig config = directory.getConfig().moveMembers(movedMembers, newHost);
     // The old bundle's data directories claim that their replicas never voted, so they stay behind.
     Path retiredBundle = Files.createTempDirectory(directory.getRoot(), "retired-");
     if (Files.exists(bundleRoot.resolve(oldHost))) {
@@ -91,29 +89,6 @@ final class ReplaceHostCommand implements Callable<Integer> {
           spec.commandLine(), newHost + " already has members: " + hosts.get(newHost));
     }
     return members;
-  }
-
-  private ClusterConfig moveMembers(ClusterConfig config, List<Principal> movedMembers) {
-    Map<Principal, Member> members = new LinkedHashMap<>(config.members());
-    for (Principal principal : movedMembers) {
-      Member member = config.getMember(principal);
-      members.put(
-          principal,
-          new Member(
-              member.publicKey(),
-              newHost,
-              member.port(),
-              member.metricsPort(),
-              member.grantedTerminals(),
-              member.consumedGroups()));
-    }
-    return new ClusterConfig(
-        config.clusterId(),
-        config.certificateAuthority(),
-        config.groupCount(),
-        members,
-        config.terminals(),
-        config.settings());
   }
 
   private static void copyKeys(

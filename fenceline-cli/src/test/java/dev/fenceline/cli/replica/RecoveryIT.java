@@ -23,7 +23,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -254,21 +253,7 @@ class RecoveryIT {
   }
 
   private static void moveReplica(Principal replica, String host) throws IOException {
-    ClusterConfig config = cluster.getDirectory().getConfig();
-    Map<Principal, ClusterConfig.Member> members = new LinkedHashMap<>(config.members());
-    ClusterConfig.Member member = config.getMember(replica);
-    members.put(
-        replica,
-        new ClusterConfig.Member(
-            member.publicKey(), host, member.port(), member.metricsPort(), Set.of(), List.of()));
-    ClusterConfig moved =
-        new ClusterConfig(
-            config.clusterId(),
-            config.certificateAuthority(),
-            config.groupCount(),
-            members,
-            config.terminals(),
-            config.settings());
+    ClusterConfig moved = cluster.getDirectory().getConfig().moveMembers(List.of(replica), host);
     DurableFiles.replaceFile(
         cluster.getDirectory().getClusterFile(),
         ClusterFileWriter.formatFile(moved).getBytes(StandardCharsets.UTF_8));

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,6 +55,25 @@ public record ClusterConfig(
       throw new IllegalArgumentException(principal + " is not in the cluster file");
     }
     return member;
+  }
+
+  /** Returns a copy in which {@code principals} are on {@code host}, with their ports unchanged. */
+  public ClusterConfig moveMembers(List<Principal> principals, String host) {
+    Map<Principal, Member> movedMembers = new LinkedHashMap<>(members);
+    for (Principal principal : principals) {
+      Member member = getMember(principal);
+      movedMembers.put(
+          principal,
+          new Member(
+              member.publicKey(),
+              host,
+              member.port(),
+              member.metricsPort(),
+              member.grantedTerminals(),
+              member.consumedGroups()));
+    }
+    return new ClusterConfig(
+        clusterId, certificateAuthority, groupCount, movedMembers, terminals, settings);
   }
 
   /** Returns the members with {@code role}, ordered by group and index. */
