@@ -27,11 +27,11 @@ debits are subtracted one at a time, each after a check that it fits.
 - A launch waits only for reservations to be settled, not applied. The clock has then passed their
   timestamps, which is all that real-time order needs. Reads wait for both.
 - A claim lasts 250 ms after the last attempt, not the 30 s of an age. A dead coordinator would otherwise
-  close a window for 30 s. A claim whose part has become infeasible is voided when it would first block.
+  close a window for 30 s. A claim whose part has become infeasible is invalidated when it would first block.
 - A retried ledger line can be `INFEASIBLE` because of a balance that was visible while it waited, and not
   only at that point of the log: see `hot-resources.md`.
 - A decision that has been blocked also claims what it reserves. With claims only where it is blocked, it
-  loses its place in one group whenever another blocks it.
+  loses its priority in one group whenever another blocks it.
 - An expired attempt's release is not stored: the clock is monotonic, so the answer repeats, and a lying
   replica cannot add rows by resolving invented, expired attempts. An attempt whose home expiry or date is
   too far ahead is released at once and stored. Otherwise a faulty coordinator could hold a participant's

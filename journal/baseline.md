@@ -9,7 +9,7 @@ bin/fenceline benchmark --groups 4 --profile port --rate 600 --seconds 60
 
 ## First figures
 
-One run each, at `59849c3`, ten minutes of commits before the tag. 28 replicas, the external service and the load
+One run each, at `59849c3`, shortly before the tag. 28 replicas, the external service and the load
 generator shared 21 virtual cores of a busy EPYC machine. Every JVM started cold, and there was no warm-up period, so the
 latencies mostly measure the JIT compiler.
 

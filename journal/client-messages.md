@@ -3,7 +3,7 @@
 ## Problem
 
 On a one-core machine the coordinator was 95% busy at 600 decisions/s, about half of it in the kernel for each
-message, and the serial collector paused it for 50 to 70 ms. A profile of the Java code on a shared machine was
+message, and the serial collector paused it for 50 to 70 ms. A profile of the Java code on a busy machine was
 flat: no method of the client had more than 12% (encoding the branches). So the message count had to fall.
 
 ## Messages

@@ -6,7 +6,7 @@ nearly exhausted account misses the latency target, at about 120 ms.**
 
 ## Method
 
-The shared machine was too busy for timings, so most runs used a throwaway driver on virtual time: the
+The test machine was too busy for timings, so most runs used a throwaway driver on virtual time: the
 production replicas and clients, `bench`'s generators, 3 groups, a 2 ms round trip, 0.3 ms syncs and free CPU.
 Each ran for 12 s, the last 8 measured, beside 450 port decisions/s. It shows what the protocol costs, and
 nothing about CPU. Each row is one seed unless it lists several.
@@ -103,7 +103,7 @@ kept it there. I first put it down to too few cores, but 250 decisions/s collaps
    `Finalize`, and one left every 8 ms, so the cost per second grew with the latency. This affects all cross-group
    traffic. The client now holds a batch while its repeats outnumber its new requests by more than 8.
 
-Two groups on 7 cores of the shared machine with the C1 compiler alone, `--exhausted-account-rate 250 --rate 20`, one
+Two groups on 7 cores of a busy machine with the C1 compiler alone, `--exhausted-account-rate 250 --rate 20`, one
 run each:
 
 | version | hot commit share / reference | refused or unknown | recovered after | replica peak memory |
