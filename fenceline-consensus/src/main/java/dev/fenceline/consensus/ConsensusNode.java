@@ -57,7 +57,7 @@ public final class ConsensusNode implements Consensus {
     beginEpoch(context.config.getSetting(Setting.LEADER_STARTUP_GRACE_MS) * 1_000_000);
     if (isRestart && isLeader()) {
       // It may have sent a proposal that its log lost.
-      epoch.abdicate("the leader restarted");
+      epoch.stepDown("the leader restarted");
     }
     context.timeouts.startClock(context.getNowNanos());
     context.scheduler.schedule(context.timeouts.getTickNanos(), this::runTick);
@@ -309,7 +309,7 @@ public final class ConsensusNode implements Consensus {
   private void updateActivity() {
     boolean isActive = isStarted && recovery.updateProgress();
     if (isStarted && isLeader() && recovery.hasForgottenVotes()) {
-      epoch.abdicate("the leader may have forgotten votes");
+      epoch.stepDown("the leader may have forgotten votes");
     }
     if (isActive != context.isActive) {
       if (isActive) {

@@ -25,7 +25,7 @@ final class EpochState {
 
   private final NodeContext context;
   private boolean isDraining;
-  private @Nullable String abdicationReason;
+  private @Nullable String stepDownReason;
   private int ticksUntilReport;
   private int handoverRequestCount;
 
@@ -50,7 +50,7 @@ final class EpochState {
     if (context.isLeader() && !isDraining) {
       isDraining = true;
       proposer.stopProposing();
-      context.scheduler.schedule(DRAIN_TIMEOUT_NANOS, () -> abdicate(reason));
+      context.scheduler.schedule(DRAIN_TIMEOUT_NANOS, () -> stepDown(reason));
       context.scheduleStep();
     }
   }
@@ -65,9 +65,9 @@ final class EpochState {
   }
 
   /** As leader, ends the epoch at once. */
-  void abdicate(String reason) {
-    if (abdicationReason == null) {
-      abdicationReason = reason;
+  void stepDown(String reason) {
+    if (stepDownReason == null) {
+      stepDownReason = reason;
       proposer.stopProposing();
       context.scheduleStep();
     }
@@ -113,13 +113,13 @@ final class EpochState {
 
   private @Nullable String findOwnFault() {
     if (isDraining && proposer.isDrained()) {
-      abdicate("the leader hands over");
+      stepDown("the leader hands over");
     } else if (proposer.isFarBehind()) {
-      abdicate("the leader is catching up");
+      stepDown("the leader is catching up");
     } else if (proposer.isSuperseded()) {
-      abdicate("the leader did not propose the epoch's blocks");
+      stepDown("the leader did not propose the epoch's blocks");
     }
-    return abdicationReason;
+    return stepDownReason;
   }
 
   private void sendReport() {

@@ -110,7 +110,7 @@ final class Admission {
           return true;
         }
         // A rival of the claim has committed, so the claim protects nothing.
-        claims.voidClaim(claim.decisionId);
+        claims.invalidateClaim(claim.decisionId);
       } else if (unclaimed != null) {
         // Older debits add up, so funds go out in order of age. wouldDelay has ruled out an
         // overflow.

@@ -61,7 +61,7 @@ final class AttemptEvaluation {
     if (attempt.attempt().getIsLast()) {
       verdict.setOutcome(startOutcome(OutcomeKind.REJECTED).addAllFailures(failures));
     } else {
-      state.claims.voidClaim(decisionId);
+      state.claims.invalidateClaim(decisionId);
       setRelease(verdict, Results.createRelease(ReleaseReason.CANDIDATES_EXHAUSTED, ""));
     }
   }

@@ -108,7 +108,7 @@ final class Claims {
   }
 
   /** Keeps the claim, if there is one, only for its balances, which judge the lower ranks too. */
-  void voidClaim(RowKey decisionId) {
+  void invalidateClaim(RowKey decisionId) {
     Claim claim = claims.get(decisionId);
     if (claim != null) {
       claim.isVoid = true;

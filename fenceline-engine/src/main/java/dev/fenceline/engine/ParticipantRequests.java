@@ -176,7 +176,7 @@ final class ParticipantRequests {
     ResolvedPart claimed =
         firstBlocked != null || age == Claims.NO_AGE ? firstBlocked : firstReserved;
     if (claimed == null) {
-      state.claims.voidClaim(decisionId);
+      state.claims.invalidateClaim(decisionId);
     } else {
       state.claims.putClaim(attempt.attempt(), decisionId, claimed, Math.min(age, proposal));
     }

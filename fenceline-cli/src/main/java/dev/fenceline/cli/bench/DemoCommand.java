@@ -109,11 +109,11 @@ public final class DemoCommand implements Callable<Integer> {
   }
 
   private Outcome.Committed failLeader(LocalCluster cluster, BenchRun run) throws Exception {
-    try (FenceScene scene = new FenceScene(cluster, getOutput())) {
+    try (FenceScenario scenario = new FenceScenario(cluster, getOutput())) {
       run.waitUntil(KILL_SECONDS);
-      scene.launchStaleBranch();
-      Principal killed = scene.killLeader();
-      Outcome.Committed rival = scene.commitRival();
+      scenario.launchStaleBranch();
+      Principal killed = scenario.killLeader();
+      Outcome.Committed rival = scenario.commitRival();
       run.waitUntil(Math.max(RESTART_SECONDS, run.getElapsedSeconds() + 2));
       getOutput().println("Restarting " + killed + " from its disk.");
       cluster.startMember(killed);

@@ -203,7 +203,7 @@ final class LeaseList {
   }
 
   private void compactHolders(int additionalLength) {
-    // Room for twice the holders, but not for many more than a full page has.
+    // Capacity for twice the holders, but not for many more than a full page has.
     int requiredLength = sumHolderLengths() + additionalLength;
     int fullLength = requiredLength * (CAPACITY + CAPACITY / 8) / (leaseCount + 1);
     byte[] compacted = new byte[Math.min(requiredLength * 9 / 4, fullLength)];

@@ -11,8 +11,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies one group's committed effects, and checks each against the specification. It shares no
- * logic with the replicas' state machine. An effect that fails a check is reported and skipped.
+ * Applies one group's committed effects, and checks each against the feasibility rules. It shares
+ * no logic with the replicas' state machine. An effect that fails a check is reported and skipped.
  */
 public final class ResourceTable {
   /** Receives the steps of {@link #applyBranch}. */

@@ -92,7 +92,7 @@ final class ReadBarrier {
     while (!awaitingCommit.isEmpty()
         && awaitingCommit.getFirst().requiredSequence <= chain.getCommittedSequence()) {
       Waiter waiter = awaitingCommit.removeFirst();
-      discharge(waiter);
+      releaseQuota(waiter);
       waiter.release();
     }
   }
@@ -112,7 +112,7 @@ final class ReadBarrier {
         waiter -> {
           boolean isDropped = condition.test(waiter);
           if (isDropped) {
-            discharge(waiter);
+            releaseQuota(waiter);
           }
           return isDropped;
         };
@@ -137,7 +137,7 @@ final class ReadBarrier {
     return true;
   }
 
-  private void discharge(Waiter waiter) {
+  private void releaseQuota(Waiter waiter) {
     waitingBytes.merge(waiter.connection.getPeer(), (long) -waiter.byteCount, Long::sum);
   }
 }

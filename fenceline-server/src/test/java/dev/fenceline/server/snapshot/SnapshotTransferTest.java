@@ -20,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class SnapshotTransferTest {
-  private static final ByteString JUNK = ByteString.copyFromUtf8("junk");
+  private static final ByteString INVALID_BYTES = ByteString.copyFromUtf8("junk");
 
   enum Lie {
     SILENCE,
@@ -217,7 +217,8 @@ class SnapshotTransferTest {
   private static void alterManifest(Lie lie, SnapshotManifest.Builder manifest) {
     for (int index = 0; index < manifest.getProofCountsCount(); index++) {
       switch (lie) {
-        case FALSE_MANIFEST -> manifest.getPageBuilder().setDigests(index, JUNK).clearNextKey();
+        case FALSE_MANIFEST ->
+            manifest.getPageBuilder().setDigests(index, INVALID_BYTES).clearNextKey();
         case HIDDEN_PROOFS -> manifest.setProofCounts(index, 0);
         case INFLATED_PROOF_COUNTS -> manifest.setProofCounts(index, -1);
         default -> {}
@@ -227,12 +228,13 @@ class SnapshotTransferTest {
 
   private static void alterChunk(Lie lie, SnapshotChunk.Builder chunk) {
     if (lie == Lie.ALTERED_ROWS) {
-      SnapshotRows extraRow = SnapshotRows.newBuilder().addKeys(JUNK).addValues(JUNK).build();
+      SnapshotRows extraRow =
+          SnapshotRows.newBuilder().addKeys(INVALID_BYTES).addValues(INVALID_BYTES).build();
       chunk.setRows(chunk.getRows().concat(extraRow.toByteString()));
     } else if (lie == Lie.WITHHELD_PROOFS || lie == Lie.HIDDEN_PROOFS) {
       chunk.clearProofs();
     } else if (lie == Lie.FORGED_PROOFS && chunk.getProofsCount() > 0) {
-      chunk.getProofsBuilder(0).getSignaturesBuilder(0).setSignature(JUNK);
+      chunk.getProofsBuilder(0).getSignaturesBuilder(0).setSignature(INVALID_BYTES);
     } else if (lie == Lie.OTHER_GROUPS_PROOFS && chunk.getProofsCount() > 0) {
       try {
         long sequence = Receipt.parseFrom(chunk.getProofs(0).getReceipts(0)).getSequence();

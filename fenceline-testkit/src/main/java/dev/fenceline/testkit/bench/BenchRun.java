@@ -83,7 +83,7 @@ public final class BenchRun implements AutoCloseable {
   public Measurements finish() throws IOException, InterruptedException {
     waitUntil(Double.POSITIVE_INFINITY);
     completion.join();
-    run.fates().recordUnfinished();
+    run.dispositions().recordUnfinished();
     Principal reader = Principal.ofCoordinator(coordinators.getFirst().index());
     try (LedgerClient ledger = new LedgerClient(directory, reader, LEDGER_TIMEOUT)) {
       run.deliveries().recordLatencies(ledger, run);
@@ -160,7 +160,7 @@ public final class BenchRun implements AutoCloseable {
     return new RunContext(
         clock,
         measurements,
-        new FateRecorder(measurements),
+        new DispositionRecorder(measurements),
         new DeliveryLog(),
         options.historyFile() == null ? null : new HistoryWriter(options.historyFile(), header));
   }

@@ -72,7 +72,7 @@ final class DecisionDriver implements DecisionListener {
       if (launched != null) {
         launched.abandon();
       }
-      run.fates().recordLine(plan, Counter.ABANDONED, 0);
+      run.dispositions().recordLine(plan, Counter.ABANDONED, 0);
       return CompletableFuture.completedFuture(null);
     }
     long startNanos = run.clock().getNanos();
@@ -138,7 +138,7 @@ final class DecisionDriver implements DecisionListener {
     } else {
       run.writeCall(() -> new Call.Abort(span, id.toKey(), result));
     }
-    run.fates().recordLine(plan, getFate(result.status()), winningRank);
+    run.dispositions().recordLine(plan, getDisposition(result.status()), winningRank);
     if (decision != null && !(outcome instanceof Outcome.Certified)) {
       decision.close();
     }
@@ -182,7 +182,7 @@ final class DecisionDriver implements DecisionListener {
     return Calls.convertBranches(branchIds, plan.branches());
   }
 
-  private static Counter getFate(Call.Status status) {
+  private static Counter getDisposition(Call.Status status) {
     return switch (status) {
       case COMMITTED -> Counter.COMMITTED;
       case REJECTED -> Counter.INFEASIBLE;

@@ -13,7 +13,7 @@ import java.util.TreeMap;
 /** The counts and latencies of one scope: a run, a coordinator or a second. Not thread-safe. */
 @JsonAutoDetect(getterVisibility = JsonAutoDetect.Visibility.NONE)
 public final class Figures {
-  /** The first six are the fates of distinct decisions. */
+  /** The first six are the dispositions of distinct decisions. */
   public enum Counter {
     COMMITTED,
     INFEASIBLE,
@@ -46,7 +46,7 @@ public final class Figures {
     DRIVER_LAG
   }
 
-  static final List<Counter> FATES = List.of(Counter.values()).subList(0, 6);
+  static final List<Counter> DISPOSITIONS = List.of(Counter.values()).subList(0, 6);
 
   @JsonProperty private final int significantDigits;
   @JsonProperty private final Map<Counter, Long> counts = new EnumMap<>(Counter.class);
@@ -64,8 +64,8 @@ public final class Figures {
   }
 
   /** {@code winningRank} counts from 1, and is 0 if there is no known winner. */
-  void recordFate(Counter fate, int winningRank) {
-    incrementCount(fate);
+  void recordDisposition(Counter disposition, int winningRank) {
+    incrementCount(disposition);
     if (winningRank > 0) {
       rankCounts.merge(winningRank, 1L, Long::sum);
     }
@@ -93,7 +93,7 @@ public final class Figures {
   }
 
   public long getDecisionCount() {
-    return FATES.stream().mapToLong(this::getCount).sum();
+    return DISPOSITIONS.stream().mapToLong(this::getCount).sum();
   }
 
   /** Returns a copy that holds the samples of all of {@code series}. */

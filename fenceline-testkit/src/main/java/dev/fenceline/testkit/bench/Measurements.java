@@ -93,8 +93,9 @@ public final class Measurements {
     return coordinators.computeIfAbsent(coordinator, _ -> new Figures(2));
   }
 
-  synchronized void recordFate(PlannedDecision decision, Counter fate, int winningRank) {
-    updateScopes(decision, true, figures -> figures.recordFate(fate, winningRank));
+  synchronized void recordDisposition(
+      PlannedDecision decision, Counter disposition, int winningRank) {
+    updateScopes(decision, true, figures -> figures.recordDisposition(disposition, winningRank));
   }
 
   synchronized void recordLatency(PlannedDecision decision, Series series, long nanos) {

@@ -21,10 +21,10 @@ public record ReferenceFigures(Figures total, Figures hot, @Nullable Double samp
     new SerialReference()
         .applyAll(
             workload.openAllSources(0),
-            (decision, fate, winningRank) -> {
+            (decision, disposition, winningRank) -> {
               if (description.isMeasured(decision)
                   && coordinators.contains(decision.coordinator())) {
-                reference.recordFate(decision, fate, winningRank);
+                reference.recordDisposition(decision, disposition, winningRank);
               }
             });
     return reference;
@@ -39,17 +39,18 @@ public record ReferenceFigures(Figures total, Figures hot, @Nullable Double samp
           PlannedDecision next = source.readDecision();
           return next == null || (double) next.launchNanos() >= seconds * 1e9 ? null : next;
         };
-    new SerialReference().applyAll(prefix, reference::recordFate);
+    new SerialReference().applyAll(prefix, reference::recordDisposition);
     return reference;
   }
 
-  private void recordFate(PlannedDecision decision, SerialReference.Fate fate, int winningRank) {
-    Counter counter = Counter.valueOf(fate.name());
+  private void recordDisposition(
+      PlannedDecision decision, SerialReference.Disposition disposition, int winningRank) {
+    Counter counter = Counter.valueOf(disposition.name());
     if (decision.category() != PlannedDecision.Category.DISRUPTIVE) {
-      total.recordFate(counter, winningRank);
+      total.recordDisposition(counter, winningRank);
     }
     if (decision.category() == PlannedDecision.Category.HOT) {
-      hot.recordFate(counter, winningRank);
+      hot.recordDisposition(counter, winningRank);
     }
   }
 }

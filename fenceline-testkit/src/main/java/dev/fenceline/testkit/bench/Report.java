@@ -69,7 +69,8 @@ public final class Report {
   private static ObjectNode formatCounts(Figures figures, double seconds) {
     ObjectNode counts = Json.MAPPER.createObjectNode();
     counts.put("decision_count", figures.getDecisionCount());
-    Figures.FATES.forEach(fate -> counts.put(formatKey(fate), figures.getCount(fate)));
+    Figures.DISPOSITIONS.forEach(
+        disposition -> counts.put(formatKey(disposition), figures.getCount(disposition)));
     counts.set("winning_rank_histogram", Json.MAPPER.valueToTree(figures.getRankCounts()));
     double committed = (double) figures.getCount(Counter.COMMITTED);
     double firstChoices = (double) figures.getRankCounts().getOrDefault(1, 0L);

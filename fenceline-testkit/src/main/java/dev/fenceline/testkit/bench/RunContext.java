@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 record RunContext(
     Clock clock,
     Measurements measurements,
-    FateRecorder fates,
+    DispositionRecorder dispositions,
     DeliveryLog deliveries,
     @Nullable HistoryWriter history) {
 

@@ -79,8 +79,8 @@ public final class Summary {
             counts.path("decision_count").asLong(),
             counts.path("committed").asLong(),
             counts.path("committed_per_second").asDouble()));
-    for (String fate : List.of("infeasible", "aborted", "abandoned", "unknown", "refused")) {
-      line.append(", ").append(fate).append(' ').append(counts.path(fate).asLong());
+    for (String disposition : List.of("infeasible", "aborted", "abandoned", "unknown", "refused")) {
+      line.append(", ").append(disposition).append(' ').append(counts.path(disposition).asLong());
     }
     return line.toString();
   }

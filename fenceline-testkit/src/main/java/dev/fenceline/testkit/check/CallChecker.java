@@ -35,8 +35,8 @@ import java.util.concurrent.TimeUnit;
 final class CallChecker {
   /** The history that a call is from. */
   record Origin(int historyIndex, HistoryHeader header) {
-    Moment createMoment(long nanos) {
-      return new Moment(
+    HistoryInstant createInstant(long nanos) {
+      return new HistoryInstant(
           header.originUnixMicros() * 1000 + nanos,
           historyIndex,
           TimeUnit.MILLISECONDS.toNanos(header.clockToleranceMillis()));
@@ -65,8 +65,8 @@ final class CallChecker {
 
   /** Throws {@link IllegalArgumentException} if a call that succeeded names an unknown terminal. */
   void checkCall(Origin origin, Call call) {
-    Moment start = origin.createMoment(call.span().startNanos());
-    Moment end = origin.createMoment(call.span().endNanos());
+    HistoryInstant start = origin.createInstant(call.span().startNanos());
+    HistoryInstant end = origin.createInstant(call.span().endNanos());
     switch (call) {
       case Call.Launch _ -> {}
       case Call.Commit commit -> checkCommit(origin, commit, start, end);
@@ -94,7 +94,8 @@ final class CallChecker {
     }
   }
 
-  private void checkCommit(Origin origin, Call.Commit commit, Moment start, Moment end) {
+  private void checkCommit(
+      Origin origin, Call.Commit commit, HistoryInstant start, HistoryInstant end) {
     Call.Outcome outcome = commit.outcome();
     if (outcome.status() == Call.Status.REFUSED) {
       return;
@@ -103,7 +104,7 @@ final class CallChecker {
     int client = origin.getClient(commit);
     synchronized (decision) {
       decision.addCommitCall(
-          client, origin.createMoment(commit.launchStartNanos()), start, commit.branches());
+          client, origin.createInstant(commit.launchStartNanos()), start, commit.branches());
     }
     for (Call.Branch branch : commit.branches()) {
       if (!branch.effects().isEmpty()
@@ -139,11 +140,12 @@ final class CallChecker {
     }
   }
 
-  private void checkOutcomeRead(Call.ReadOutcome read, Moment start, Moment end) {
+  private void checkOutcomeRead(Call.ReadOutcome read, HistoryInstant start, HistoryInstant end) {
     if (read.outcome().status() == Call.Status.UNDECIDED) {
       DecisionRecord decision = index.getOrCreateDecision(read.decision());
       synchronized (decision) {
-        decision.undecidedReadStart = Moment.selectLatest(decision.undecidedReadStart, start);
+        decision.undecidedReadStart =
+            HistoryInstant.selectLatest(decision.undecidedReadStart, start);
       }
     } else {
       checkOutcome(read, read.decision(), read.outcome(), DecisionRecord.NO_CLIENT, end);
@@ -151,7 +153,7 @@ final class CallChecker {
   }
 
   private void checkOutcome(
-      Call call, DecisionKey key, Call.Outcome outcome, int client, Moment end) {
+      Call call, DecisionKey key, Call.Outcome outcome, int client, HistoryInstant end) {
     OutcomeKind kind =
         switch (outcome.status()) {
           case COMMITTED -> OutcomeKind.COMMITTED;

@@ -22,17 +22,17 @@ final class DecisionRecord {
   private long[] requestedBranches = NO_BRANCHES;
 
   boolean hasAbortCall;
-  @Nullable Moment launchStart;
-  @Nullable Moment commitStart;
+  @Nullable HistoryInstant launchStart;
+  @Nullable HistoryInstant commitStart;
 
   /** The client of every commit call, or {@link #NO_CLIENT} if there were several. */
   int commitClient = NO_CLIENT;
 
   /** The latest start of a read that found no outcome. */
-  @Nullable Moment undecidedReadStart;
+  @Nullable HistoryInstant undecidedReadStart;
 
   /** When a call first returned the outcome; null if none did. */
-  @Nullable Moment outcomeReturn;
+  @Nullable HistoryInstant outcomeReturn;
 
   /** The client of that call if it was a commit, otherwise {@link #NO_CLIENT}. */
   int outcomeClient = NO_CLIENT;
@@ -69,10 +69,11 @@ final class DecisionRecord {
         outcome.getKind(), outcome.getBranchId(), outcome.getCommitTimestamp());
   }
 
-  void addCommitCall(int client, Moment launch, Moment start, List<Call.Branch> branches) {
+  void addCommitCall(
+      int client, HistoryInstant launch, HistoryInstant start, List<Call.Branch> branches) {
     commitClient = commitStart == null || commitClient == client ? client : NO_CLIENT;
-    launchStart = Moment.selectEarliest(launchStart, launch);
-    commitStart = Moment.selectEarliest(commitStart, start);
+    launchStart = HistoryInstant.selectEarliest(launchStart, launch);
+    commitStart = HistoryInstant.selectEarliest(commitStart, start);
     int count = requestedBranches.length;
     requestedBranches = Arrays.copyOf(requestedBranches, count + branches.size());
     for (Call.Branch branch : branches) {

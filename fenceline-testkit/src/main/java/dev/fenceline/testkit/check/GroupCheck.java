@@ -150,7 +150,7 @@ final class GroupCheck {
 
   /** Adds reads of the replicas' current state, which the replay checks like those of a history. */
   private void readSampledResources() throws IOException, InterruptedException {
-    Moment now = Moment.AFTER_HISTORIES;
+    HistoryInstant now = HistoryInstant.AFTER_HISTORIES;
     for (String resource : history.sampledResources) {
       ResourceQuery resourceQuery = createResourceQuery(resource);
       ResourceAnswer state =

@@ -18,7 +18,7 @@ final class GroupHistory {
   private static final int MAX_SAMPLED_RESOURCES = 32;
 
   /** One record of a history read, as a fingerprint. */
-  record VersionRead(long version, long recordFingerprint, Moment end) {}
+  record VersionRead(long version, long recordFingerprint, HistoryInstant end) {}
 
   /** The decisions whose home is this group. */
   final List<DecisionRecord> decisions = new ArrayList<>();
@@ -60,7 +60,8 @@ final class GroupHistory {
     }
   }
 
-  void addResourceRead(ResourceQuery query, ResourceAnswer answer, Moment start, Moment end) {
+  void addResourceRead(
+      ResourceQuery query, ResourceAnswer answer, HistoryInstant start, HistoryInstant end) {
     addRead(
         query.getResource(),
         new ResourceRead(
@@ -69,7 +70,7 @@ final class GroupHistory {
 
   /** Returns false if the answer's versions are not consecutive. */
   synchronized boolean addHistoryRead(
-      HistoryQuery query, HistoryAnswer answer, Moment start, Moment end) {
+      HistoryQuery query, HistoryAnswer answer, HistoryInstant start, HistoryInstant end) {
     isTouched = true;
     String resource = query.getResource();
     List<HistoryRecord> records = answer.getRecordsList();

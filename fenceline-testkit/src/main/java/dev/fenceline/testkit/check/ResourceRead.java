@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ResourceRead(
     long version,
-    Moment start,
-    Moment end,
+    HistoryInstant start,
+    HistoryInstant end,
     @Nullable ResourceQuery query,
     long answerFingerprint) {}

@@ -34,10 +34,10 @@ final class ResourceTimeline {
   /** The commit timestamp of each replayed version. */
   private final LongArrayList timestamps = new LongArrayList(0);
 
-  private @Nullable Moment latestLaunch;
-  private @Nullable Moment latestRead;
-  private @Nullable Moment latestCommit;
-  private final Int2ObjectMap<Moment> latestCommitByClient = new Int2ObjectArrayMap<>();
+  private @Nullable HistoryInstant latestLaunch;
+  private @Nullable HistoryInstant latestRead;
+  private @Nullable HistoryInstant latestCommit;
+  private final Int2ObjectMap<HistoryInstant> latestCommitByClient = new Int2ObjectArrayMap<>();
 
   ResourceTimeline(String name, GroupHistory history, CheckReport report) {
     this.name = name;
@@ -115,7 +115,7 @@ final class ResourceTimeline {
         continue;
       }
       report.addCount(CheckReport.Counter.READS, 1);
-      latestRead = Moment.selectLatest(latestRead, read.start());
+      latestRead = HistoryInstant.selectLatest(latestRead, read.start());
       checkVisibility(read.version(), read.end());
       if (query != null
           && !resource.isPartial()
@@ -129,14 +129,14 @@ final class ResourceTimeline {
     }
   }
 
-  private void checkVisibility(long version, Moment readEnd) {
+  private void checkVisibility(long version, HistoryInstant readEnd) {
     if (latestCommit != null && readEnd.precedes(latestCommit)) {
       addViolation(Promise.P3, version, "a read showed it before a commit in it was requested");
     }
   }
 
   private void checkRealTimeOrder(long version, DecisionRecord decision) {
-    Moment returned = decision.outcomeReturn;
+    HistoryInstant returned = decision.outcomeReturn;
     if (returned != null) {
       checkPrecedence(version, decision, returned, latestRead, "a read that does not show it");
       checkPrecedence(
@@ -153,8 +153,8 @@ final class ResourceTimeline {
   private void checkPrecedence(
       long version,
       DecisionRecord decision,
-      Moment returned,
-      @Nullable Moment start,
+      HistoryInstant returned,
+      @Nullable HistoryInstant start,
       String event) {
     if (start != null && returned.precedes(start)) {
       addViolation(
@@ -166,12 +166,13 @@ final class ResourceTimeline {
 
   private void addStarts(DecisionRecord decision) {
     if (decision.launchStart != null && decision.commitStart != null) {
-      latestLaunch = Moment.selectLatest(latestLaunch, decision.launchStart);
-      latestCommit = Moment.selectLatest(latestCommit, decision.commitStart);
+      latestLaunch = HistoryInstant.selectLatest(latestLaunch, decision.launchStart);
+      latestCommit = HistoryInstant.selectLatest(latestCommit, decision.commitStart);
       int client = decision.commitClient;
       if (client != DecisionRecord.NO_CLIENT) {
         latestCommitByClient.put(
-            client, Moment.selectLatest(latestCommitByClient.get(client), decision.commitStart));
+            client,
+            HistoryInstant.selectLatest(latestCommitByClient.get(client), decision.commitStart));
       }
     }
   }

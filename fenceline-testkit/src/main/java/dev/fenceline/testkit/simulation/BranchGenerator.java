@@ -19,7 +19,7 @@ final class BranchGenerator {
 
   private static final String LARGE_COMMAND = "x".repeat(Limits.MAX_TEXT_BYTES);
 
-  private final Dice dice;
+  private final RandomSampler sampler;
   private final CommittedState state;
   private final int groupCount;
   private final int resourcesPerKind;
@@ -28,36 +28,36 @@ final class BranchGenerator {
   private final int largeBranchPercent;
   private int effectCount;
 
-  BranchGenerator(Dice dice, CommittedState state, int groupCount) {
-    this.dice = dice;
+  BranchGenerator(RandomSampler sampler, CommittedState state, int groupCount) {
+    this.sampler = sampler;
     this.state = state;
     this.groupCount = groupCount;
-    resourcesPerKind = dice.selectOne(1, 1, 2, 4);
-    windowCount = dice.selectOne(3, 10, 40);
-    expectationPercent = dice.selectOne(0, 3, 15);
-    largeBranchPercent = dice.drawPercent(5) ? 20 : 0;
+    resourcesPerKind = sampler.selectOne(1, 1, 2, 4);
+    windowCount = sampler.selectOne(3, 10, 40);
+    expectationPercent = sampler.selectOne(0, 3, 15);
+    largeBranchPercent = sampler.drawPercent(5) ? 20 : 0;
   }
 
   String drawZone() {
-    return ClusterPlan.getZone(dice.drawIndex(groupCount));
+    return ClusterPlan.getZone(sampler.drawIndex(groupCount));
   }
 
   String drawResource() {
-    return drawResource(dice.selectOne("berth", "berth", "account", "account", "crane"));
+    return drawResource(sampler.selectOne("berth", "berth", "account", "account", "crane"));
   }
 
   private String drawResource(String kind) {
-    return drawZone() + "/" + kind + "-" + dice.drawIndex(resourcesPerKind);
+    return drawZone() + "/" + kind + "-" + sampler.drawIndex(resourcesPerKind);
   }
 
   List<Branch> drawBranches() {
     Set<Branch> branches = new LinkedHashSet<>();
-    for (int remaining = dice.selectOne(1, 2, 3, 4); remaining > 0; remaining--) {
+    for (int remaining = sampler.selectOne(1, 2, 3, 4); remaining > 0; remaining--) {
       List<Effect> effects = new ArrayList<>();
-      for (int index = dice.selectOne(1, 2, 2, 3, 4); index > 0; index--) {
+      for (int index = sampler.selectOne(1, 2, 2, 3, 4); index > 0; index--) {
         effects.add(drawEffect(drawResource()));
       }
-      if (dice.drawPercent(largeBranchPercent)) {
+      if (sampler.drawPercent(largeBranchPercent)) {
         effects.addAll(
             Collections.nCopies(
                 LARGE_COMMAND_COUNT,
@@ -74,9 +74,9 @@ final class BranchGenerator {
   }
 
   private Effect drawEffect(String resource) {
-    if (dice.drawPercent(expectationPercent)) {
+    if (sampler.drawPercent(expectationPercent)) {
       return new Effect.ExpectVersion(
-          resource, state.getLatestVersion(resource) + dice.selectOne(0, 0, 1));
+          resource, state.getLatestVersion(resource) + sampler.selectOne(0, 0, 1));
     }
     if (resource.contains("berth")) {
       return drawLeaseEffect(resource);
@@ -86,24 +86,25 @@ final class BranchGenerator {
 
   private Effect drawLeaseEffect(String resource) {
     List<Effect.AcquireLease> leases = state.listLeases(resource);
-    if (!leases.isEmpty() && dice.drawPercent(35)) {
-      Effect.AcquireLease lease = dice.selectItem(leases);
+    if (!leases.isEmpty() && sampler.drawPercent(35)) {
+      Effect.AcquireLease lease = sampler.selectItem(leases);
       return new Effect.ReleaseLease(
-          resource, lease.start(), dice.drawPercent(90) ? lease.holder() : drawHolder());
+          resource, lease.start(), sampler.drawPercent(90) ? lease.holder() : drawHolder());
     }
-    long start = (long) dice.drawIndex(windowCount) * WINDOW_SECONDS;
-    return dice.drawPercent(5)
+    long start = (long) sampler.drawIndex(windowCount) * WINDOW_SECONDS;
+    return sampler.drawPercent(5)
         ? new Effect.ReleaseLease(resource, start, drawHolder())
-        : new Effect.AcquireLease(resource, start, start + dice.selectOne(5, 10, 15), drawHolder());
+        : new Effect.AcquireLease(
+            resource, start, start + sampler.selectOne(5, 10, 15), drawHolder());
   }
 
   private String drawHolder() {
-    return dice.selectOne("vessel-a", "vessel-b");
+    return sampler.selectOne("vessel-a", "vessel-b");
   }
 
   private Effect drawLedgerLine(String resource) {
-    long amount = dice.drawPercent(1) ? Long.MAX_VALUE - 5 : dice.drawIndex(19) - 10;
-    long minimum = amount > 0 || dice.drawPercent(20) ? Effect.PostLedgerLine.NO_MINIMUM : -10;
+    long amount = sampler.drawPercent(1) ? Long.MAX_VALUE - 5 : sampler.drawIndex(19) - 10;
+    long minimum = amount > 0 || sampler.drawPercent(20) ? Effect.PostLedgerLine.NO_MINIMUM : -10;
     return new Effect.PostLedgerLine(resource, amount, minimum, "line-" + effectCount++);
   }
 }

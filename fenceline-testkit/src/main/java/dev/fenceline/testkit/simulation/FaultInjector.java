@@ -15,12 +15,12 @@ final class FaultInjector {
 
   private final SimulatedCluster cluster;
   private final SimulatedNetwork network;
-  private final Dice dice;
+  private final RandomSampler sampler;
   private final List<Principal> principals;
 
-  FaultInjector(SimulatedCluster cluster, Dice dice) {
+  FaultInjector(SimulatedCluster cluster, RandomSampler sampler) {
     this.cluster = cluster;
-    this.dice = dice;
+    this.sampler = sampler;
     network = cluster.getNetwork();
     principals = List.copyOf(cluster.getConfig().members().keySet());
   }
@@ -40,19 +40,20 @@ final class FaultInjector {
       case KILL -> stopNodes(List.of(victim), Node::kill);
       case POWER_LOSS -> stopNodes(List.of(victim), Node::cutPower);
       case GROUP_POWER_LOSS ->
-          stopNodes(dice.selectItems(members, dice.selectOne(3, 5, 7, 7)), Node::cutPower);
+          stopNodes(sampler.selectItems(members, sampler.selectOne(3, 5, 7, 7)), Node::cutPower);
       case PAUSE -> pauseProcess(victim.getProcess());
       case ISOLATION -> blockLinks(target, principals);
       case PARTITION -> partitionAll();
       case PARTIAL_PARTITION -> partitionPartially(victim, members);
       case SLOW_LINKS ->
-          network.delayLinks(drawPrincipals(), drawPrincipals(), dice.drawNanos(5, 500));
+          network.delayLinks(drawPrincipals(), drawPrincipals(), sampler.drawNanos(5, 500));
       case SOCKET_RESET -> resetSockets(target);
       case FRAME_LOSS -> loseFrames();
       case CLOCK_JUMP -> jumpClocks(List.of(victim));
       case GROUP_CLOCK_JUMP -> jumpClocks(members);
-      case SLOW_DISK -> slowDisks(dice.selectItems(members, dice.selectOne(1, 3, 7)));
-      case NEARLY_FULL_DISK -> markNearlyFull(dice.selectItems(members, dice.selectOne(1, 3, 7)));
+      case SLOW_DISK -> slowDisks(sampler.selectItems(members, sampler.selectOne(1, 3, 7)));
+      case NEARLY_FULL_DISK ->
+          markNearlyFull(sampler.selectItems(members, sampler.selectOne(1, 3, 7)));
       case FULL_DISK -> fillDisk(victim);
       case CORRUPT_LOG -> mayForgetVotes(victim) ? corruptLog(victim) : null;
       case WIPED_DISK ->
@@ -71,7 +72,7 @@ final class FaultInjector {
   }
 
   private List<Principal> drawPrincipals() {
-    return dice.selectItems(principals, 1 + dice.drawIndex(principals.size()));
+    return sampler.selectItems(principals, 1 + sampler.drawIndex(principals.size()));
   }
 
   private static <T extends Node> Runnable stopNodes(List<T> nodes, Consumer<T> stop) {
@@ -86,7 +87,7 @@ final class FaultInjector {
 
   private Runnable blockLinks(List<Principal> first, List<Principal> second) {
     cluster.getTrace().recordEvent(() -> "  between " + first + " and " + second);
-    return switch (dice.drawIndex(4)) {
+    return switch (sampler.drawIndex(4)) {
       case 0 -> network.blockLinks(first, second);
       case 1 -> network.blockLinks(second, first);
       default -> network.partitionHosts(first, second);
@@ -94,7 +95,7 @@ final class FaultInjector {
   }
 
   private Runnable partitionAll() {
-    if (dice.drawPercent(30)) {
+    if (sampler.drawPercent(30)) {
       // Along the line on which colluding twins split, with the liars on both sides.
       return blockLinks(listHonestPrincipals(0), listHonestPrincipals(1));
     }
@@ -114,33 +115,35 @@ final class FaultInjector {
 
   private Runnable partitionPartially(ReplicaNode victim, List<ReplicaNode> members) {
     List<Principal> group = members.stream().map(Node::getPrincipal).toList();
-    return dice.drawPercent(70)
-        ? blockLinks(List.of(victim.getPrincipal()), dice.selectItems(group, 2 + dice.drawIndex(5)))
+    return sampler.drawPercent(70)
+        ? blockLinks(
+            List.of(victim.getPrincipal()), sampler.selectItems(group, 2 + sampler.drawIndex(5)))
         : blockLinks(
             group, principals.stream().filter(principal -> !group.contains(principal)).toList());
   }
 
   private Runnable resetSockets(List<Principal> target) {
-    network.resetSockets(dice.drawPercent(70) ? target : principals, drawPrincipals());
+    network.resetSockets(sampler.drawPercent(70) ? target : principals, drawPrincipals());
     return () -> {};
   }
 
   private Runnable loseFrames() {
-    int percent = dice.selectOne(2, 10, 40);
-    SimulatedNetwork.FrameFilter filter = (_, _, _) -> !dice.drawPercent(percent);
+    int percent = sampler.selectOne(2, 10, 40);
+    SimulatedNetwork.FrameFilter filter = (_, _, _) -> !sampler.drawPercent(percent);
     network.addFilter(filter);
     return () -> network.removeFilter(filter);
   }
 
   private Runnable jumpClocks(List<ReplicaNode> nodes) {
-    long jumpMs = dice.selectOne(1_500L, 10_000L, HOUR_MS, 48 * HOUR_MS) * dice.selectOne(1, -1);
+    long jumpMs =
+        sampler.selectOne(1_500L, 10_000L, HOUR_MS, 48 * HOUR_MS) * sampler.selectOne(1, -1);
     cluster.getTrace().recordEvent(() -> "  by " + jumpMs + " ms");
     nodes.forEach(node -> node.getHost().moveClock(jumpMs));
     return () -> nodes.forEach(node -> node.getHost().moveClock(-jumpMs));
   }
 
   private Runnable slowDisks(List<ReplicaNode> nodes) {
-    long nanos = dice.drawNanos(5, 500);
+    long nanos = sampler.drawNanos(5, 500);
     nodes.forEach(node -> node.addSyncDelay(nanos));
     return () -> nodes.forEach(node -> node.addSyncDelay(-nanos));
   }
@@ -194,11 +197,11 @@ final class FaultInjector {
     Node node =
         client != null && client.role() == Principal.Role.COORDINATOR
             ? cluster.getCoordinator(client.index())
-            : dice.selectOne(
+            : sampler.selectOne(
                 cluster.getConsumer(), cluster.getCoordinator(0), cluster.getCoordinator(1));
-    if (node.isRunning() && dice.drawPercent(25)) {
+    if (node.isRunning() && sampler.drawPercent(25)) {
       return pauseProcess(node.getProcess());
     }
-    return stopNodes(List.of(node), dice.drawPercent(50) ? Node::kill : Node::cutPower);
+    return stopNodes(List.of(node), sampler.drawPercent(50) ? Node::kill : Node::cutPower);
   }
 }

@@ -30,7 +30,7 @@ final class FaultSchedule {
           Frame::hasLaunchReply);
 
   private final SimulatedCluster cluster;
-  private final Dice dice;
+  private final RandomSampler sampler;
   private final FaultInjector injector;
   private final List<Fault> enabledFaults;
   private double maxDurationMs;
@@ -50,11 +50,11 @@ final class FaultSchedule {
     }
   }
 
-  FaultSchedule(SimulatedCluster cluster, Dice dice) {
+  FaultSchedule(SimulatedCluster cluster, RandomSampler sampler) {
     this.cluster = cluster;
-    this.dice = dice;
-    injector = new FaultInjector(cluster, dice);
-    enabledFaults = List.copyOf(dice.selectSubset(Fault.class, dice.selectOne(3, 8, 20)));
+    this.sampler = sampler;
+    injector = new FaultInjector(cluster, sampler);
+    enabledFaults = List.copyOf(sampler.selectSubset(Fault.class, sampler.selectOne(3, 8, 20)));
   }
 
   Map<Fault, Integer> getFaultCounts() {
@@ -62,27 +62,27 @@ final class FaultSchedule {
   }
 
   void scheduleFaults(long durationNanos) {
-    maxDurationMs = dice.selectOne(100.0, 1_000.0, durationNanos / 1e6);
+    maxDurationMs = sampler.selectOne(100.0, 1_000.0, durationNanos / 1e6);
     cluster.getNetwork().addFilter(observer);
-    int maxSkewMs = dice.selectOne(1, 20, 900);
+    int maxSkewMs = sampler.selectOne(1, 20, 900);
     for (Node node : cluster.listNodes()) {
-      node.getHost().moveClock(dice.drawIndex(2 * maxSkewMs) - maxSkewMs);
+      node.getHost().moveClock(sampler.drawIndex(2 * maxSkewMs) - maxSkewMs);
     }
-    for (int remaining = dice.selectOne(2, 6, 12, 24); remaining > 0; remaining--) {
-      cluster.getQueue().schedule(dice.drawUniformNanos(durationNanos), this::armFault);
+    for (int remaining = sampler.selectOne(2, 6, 12, 24); remaining > 0; remaining--) {
+      cluster.getQueue().schedule(sampler.drawUniformNanos(durationNanos), this::armFault);
     }
   }
 
   private void armFault() {
-    if (dice.drawPercent(50)) {
-      triggers.add(new Trigger(dice.selectItem(TRIGGERS), 1 + dice.drawIndex(7)));
+    if (sampler.drawPercent(50)) {
+      triggers.add(new Trigger(sampler.selectItem(TRIGGERS), 1 + sampler.drawIndex(7)));
       return;
     }
-    int group = dice.drawIndex(cluster.getPlan().groupCount());
+    int group = sampler.drawIndex(cluster.getPlan().groupCount());
     injectFault(
-        dice.drawPercent(50)
+        sampler.drawPercent(50)
             ? cluster.getLeader(group)
-            : dice.selectItem(cluster.listReplicas(group)),
+            : sampler.selectItem(cluster.listReplicas(group)),
         null);
   }
 
@@ -93,13 +93,14 @@ final class FaultSchedule {
         triggers.remove(index);
         boolean isSenderReplica = sender.role() == Principal.Role.REPLICA;
         boolean hitsSender =
-            receiver.role() != Principal.Role.REPLICA || (isSenderReplica && dice.drawPercent(50));
+            receiver.role() != Principal.Role.REPLICA
+                || (isSenderReplica && sampler.drawPercent(50));
         ReplicaNode victim = cluster.getReplica(hitsSender ? sender : receiver);
         Principal client = isSenderReplica ? receiver : sender;
         cluster
             .getQueue()
             .schedule(
-                dice.drawPercent(50) ? 0 : dice.drawNanos(0.1, 10),
+                sampler.drawPercent(50) ? 0 : sampler.drawNanos(0.1, 10),
                 () -> injectFault(victim, client));
         break;
       }
@@ -111,11 +112,11 @@ final class FaultSchedule {
     if (isStopped) {
       return;
     }
-    Fault fault = dice.selectItem(enabledFaults);
+    Fault fault = sampler.selectItem(enabledFaults);
     long durationNanos =
-        dice.drawPercent(50)
-            ? dice.drawNanos(1, maxDurationMs)
-            : dice.drawNanos(maxDurationMs / 4, maxDurationMs);
+        sampler.drawPercent(50)
+            ? sampler.drawNanos(1, maxDurationMs)
+            : sampler.drawNanos(maxDurationMs / 4, maxDurationMs);
     cluster
         .getTrace()
         .recordEvent(

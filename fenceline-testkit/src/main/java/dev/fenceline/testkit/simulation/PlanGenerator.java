@@ -16,38 +16,40 @@ import java.util.TreeSet;
 
 /** Draws a seed's cluster. Each seed enables only some features, so that rare mixes occur. */
 final class PlanGenerator {
-  private final Dice dice;
+  private final RandomSampler sampler;
   private final Map<Setting, Long> settings = new EnumMap<>(Setting.class);
 
-  private PlanGenerator(Dice dice) {
-    this.dice = dice;
+  private PlanGenerator(RandomSampler sampler) {
+    this.sampler = sampler;
   }
 
-  static ClusterPlan drawPlan(Dice dice) {
-    PlanGenerator generator = new PlanGenerator(dice);
-    int groupCount = dice.selectOne(1, 1, 2, 2, 2, 3);
+  static ClusterPlan drawPlan(RandomSampler sampler) {
+    PlanGenerator generator = new PlanGenerator(sampler);
+    int groupCount = sampler.selectOne(1, 1, 2, 2, 2, 3);
     generator.drawSettings();
     NetworkProfile network =
         new NetworkProfile(
-            dice.selectOne(100_000, 1_000_000, 3_000_000),
-            dice.selectOne(0, 500_000, 4_000_000),
-            dice.selectOne(1, 1_000_000, 2_000_000),
-            dice.selectOne(200, 1_000, 3_000) * 1_000_000L,
-            dice.selectOne(16, 64, 4096));
+            sampler.selectOne(100_000, 1_000_000, 3_000_000),
+            sampler.selectOne(0, 500_000, 4_000_000),
+            sampler.selectOne(1, 1_000_000, 2_000_000),
+            sampler.selectOne(200, 1_000, 3_000) * 1_000_000L,
+            sampler.selectOne(16, 64, 4096));
     return new ClusterPlan(
         groupCount,
-        dice.selectOne(2, 3, 4),
+        sampler.selectOne(2, 3, 4),
         generator.settings,
         network,
-        dice.selectOne(200_000, 2_000_000, 8_000_000),
+        sampler.selectOne(200_000, 2_000_000, 8_000_000),
         generator.drawLiars(groupCount),
-        dice.drawPercent(25) ? dice.selectSubset(FaultyCoordinator.Behavior.class, 3) : Set.of());
+        sampler.drawPercent(25)
+            ? sampler.selectSubset(FaultyCoordinator.Behavior.class, 3)
+            : Set.of());
   }
 
   private void drawSettings() {
     // The provisional store sizes its hold table by this limit, and a small table is faster to
     // create.
-    settings.put(Setting.PROVISIONAL_TOTAL_BYTES, dice.selectOne(256L << 10, 4L << 20));
+    settings.put(Setting.PROVISIONAL_TOTAL_BYTES, sampler.selectOne(256L << 10, 4L << 20));
     drawSetting(Setting.LEADER_TIMEOUT_MS, 70, 105, 175);
     drawSetting(Setting.LEADER_STARTUP_GRACE_MS, 0, 200, 1_000);
     drawSetting(Setting.MIN_ROUND_INTERVAL_US, 0, 10_000);
@@ -63,14 +65,14 @@ final class PlanGenerator {
     drawSetting(Setting.PROVISIONAL_TTL_MS, 500, 2_000);
     drawSetting(Setting.ATTEMPT_LIFETIME_MS, 300, 800);
     drawSetting(Setting.CLOCK_JUMP_THRESHOLD_SECONDS, 60);
-    if (dice.drawPercent(10)) {
+    if (sampler.drawPercent(10)) {
       settings.put(Setting.ALL_TO_ALL_VOTES, 1L);
     }
-    if (dice.drawPercent(10)) {
+    if (sampler.drawPercent(10)) {
       settings.put(Setting.RESERVATION_QUOTA_BYTES, 4_096L);
     }
-    if (dice.drawPercent(20)) {
-      settings.put(Setting.RETENTION_SECONDS, (long) dice.selectOne(2, 4));
+    if (sampler.drawPercent(20)) {
+      settings.put(Setting.RETENTION_SECONDS, (long) sampler.selectOne(2, 4));
       settings.put(Setting.DATE_GRANULARITY_SECONDS, 1L);
       settings.put(Setting.MAX_ATTEMPT_LIFETIME_MS, 3_000L);
     }
@@ -78,7 +80,7 @@ final class PlanGenerator {
 
   /** Selects one of {@code values} or the default. */
   private void drawSetting(Setting setting, long... values) {
-    int index = dice.drawIndex(values.length + 1);
+    int index = sampler.drawIndex(values.length + 1);
     if (index < values.length) {
       settings.put(setting, values[index]);
     }
@@ -88,11 +90,11 @@ final class PlanGenerator {
     Map<Principal, FaultyBehavior> liars = new LinkedHashMap<>();
     for (int group = 0; group < groupCount; group++) {
       // The first leaders lie most often, and two liars often tell the same lies.
-      int index = dice.selectOne(0, 0, 0, 1, 1, 2, 3, 5);
-      if (dice.drawPercent(10)) {
+      int index = sampler.selectOne(0, 0, 0, 1, 1, 2, 3, 5);
+      if (sampler.drawPercent(10)) {
         // Two colluders, one short of what a fork needs.
         List<Integer> colluders =
-            List.of(index, (index + dice.selectOne(1, 2, 3)) % Quorums.GROUP_SIZE);
+            List.of(index, (index + sampler.selectOne(1, 2, 3)) % Quorums.GROUP_SIZE);
         for (int colluder : colluders) {
           liars.put(
               Principal.ofReplica(group, colluder),
@@ -101,20 +103,20 @@ final class PlanGenerator {
         continue;
       }
       FaultyBehavior behavior = drawBehavior();
-      for (int remaining = dice.selectOne(0, 0, 1, 2, 2); remaining > 0; remaining--) {
+      for (int remaining = sampler.selectOne(0, 0, 1, 2, 2); remaining > 0; remaining--) {
         liars.put(Principal.ofReplica(group, index), behavior);
-        index = (index + dice.selectOne(1, 1, 2, 4)) % Quorums.GROUP_SIZE;
-        behavior = dice.drawPercent(50) ? behavior : drawBehavior();
+        index = (index + sampler.selectOne(1, 1, 2, 4)) % Quorums.GROUP_SIZE;
+        behavior = sampler.drawPercent(50) ? behavior : drawBehavior();
       }
     }
     return liars;
   }
 
   private FaultyBehavior drawBehavior() {
-    Set<Behavior> behaviors = dice.selectSubset(Behavior.class, 3);
-    if (dice.drawPercent(30)) {
+    Set<Behavior> behaviors = sampler.selectSubset(Behavior.class, 3);
+    if (sampler.drawPercent(30)) {
       behaviors.add(
-          dice.selectOne(Behavior.TWINS, Behavior.EQUIVOCATE, Behavior.HIDE_CERTIFICATES));
+          sampler.selectOne(Behavior.TWINS, Behavior.EQUIVOCATE, Behavior.HIDE_CERTIFICATES));
     }
     return FaultyBehavior.of(behaviors.toArray(Behavior[]::new));
   }

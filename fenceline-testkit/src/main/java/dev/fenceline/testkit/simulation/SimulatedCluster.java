@@ -187,14 +187,18 @@ public final class SimulatedCluster {
     }
   }
 
-  /** Runs until {@code findObstacle} returns null; otherwise its last answer is a violation. */
-  public void runUntilClear(Duration timeout, Supplier<@Nullable String> findObstacle) {
+  /**
+   * Runs until {@code findUnmetCondition} returns null; otherwise its last answer is a violation.
+   */
+  public void runUntilClear(Duration timeout, Supplier<@Nullable String> findUnmetCondition) {
     long startNanos = queue.getNowNanos();
-    for (String obstacle = findObstacle.get(); obstacle != null; obstacle = findObstacle.get()) {
+    for (String unmetCondition = findUnmetCondition.get();
+        unmetCondition != null;
+        unmetCondition = findUnmetCondition.get()) {
       long elapsedNanos = queue.getNowNanos() - startNanos;
       if (elapsedNanos >= timeout.toNanos()) {
         reportViolation(
-            Violations.Invariant.PROGRESS, "after timeout=" + timeout + ": " + obstacle);
+            Violations.Invariant.PROGRESS, "after timeout=" + timeout + ": " + unmetCondition);
       }
       runFor(Duration.ofNanos(Math.max(1_000_000, elapsedNanos / 8)));
     }

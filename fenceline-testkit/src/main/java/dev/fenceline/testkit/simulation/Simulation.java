@@ -33,18 +33,18 @@ public final class Simulation {
       Map<String, Long> counts) {}
 
   private final SimulatedCluster cluster;
-  private final Dice dice;
+  private final RandomSampler sampler;
   private final Workload workload;
   private final FaultSchedule faults;
 
   private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
     SplittableRandom random = new SplittableRandom(seed);
-    dice = new Dice(random.split());
-    ClusterPlan plan = PlanGenerator.drawPlan(dice);
+    sampler = new RandomSampler(random.split());
+    ClusterPlan plan = PlanGenerator.drawPlan(sampler);
     cluster = new SimulatedCluster(plan, random.nextLong(), traceOutput);
     cluster.getTrace().recordEvent(plan::toString);
-    workload = new Workload(cluster, new Dice(random.split()));
-    faults = new FaultSchedule(cluster, new Dice(random.split()));
+    workload = new Workload(cluster, new RandomSampler(random.split()));
+    faults = new FaultSchedule(cluster, new RandomSampler(random.split()));
   }
 
   /** Runs one seed on the calling thread. {@code traceOutput} receives a line for each event. */
@@ -65,10 +65,10 @@ public final class Simulation {
 
   private void runPhases() {
     // A long run outlasts the warm-up timeouts, and reaches pruning and long catch-ups.
-    boolean isLong = dice.drawPercent(cluster.getPlan().hasShortRetention() ? 15 : 3);
-    long durationNanos = TimeUnit.SECONDS.toNanos(isLong ? 16 : dice.selectOne(1, 2, 3));
+    boolean isLong = sampler.drawPercent(cluster.getPlan().hasShortRetention() ? 15 : 3);
+    long durationNanos = TimeUnit.SECONDS.toNanos(isLong ? 16 : sampler.selectOne(1, 2, 3));
     workload.scheduleOperations(
-        isLong ? dice.selectOne(40, 200) : dice.selectOne(15, 25, 40), durationNanos);
+        isLong ? sampler.selectOne(40, 200) : sampler.selectOne(15, 25, 40), durationNanos);
     faults.scheduleFaults(durationNanos);
     cluster.runFor(Duration.ofNanos(durationNanos));
     faults.repairFaults();

@@ -37,7 +37,7 @@ final class Workload {
   }
 
   private final SimulatedCluster cluster;
-  private final Dice dice;
+  private final RandomSampler sampler;
   private final BranchGenerator generator;
   private final Set<Goal> pendingGoals = new LinkedHashSet<>();
   private final List<DecisionId> decisions = new ArrayList<>();
@@ -46,16 +46,18 @@ final class Workload {
   private int remainingFollowUpCount;
   private int completedReadCount;
 
-  Workload(SimulatedCluster cluster, Dice dice) {
+  Workload(SimulatedCluster cluster, RandomSampler sampler) {
     this.cluster = cluster;
-    this.dice = dice;
+    this.sampler = sampler;
     generator =
-        new BranchGenerator(dice, cluster.getMonitor().getState(), cluster.getPlan().groupCount());
-    maxThinkMs = dice.selectOne(5, 100, 1_000);
-    followUpPercent = dice.selectOne(20, 60);
+        new BranchGenerator(
+            sampler, cluster.getMonitor().getState(), cluster.getPlan().groupCount());
+    maxThinkMs = sampler.selectOne(5, 100, 1_000);
+    followUpPercent = sampler.selectOne(20, 60);
     for (int index = 0; index < cluster.getPlan().coordinatorCount(); index++) {
-      ClientOptions.FallbackPolicy policy = dice.selectOne(ClientOptions.FallbackPolicy.values());
-      boolean isSpeculative = dice.drawPercent(90);
+      ClientOptions.FallbackPolicy policy =
+          sampler.selectOne(ClientOptions.FallbackPolicy.values());
+      boolean isSpeculative = sampler.drawPercent(90);
       cluster
           .getCoordinator(index)
           .changeOptions(
@@ -73,18 +75,18 @@ final class Workload {
     long burstStartNanos = 0;
     for (int index = 0; index < operationCount; index++) {
       burstStartNanos =
-          dice.drawPercent(30) ? dice.drawUniformNanos(durationNanos) : burstStartNanos;
+          sampler.drawPercent(30) ? sampler.drawUniformNanos(durationNanos) : burstStartNanos;
       cluster
           .getQueue()
           .schedule(
-              Math.min(durationNanos, burstStartNanos + dice.drawNanos(0.5, 100)),
+              Math.min(durationNanos, burstStartNanos + sampler.drawNanos(0.5, 100)),
               () -> runOnCoordinator(this::startOperation));
     }
   }
 
   private void runOnCoordinator(Consumer<ClientNode> action) {
     ClientNode coordinator =
-        cluster.getCoordinator(dice.drawIndex(cluster.getPlan().coordinatorCount()));
+        cluster.getCoordinator(sampler.drawIndex(cluster.getPlan().coordinatorCount()));
     if (coordinator.isRunning()) {
       coordinator
           .getProcess()
@@ -105,28 +107,28 @@ final class Workload {
   }
 
   private void startOperation(ClientNode coordinator) {
-    int kind = dice.drawIndex(100);
+    int kind = sampler.drawIndex(100);
     if (kind < 70 || decisions.isEmpty()) {
       startDecision(coordinator, generator.drawBranches());
     } else if (kind < 85) {
       startRead(coordinator, generator.drawResource());
     } else if (kind < 90) {
-      var _ = coordinator.readOutcome(dice.selectItem(decisions));
+      var _ = coordinator.readOutcome(sampler.selectItem(decisions));
     } else if (kind < 95) {
-      pursueDecision(coordinator, dice.selectItem(decisions), generator.drawBranches());
+      driveDecision(coordinator, sampler.selectItem(decisions), generator.drawBranches());
     } else {
       var _ =
           coordinator.checkResult(
-              coordinator.getClient().compensate(dice.selectItem(decisions)),
+              coordinator.getClient().compensate(sampler.selectItem(decisions)),
               compensation -> compensation.outcome().ifPresent(coordinator::checkOutcome));
     }
   }
 
   private void startRead(ClientNode coordinator, String resource) {
     CompletableFuture<?> read =
-        dice.drawPercent(75)
+        sampler.drawPercent(75)
             ? coordinator.readResource(resource)
-            : coordinator.readHistory(resource, dice.selectOne(3, 1_000));
+            : coordinator.readHistory(resource, sampler.selectOne(3, 1_000));
     var _ = read.thenRun(() -> completedReadCount++);
   }
 
@@ -144,16 +146,16 @@ final class Workload {
 
   private void startDecision(ClientNode coordinator, List<Branch> branches) {
     DecisionId id = createDecisionId(generator.drawZone());
-    pursueDecision(coordinator, id, branches);
-    if (dice.drawPercent(20)) {
-      List<Branch> rivals = dice.drawPercent(50) ? branches : generator.drawBranches();
-      runOnCoordinator(standby -> pursueDecision(standby, id, rivals));
+    driveDecision(coordinator, id, branches);
+    if (sampler.drawPercent(20)) {
+      List<Branch> rivals = sampler.drawPercent(50) ? branches : generator.drawBranches();
+      runOnCoordinator(standby -> driveDecision(standby, id, rivals));
     }
   }
 
-  private void pursueDecision(ClientNode coordinator, DecisionId id, List<Branch> branches) {
-    long thinkNanos = dice.drawPercent(25) ? 0 : dice.drawNanos(1, maxThinkMs);
-    int action = dice.drawIndex(100);
+  private void driveDecision(ClientNode coordinator, DecisionId id, List<Branch> branches) {
+    long thinkNanos = sampler.drawPercent(25) ? 0 : sampler.drawNanos(1, maxThinkMs);
+    int action = sampler.drawIndex(100);
     if (action < 85) {
       startGoal(new Goal(coordinator, id, branches), thinkNanos);
       return;
@@ -182,7 +184,7 @@ final class Workload {
     runUnlessShed(
         () -> {
           MonitoredDecision launched = goal.coordinator.launch(goal.id, goal.branches);
-          if (goal.branches.size() > 1 && dice.drawPercent(10)) {
+          if (goal.branches.size() > 1 && sampler.drawPercent(10)) {
             goal.coordinator.getProcess().schedule(thinkNanos / 2, launched::demoteBestBranch);
           }
           goal.coordinator.getProcess().schedule(thinkNanos, () -> commitGoal(goal, launched));
@@ -198,7 +200,7 @@ final class Workload {
     SimulatedProcess process = goal.coordinator.getProcess();
     var _ =
         launched
-            .commit(Duration.ofNanos(dice.drawNanos(100, 10_000)))
+            .commit(Duration.ofNanos(sampler.drawNanos(100, 10_000)))
             .whenComplete(
                 (outcome, failure) ->
                     process.execute(() -> continueGoal(goal, launched, outcome, failure)));
@@ -224,7 +226,7 @@ final class Workload {
       restartGoalLater(goal);
     }
     if (outcome instanceof Outcome.Committed committed && committed.branchIndex().isPresent()) {
-      if (dice.drawPercent(10)) {
+      if (sampler.drawPercent(10)) {
         goal.coordinator.awaitApplied(committed);
       }
       probeRealTimeOrder(launched.getBranches().get(committed.branchIndex().getAsInt()));
@@ -236,12 +238,12 @@ final class Workload {
    * resources.
    */
   private void probeRealTimeOrder(Branch winner) {
-    if (remainingFollowUpCount == 0 || !dice.drawPercent(followUpPercent)) {
+    if (remainingFollowUpCount == 0 || !sampler.drawPercent(followUpPercent)) {
       return;
     }
     remainingFollowUpCount--;
-    String resource = dice.selectItem(winner.effects()).resource();
-    if (dice.drawPercent(50)) {
+    String resource = sampler.selectItem(winner.effects()).resource();
+    if (sampler.drawPercent(50)) {
       runOnCoordinator(reader -> startRead(reader, resource));
     } else {
       List<Branch> branches = List.of(Branch.of(generator.createCommand(resource)));
@@ -259,7 +261,7 @@ final class Workload {
     for (Goal goal : List.copyOf(pendingGoals)) {
       if (goal.clientId != goal.coordinator.getClientId()) {
         pendingGoals.remove(goal);
-        if (dice.drawPercent(50)) {
+        if (sampler.drawPercent(50)) {
           startGoal(goal, 0);
         }
       }

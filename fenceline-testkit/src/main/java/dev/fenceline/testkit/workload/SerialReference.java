@@ -17,8 +17,8 @@ import java.util.TreeMap;
  * code with the engine.
  */
 public final class SerialReference {
-  /** The fate of a decision. */
-  public enum Fate {
+  /** The disposition of a decision. */
+  public enum Disposition {
     COMMITTED,
     INFEASIBLE,
     ABORTED,
@@ -29,7 +29,7 @@ public final class SerialReference {
   @FunctionalInterface
   public interface Listener {
     /** {@code winningRank} counts from 1, and is 0 unless the decision committed. */
-    void onDecision(PlannedDecision decision, Fate fate, int winningRank);
+    void onDecision(PlannedDecision decision, Disposition disposition, int winningRank);
   }
 
   private static final class Resource {
@@ -67,7 +67,7 @@ public final class SerialReference {
     if (decision.action() == PlannedDecision.Action.ABANDON) {
       if (decision.lineCount() == 1
           || abandonedLineCounts.merge(decision.name(), 1, Integer::sum) == decision.lineCount()) {
-        listener.onDecision(decision, Fate.ABANDONED, 0);
+        listener.onDecision(decision, Disposition.ABANDONED, 0);
       }
       return;
     }
@@ -75,16 +75,16 @@ public final class SerialReference {
       return;
     }
     if (decision.action() == PlannedDecision.Action.ABORT) {
-      listener.onDecision(decision, Fate.ABORTED, 0);
+      listener.onDecision(decision, Disposition.ABORTED, 0);
       return;
     }
     for (int index = 0; index < decision.branches().size(); index++) {
       if (applyBranch(decision.branches().get(index))) {
-        listener.onDecision(decision, Fate.COMMITTED, index + 1);
+        listener.onDecision(decision, Disposition.COMMITTED, index + 1);
         return;
       }
     }
-    listener.onDecision(decision, Fate.INFEASIBLE, 0);
+    listener.onDecision(decision, Disposition.INFEASIBLE, 0);
   }
 
   private boolean applyBranch(Branch branch) {

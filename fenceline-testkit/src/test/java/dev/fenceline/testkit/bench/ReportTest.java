@@ -77,7 +77,7 @@ class ReportTest {
       measurements.recordChoice(plan, 0, nanos);
       measurements.recordCommitCall(plan, 0, random.nextBoolean(), REJECTED, nanos + latency);
       measurements.recordLatency(plan, Figures.Series.DELIVERY, 2 * latency);
-      measurements.recordFate(plan, Counter.COMMITTED, 1);
+      measurements.recordDisposition(plan, Counter.COMMITTED, 1);
     }
     copyThroughFile(measurements);
     assertThat(Files.size(directory.resolve("report.json"))).isLessThan(200_000);
@@ -86,12 +86,12 @@ class ReportTest {
   @Test
   void countsADecisionWithSeveralLinesOnce() {
     Measurements measurements = createMeasurements("run");
-    FateRecorder fates = new FateRecorder(measurements);
+    DispositionRecorder dispositions = new DispositionRecorder(measurements);
     PlannedDecision line = createPlan(0, 2 * SECOND, 4);
-    fates.recordLine(line, Counter.UNKNOWN, 0);
-    fates.recordLine(line, Counter.COMMITTED, 0);
-    fates.recordLine(line, Counter.COMMITTED, 2);
-    fates.recordLine(line, Counter.ABANDONED, 0);
+    dispositions.recordLine(line, Counter.UNKNOWN, 0);
+    dispositions.recordLine(line, Counter.COMMITTED, 0);
+    dispositions.recordLine(line, Counter.COMMITTED, 2);
+    dispositions.recordLine(line, Counter.ABANDONED, 0);
     JsonNode report = Report.createReport(measurements, null, List.of());
     assertThat(report.path("decision_count").asLong()).isEqualTo(1);
     assertThat(report.path("committed").asLong()).isEqualTo(1);
@@ -126,7 +126,7 @@ class ReportTest {
     PlannedDecision plan = createPlan(coordinator, nanos, 1);
     measurements.recordChoice(plan, 0, nanos);
     measurements.recordCommitCall(plan, 0, false, outcome, nanos + latencyMillis * MILLISECOND);
-    measurements.recordFate(
+    measurements.recordDisposition(
         plan, outcome.equals(UNKNOWN) ? Counter.UNKNOWN : Counter.INFEASIBLE, 0);
   }
 

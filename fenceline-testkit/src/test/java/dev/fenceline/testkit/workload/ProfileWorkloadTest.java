@@ -29,9 +29,10 @@ class ProfileWorkloadTest {
     double firstChoiceCount;
 
     @Override
-    public void onDecision(PlannedDecision decision, SerialReference.Fate fate, int winningRank) {
+    public void onDecision(
+        PlannedDecision decision, SerialReference.Disposition disposition, int winningRank) {
       decisionCount++;
-      chosenCount += fate == SerialReference.Fate.ABANDONED ? 0 : 1;
+      chosenCount += disposition == SerialReference.Disposition.ABANDONED ? 0 : 1;
       committedCount += winningRank > 0 ? 1 : 0;
       firstChoiceCount += winningRank == 1 ? 1 : 0;
     }

@@ -84,12 +84,13 @@ class TraceWorkloadTest {
             createLine(7, "overflow", 0, "commit", createLedgerLine(1, Long.MIN_VALUE)),
             createLine(8, "gone", 0, "abandon", overdraft),
             createLine(9, "gone", 0, "abandon", overdraft));
-    List<String> fates = new ArrayList<>();
+    List<String> dispositions = new ArrayList<>();
     new SerialReference()
         .applyAll(
             trace.openAllSources(0),
-            (decision, fate, rank) -> fates.add(decision.name() + " " + fate + " " + rank));
-    assertThat(fates)
+            (decision, disposition, rank) ->
+                dispositions.add(decision.name() + " " + disposition + " " + rank));
+    assertThat(dispositions)
         .containsExactly(
             "run-fast COMMITTED 2",
             "run-undone COMMITTED 1",

@@ -8,10 +8,10 @@ import java.util.Set;
 import java.util.SplittableRandom;
 
 /** Seeded random choices. */
-final class Dice {
+final class RandomSampler {
   private final SplittableRandom random;
 
-  Dice(SplittableRandom random) {
+  RandomSampler(SplittableRandom random) {
     this.random = random;
   }
 

@@ -25,7 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 
 /** The demo's leader failure. Every line that it prints reports an answer of the cluster. */
-final class FenceScene implements AutoCloseable {
+final class FenceScenario implements AutoCloseable {
   private static final String ZONE = "T01/quay-1";
   private static final String STALE_BERTH = ZONE + "/berth-north";
   private static final String RIVAL_BERTH = ZONE + "/berth-south";
@@ -43,7 +43,7 @@ final class FenceScene implements AutoCloseable {
   private final Branch staleBranch = createBranch(STALE_BERTH);
   private long staleEpoch;
 
-  FenceScene(LocalCluster cluster, PrintWriter output) {
+  FenceScenario(LocalCluster cluster, PrintWriter output) {
     this.cluster = cluster;
     this.output = output;
     Path root = cluster.getDirectory().getRoot();
