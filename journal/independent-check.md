@@ -32,7 +32,7 @@ a promise could pass both. `tools/promise-check` was written from P1 to P6 and t
 
 ## Results
 
-Each run had 7 cores of a shared machine, and includes the fork scenario. Calls are those during the load. The faults are 13 for each group;
+Each run had 7 cores of a busy machine, and includes the fork scenario. Calls are those during the load. The faults are 13 for each group;
 a liar start draws 3 behaviors. Seeds 1 and 2 predate `effect_streams`.
 
 | seed | commit | calls | `UNKNOWN` | decisions | committed | in 2 groups | faults | liar starts | result |
