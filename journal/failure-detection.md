@@ -33,3 +33,17 @@ tick on which the oldest uncommitted block is older than `slow_leader_margin_ms`
 rounds, and loses 1 otherwise; above 80 the leader is suspected. A leader that delays its messages by
 100 ms is replaced within 4 s in simulation. One that holds requests before it proposes them is
 seen only by the request timer, so it can add up to that timeout to every commit.
+
+## Measured stalls
+
+One group at 150 decisions/s on an idle 8-core machine, with default settings and 4 faults a run:
+
+| fault | target | longest stall | p99 in the second of each fault, ms |
+| --- | --- | --- | --- |
+| SIGKILL | 150 ms | 69 ms | 82, 55, 49, 59 |
+| SIGSTOP | 500 ms | 425 ms | 410, 442, 426, 393 |
+| handover | 50 ms | 92 ms, a miss | 90, 86, 16, 14 |
+
+Only the first two handovers miss. Timestamps in a separate run showed every step slower the first time,
+not one wait, which points to code that had never run. On a machine with a load average of 30 to 70 the
+stalls were 176, 516 and 125 ms, and no run there changed leader without a fault.
