@@ -32,7 +32,7 @@ a promise could pass both. `tools/promise-check` was written from P1 to P6 and t
 
 ## Results
 
-Each run had 7 cores of a busy machine, and includes the fork scenario. Calls are those during the load. The faults are 13 for each group;
+Each run had 7 cores of a shared machine, and includes the fork scenario. Calls are those during the load. The faults are 14 for each group;
 a liar start draws 3 behaviors. Seeds 1 and 2 predate `effect_streams`.
 
 | seed | commit | calls | `UNKNOWN` | decisions | committed | in 2 groups | faults | liar starts | result |
@@ -45,8 +45,11 @@ a liar start draws 3 behaviors. Seeds 1 and 2 predate `effect_streams`.
 | 6 | 36cb2c1 | 18,713 | 2,488 | 5,649 | 3,246 | 1,010 | 28 | 11 | passed |
 | 7 | 8e1983b | 21,082 | 2,734 | 6,267 | 3,547 | 1,037 | 28 | 12 | passed |
 | 8 | 8e1983b | 21,626 | 2,514 | 6,494 | 3,690 | 1,119 | 28 | 12 | passed |
+| 9 | 8e1983b | 20,813 | 2,574 | 6,337 | 3,440 | 974 | 28 | 10 | passed |
 | 10 | 4ec686d | 20,055 | 2,831 | 5,857 | 3,169 | 943 | 28 | 11 | passed |
-| all | | 185,161 | 23,749 | 55,192 | 30,772 | 9,094 | 252 | 102 | |
+| 11 | 4ec686d | 21,578 | 2,666 | 6,532 | 3,640 | 1,031 | 28 | 12 | passed |
+| 12 | 87d1f51 | 28,085 | 2,291 | 8,681 | 5,148 | 1,569 | 28 | 12 | the fork scenario failed |
+| all | | 255,637 | 31,280 | 76,742 | 43,000 | 12,668 | 336 | 136 | |
 
 Besides the altered records of the self-test, 4 of the planted bugs ran on real processes, each for 15 s of load with no fault.
 
@@ -65,6 +68,8 @@ Besides the altered records of the self-test, 4 of the planted bugs ran on real 
   checker, so the first run of seed 1 has no verdict.
 - The first fork run reported that altered evidence was accepted. The checker was wrong: its alteration replaced a string that the file
   does not contain. It now alters `double_signers` and `bytes`, and both are rejected.
+- Seed 12 passed the 17 checks, but its fork scenario formed no fork. The 3 colluders were not active and refused requests, so each launch
+  had 4 acknowledgements and ended as `UNKNOWN`. That happened in 3 of 3 runs on 87d1f51, and in 0 of 6 on 4ec686d.
 
 ## Limits
 
