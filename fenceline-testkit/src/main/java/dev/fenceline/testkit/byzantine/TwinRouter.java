@@ -1,19 +1,19 @@
 package dev.fenceline.testkit.byzantine;
 
-import com.google.protobuf.UnknownFieldSet;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.ReadReply;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Connects one of two copies of a replica to its side of the cluster. Colluding twins reach each
- * other on both sides: a frame between them carries its side in a field that is otherwise unused.
+ * other on both sides: a frame between them travels with its side inside a read reply, which
+ * members of a group never exchange otherwise.
  */
 final class TwinRouter implements Lie {
-  private static final int SIDE_FIELD_NUMBER = 1000;
-
   private final int side;
   private final Predicate<Principal> isOnSide;
   private final Predicate<Principal> isColluder;
@@ -29,23 +29,29 @@ final class TwinRouter implements Lie {
     if (!isColluder.test(connection.getPeer())) {
       return isOnSide.test(connection.getPeer()) ? frame : null;
     }
-    UnknownFieldSet.Field field = UnknownFieldSet.Field.newBuilder().addVarint(side).build();
-    return frame.toBuilder()
-        .setUnknownFields(UnknownFieldSet.newBuilder().addField(SIDE_FIELD_NUMBER, field).build())
+    return Frame.newBuilder()
+        .setReadReply(ReadReply.newBuilder().setRequestId(side).setAnswer(frame.toByteString()))
         .build();
   }
 
   @Override
   public @Nullable Frame rewriteInbound(Connection connection, Frame frame) {
-    boolean isForThisCopy =
+    Frame content =
         isColluder.test(connection.getPeer())
-            ? frame
-                .getUnknownFields()
-                .getField(SIDE_FIELD_NUMBER)
-                .getVarintList()
-                .contains((long) side)
-            : isOnSide.test(connection.getPeer());
+            ? unwrapFrame(frame)
+            : isOnSide.test(connection.getPeer()) ? frame : null;
     // Evidence would stop the copy, and a faulty replica does not help to expose itself.
-    return isForThisCopy && !frame.hasEvidence() ? frame : null;
+    return content == null || content.hasEvidence() ? null : content;
+  }
+
+  /** Returns null unless {@code frame} wraps a frame for this side. */
+  private @Nullable Frame unwrapFrame(Frame frame) {
+    try {
+      return frame.hasReadReply() && frame.getReadReply().getRequestId() == side
+          ? Frame.parseFrom(frame.getReadReply().getAnswer())
+          : null;
+    } catch (InvalidProtocolBufferException _) {
+      return null;
+    }
   }
 }
