@@ -24,3 +24,6 @@ the load generator shared 7 cores of a busy 32-core EPYC VM, so the tail is nois
 With the replicas' JVM options the gateway had a young collection of 10 to 20 ms every 0.42 s, which is over 3% of
 the time and therefore inside p99. The gateway now uses ZGC. The two changes in the second row were not measured
 separately.
+
+On an otherwise idle 8-core machine, ten alternating pairs of 15 s: the gateway added 0.4 to 2.8 ms at p50. At p99 it added 63.7, 8.0 and 9.0 ms in the
+first three pairs, while it was still warming up, and then -11.5, 1.6, -1.6, -1.1, 1.2, 3.3 and 3.5 ms. The median of those seven meets the target, and two of them do not.

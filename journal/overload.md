@@ -33,9 +33,22 @@ choice back at normal latency. `check` passed on the 3x history of each version.
 
 ## What remains
 
-- All of this protection is in the client. A coordinator that ignores it meets only the replicas' byte quotas and fair request queues.
+- The protection above is in the client. A coordinator that ignores it meets only the replicas' byte quotas, launch limit and fair request queues.
 - A history read parses whole blocks, so its cost grows with the load. Its share in the collapse was not measured.
 - **A flooding coordinator slows its neighbours.** With `--profile flood --flood-rate 10000` beside 300 decisions/s (before these changes; replicas and
   clients sharing 7 CPUs), no neighbour was refused, but their p99 went from 39 to 311 ms, against a target of 20% more. The flooder committed 9,000/s:
-  with no think time it never reaches the provisional quota, and fair queues do not shorten the blocks that it fills. Meeting the target needs a limit on a
-  coordinator's rate in the replicas, which idles capacity. That is not built.
+  with no think time it never reaches the provisional quota, and fair queues do not shorten the blocks that it fills.
+
+## A launch limit in the replicas
+
+A coordinator that shares a group may now launch 1,500 decisions/s, or 4 times the next busiest one's rate if that is more. A fixed limit
+would have capped a lone coordinator and equal ones for no benefit. On 8-core machines, the neighbours' p99 at 300 decisions/s, in ms:
+
+| neighbour | before | after |
+| --- | --- | --- |
+| none | 13, 17, 24 | 17, 23, 28 |
+| floods at 20,000/s | 402, 416 | 39, 43, 94 |
+| abandons 5,000/s | 31, 36 | 29, 36, 57 |
+
+The flood's effect fell about tenfold, but **the 20% target is still missed**. The flooder keeps five times its neighbours' total load, and
+its generator and refused launches run on the same 8 cores.

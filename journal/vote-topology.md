@@ -16,8 +16,8 @@ each run. The JIT compiler was still running, which inflates both CPU figures.
 | all-to-all | 3.7; 3.6; 4.3 | 16.0; 17.8; 15.8 | 16.9; 16.5; 18.9 |
 
 All-to-all costs about 40% more CPU, and is slower too: on loopback a message delay is worth less than the
-handling of the extra messages. Votes through the leader are the default. All-to-all should win on latency
-once a one-way delay exceeds about a millisecond and cores are idle; these runs do not show that.
+handling of the extra messages. Votes through the leader are the default. All-to-all also loses on one-core machines
+with a 2 ms round trip: see [one-core-hosts.md](one-core-hosts.md).
 
 The same comparison on a busy shared machine showed no difference at all (29 to 33 ms a decision for both),
 because compilation and contention hid it.

@@ -1,0 +1,57 @@
+# One-core hosts
+
+The machines have one virtual EPYC core, 4 GiB and a 2 ms round trip. Their network is tunnelled through two local
+processes, whose CPU time counts against the core. An `fdatasync` takes 0.7 to 0.9 ms. Speeds vary between hosts and
+over time, and most figures below are **one run**, so trust only large differences.
+
+## 21 machines: 4 groups, one coordinator, 600 decisions/s
+
+| step | result |
+| --- | --- |
+| First run, default JVM options | 43% committed. On hosts with two replicas, the C2 compiler took as much CPU time as the replicas, a minute after the start. |
+| C1 alone | Replicas took 15% each, but the coordinator managed only 250/s: without C2 the JDK has no AES-GCM intrinsic. |
+| + BoringSSL | 596/s at p50 70 ms and p99 213 ms. **Kept.** It is no faster than warm JDK TLS, but it is fast from the first second. |
+| C2 again at nice 10, less inlining, huge pages, launch linger 40 ms | p50 45 ms and p99 176 ms after 150 s. The four were not separated. |
+| Syncing on the event loop (at 200/s) | p50 34 ms against 31 ms. No gain. |
+| ZGC on the coordinator | The driver's lag at p99 fell from 71 to 24 ms. Commit p99 did not improve. |
+
+Less inlining and huge pages together, on an 8-core machine at 150/s in three alternating pairs: p99 20.8, 20.0 and
+15.7 ms became 12.4, 15.0 and 14.3 ms, and CPU time per decision fell from 19.1, 17.4 and 16.6 ms to 15.6, 17.0 and 14.8 ms. **Kept.**
+
+**The ahead-of-time cache** (`bin/train` at `5119a4e`) supplied 93% of the classes. In three alternating pairs a replica
+started in 2.9, 2.9 and 2.2 s against 3.5, 2.9 and 3.0 s, and neither CPU time nor latency nor the handover stall changed. The
+cost is in compiling, which the cache does not avoid. **Removed.**
+
+A follower's profile under C1 is flat: 52% compiled Java with nothing above 5%, 27% Ed25519 and 14% the kernel. Even at 50
+decisions/s a follower used a fifth of a core, because the cost is per round, and a group runs as many rounds as fit.
+
+## 100 machines: 20 groups, 4 coordinators, 3,000 decisions/s
+
+I expected the replicas to be the limit. Their hosts were 26 to 56% busy on average, and every coordinator's was 100% busy.
+
+| step | coordinator's traffic | result |
+| --- | --- | --- |
+| First run | not measured | Three coordinators fell 20 to 55 s behind. The event loop got 32% of the core, and the network 55%. |
+| + launch linger up to 80 ms, reads to 5 replicas, a slower start | 25 to 40 MB/s out, 1,800 packets/s each way | Still saturated; stopped early. Packets were fewer than I had assumed, and bytes far more. |
+| + zlib on launch frames | 9 to 11 MB/s out | Still saturated; stopped early. I had expected the bytes to be the whole cost. **Kept**, for the threefold saving. |
+| + bounded repeats of `Finalize`, no nice on the coordinator's compiler, a slower start again | not measured | 3,000/s carried. Two coordinators at p50 61 and 74 ms, and two up to 10 s behind. |
+
+A low compiler priority is a trap on a saturated core: the code stays slow, so the core stays saturated. It is not a default.
+
+A packet costs about 120 us here, and a coordinator that uses 7 to 9 groups needs about 3,700 a second. Not built: sending
+a launch to one replica that relays it and returns a signed aggregate. That moves the cost to hosts that have room.
+
+## Client options, on 2 groups and 9 hosts at 300 decisions/s
+
+C1 alone, seconds 20 to 45, three runs each on different sets of hosts, without `check`. Latency is p50 / p99 in ms.
+
+| variant | single-group | multi-group | attempts | host with two followers |
+| --- | --- | --- | --- | --- |
+| default | 35 / 142, 32 / 89, 33 / 112 | 68 / 193, 63 / 146, 65 / 165 | 1.005 | 84% busy |
+| all-to-all votes | 71 / 197, 52 / 159, 70 / 218 | 142 / 293, 105 / 230, 142 / 342 | 1.005 | 93% |
+| speculation off | 104 / 252, 88 / 207, 112 / 262 | 149 / 312, 129 / 262, 162 / 337 | 1.001 | 72% |
+| best candidate only | 35 / 113, 29 / 100, 39 / 126 | 68 / 159, 56 / 154, 77 / 196 | 1.019 | 82% |
+| all candidates | 100 / 375, 83 / 249, 125 / 556 | 110 / 397, 94 / 259, 151 / 697 | 1.003 | 87% |
+
+The first-choice share was within 0.04 points of the reference in all 15 runs. Speculation cuts the median to a third or a half,
+for 12 points of a host's CPU time. All-to-all votes lose even at a 2 ms round trip. The defaults stand.
