@@ -1,8 +1,8 @@
 # One group at saturation
 
 The target was 50,000 decisions/s for one group on 14 cores at p99 <= 100 ms, on 265 us of replica
-CPU a decision. **It is missed by a factor of about 7 in rate and 4 in CPU:** the group sustains
-7,000/s at a p99 of 67 ms, on 1,013 us.
+CPU a decision. **It is missed by a factor of 6 in rate and over 3 in CPU:** the highest constant rate
+that was run is 8,000/s, at a p99 of 70 ms and on 889 us.
 
 All runs are on an otherwise idle 32-core EPYC VM, with the port profile, TLS, signatures, fsync and
 external delivery on:
@@ -42,7 +42,7 @@ Each lease lookup takes several. Agreement is not the limit: apart from signatur
 | Look in the segment of the last match first | Store microbenchmark, us a decision: 19.4, 20.5, 19.8 to 16.7, 19.2, 20.5. Within the noise. |
 | Hash a part when an attempt names it, not when it is launched | Then to 15.4, 16.0, 14.7. |
 | Store each record's hold slots, so that a withdrawal parses nothing | Then to 15.2, 13.6, 14.8. Within the noise. |
-| `min_round_interval_us=8000` | At 7,000/s, one run each: 1,013 to 892 us a decision, p50 23 to 30 ms, p99 67 to 63 ms. Not the default, because it adds latency at moderate loads. |
+| `min_round_interval_us=8000` | At 7,000/s, one run each: 1,013 to 892 us a decision, p50 23 to 30 ms, p99 67 to 63 ms. Only the first run recorded a history, so the CPU gain is uncertain. Not the default, because it adds latency. |
 | ZGC instead of the parallel collector | No gain in 3 pairs of overloaded runs. One ZGC run collapsed to 78/s and changed leader. |
 
 `multicore.options` was used in every later run and never measured against the default options. The first
@@ -69,6 +69,19 @@ Three alternating ramps each, with the same JVM options. The difference includes
 | leader killed at 5,600/s | stall 250 ms; 7,587 reruns; p99 508 ms in that second, 147 in the next, then normal; `check` passes |
 | 7 replicas on 7 cores, a ramp | p99 under 100 ms up to 3,800/s, and under 190 ms in most seconds up to 8,400/s; keeps up with 9,500/s |
 | 3 groups on 21 cores, a ramp | p99 under 100 ms up to 2,000/s; keeps up with 5,100/s, then collapses to about 2,000/s |
+
+## Repeated on d16e408, one run each
+
+Between the two commits the client stopped repeating Finalize requests without a bound, and got a tighter window under overload.
+
+| setting | result |
+| --- | --- |
+| 7,000/s for 30 s | p50 27 ms, p99 67 ms; 1,054 us; `check` passes on 355,858 decisions |
+| 8,000/s for 30 s, no history | 7,945 commits/s; p50 26 ms, p99 70 ms, p99.9 89 ms; 889 us; no leader change |
+| 3 groups on 21 cores, a ramp | p99 about 100 ms up to 3,200/s; keeps up with 5,100/s; dips to 2,800/s when overload begins, then refuses the excess and commits 5,600 to 7,100/s |
+
+Three groups commit less than one, because most decisions then span groups: each costs several ordered requests, and
+certificate checks in each group. That run was not profiled, and it used about 18 of the machine's 32 cores on average.
 
 ## What would close the gap
 
