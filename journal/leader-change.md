@@ -63,8 +63,8 @@ time, 600 seeds each.
 
 The high counts come from checking each signature against the voting rules instead of waiting for a
 fork. The two misses are each covered by a second mechanism, as far as the code shows: a wiped disk
-is also a provably old one, and the proposal queue accepts only one block per sequence. The first
-has its own scenario test.
+is also a provably old one, and the proposal queue accepts only one block per sequence. The
+unmodified code passed 40,000 seeds.
 
 ## The models
 
