@@ -71,6 +71,18 @@ Besides the altered records of the self-test, 4 of the planted bugs ran on real 
 - Seed 12 passed the 17 checks, but its fork scenario formed no fork. The 3 colluders were not active and refused requests, so each launch
   had 4 acknowledgements and ended as `UNKNOWN`. That happened in 3 of 3 runs on 87d1f51, and in 0 of 6 on 4ec686d.
 
+## The fork scenario's failure
+
+It was a defect of the lying replicas. Colluding twins marked each frame's side in an unknown protobuf field, and the transport had begun to
+discard unknown fields, so the colluders never heard each other. They now wrap the frame instead (`5248da6`). Seed 12 then passed in full
+on `23c8052`, with 26,237 calls and 4,939 commits.
+
+## Power loss on separate machines
+
+Two groups ran on 14 one-core machines, at `87d1f51`, with the gateway, the external service and `load` on another. All 14 lost power at once,
+twice in 110 s, which dropped their unsynced writes. `check` passed all 17 checks on 44,236 calls and 7,903 commits, 2,382 of them in both groups.
+The external service did not lose power.
+
 ## Limits
 
 SIGKILL keeps the page cache, so these runs do not test syncing; that takes a power loss, with `load` and `check`. "Never early" means not

@@ -68,3 +68,7 @@ The likely cause is the bursts stalling the liar's own event loop while it was t
 
 A leader that adds less than `slow_leader_margin_ms` to each block is never deposed, so no bound of twice the healthy p99 holds
 against it.
+
+## A second 100,000 seeds
+
+Seeds 500,000 to 599,999 on `87d1f51` had no failure of safety or progress, and the 17 planted bugs were all caught again on `f25f0f1`.
