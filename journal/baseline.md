@@ -20,3 +20,6 @@ latencies mostly measure the JIT compiler.
 
 The missing 0.6 points of the first run are 211 decisions that the client refused while the cluster was cold. The demo
 took 53 s, and 59 s on 2 cores.
+
+At `23c8052`, on all 32 cores beside a build, the first run committed 98.92%, as the reference did, at p50 20 ms and p99 474 ms. The second
+stopped for 14.2 s. Both passed `check`.
