@@ -41,7 +41,7 @@ final class ReportOptions {
       names = "--reference-seconds",
       paramLabel = "S",
       description =
-          "Estimate the reference's shares from the first S seconds. A million decisions take about a minute.")
+          "Estimate the reference's shares from the first S seconds after the warm-up. A million decisions take about a minute.")
   @Nullable Double referenceSeconds;
 
   static final class WindowConverter implements ITypeConverter<Report.Window> {
@@ -76,7 +76,8 @@ final class ReportOptions {
           referenceSeconds == null
               ? ReferenceFigures.computeFigures(
                   measurements.getDescription(), workload, measurements.getCoordinators())
-              : ReferenceFigures.computeSample(workload, referenceSeconds);
+              : ReferenceFigures.computeSample(
+                  measurements.getDescription(), workload, referenceSeconds);
     }
     return Report.createReport(measurements, reference, windows);
   }

@@ -9,6 +9,7 @@ import dev.fenceline.testkit.workload.ProfileOptions.MillisRange;
 import dev.fenceline.testkit.workload.RateSchedule;
 import dev.fenceline.testkit.workload.RateSchedule.Change;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
@@ -89,8 +90,9 @@ final class WorkloadOptions {
   @Option(
       names = "--ramp",
       paramLabel = "START:SECONDS:FACTOR",
-      description = "Raise the rate linearly to FACTOR times --rate, and keep it there.")
-  @Nullable String ramp;
+      description =
+          "Raise the rate linearly to FACTOR times --rate, and keep it there. Repeatable, in order of time.")
+  List<String> ramps = new ArrayList<>();
 
   @Option(
       names = "--hot-berth-rate",
@@ -214,7 +216,7 @@ final class WorkloadOptions {
         new RateSchedule(
             parseChange("--burst", burstText),
             burstShare,
-            parseChange("--ramp", Objects.requireNonNullElse(ramp, ""))),
+            ramps.stream().map(ramp -> parseChange("--ramp", ramp)).toList()),
         thinkMillis == null ? null : new MillisRange(thinkMillis[0], thinkMillis[1]),
         extraRates,
         hotBerthRole,

@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,7 +21,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /**
  * The machines of a cluster. Each line of the file has a host and then its roles: {@code replica}
@@ -95,7 +93,7 @@ record HostList(
    * host of its own shares the replica hosts.
    */
   Function<Principal, String> placeMembers(int groupCount) {
-    Map<Principal, String> replicas = placeReplicas(groupCount);
+    Map<Principal, String> replicas = ReplicaPlacement.placeReplicas(replicaHosts, groupCount);
     List<String> coordinators = coordinatorHosts.isEmpty() ? replicaHosts : coordinatorHosts;
     List<String> ledgers = ledgerHosts.isEmpty() ? replicaHosts.reversed() : ledgerHosts;
     return principal -> {
@@ -105,36 +103,5 @@ record HostList(
       List<String> hosts = principal.role() == Role.COORDINATOR ? coordinators : ledgers;
       return hosts.get(principal.index() % hosts.size());
     };
-  }
-
-  /**
-   * Index 0 leads epoch 0 and needs the most CPU, so its hosts are the last to get more replicas.
-   */
-  private Map<Principal, String> placeReplicas(int groupCount) {
-    int hostCount = replicaHosts.size();
-    int[] leaderCounts = new int[hostCount];
-    for (int group = 0; group < groupCount; group++) {
-      leaderCounts[group % hostCount]++;
-    }
-    int[] replicaCounts = leaderCounts.clone();
-    Comparator<Integer> byLoad =
-        Comparator.<Integer>comparingInt(host -> replicaCounts[host])
-            .thenComparingInt(host -> leaderCounts[host]);
-    Map<Principal, String> placement = new HashMap<>();
-    for (int group = 0; group < groupCount; group++) {
-      int leaderHost = group % hostCount;
-      placement.put(Principal.ofReplica(group, 0), replicaHosts.get(leaderHost));
-      List<Integer> followerHosts =
-          IntStream.range(1, hostCount)
-              .mapToObj(offset -> (leaderHost + offset) % hostCount)
-              .sorted(byLoad)
-              .toList();
-      for (int index = 1; index < Quorums.GROUP_SIZE; index++) {
-        int host = followerHosts.get(index - 1);
-        replicaCounts[host]++;
-        placement.put(Principal.ofReplica(group, index), replicaHosts.get(host));
-      }
-    }
-    return placement;
   }
 }

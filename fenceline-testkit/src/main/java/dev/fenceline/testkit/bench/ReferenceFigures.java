@@ -30,16 +30,27 @@ public record ReferenceFigures(Figures total, Figures hot, @Nullable Double samp
     return reference;
   }
 
-  /** Applies and counts only the decisions that are launched in the first {@code seconds}. */
-  public static ReferenceFigures computeSample(Workload workload, double seconds) {
+  /**
+   * Counts the decisions of the first {@code seconds} after the warm-up, and applies no later one.
+   */
+  public static ReferenceFigures computeSample(
+      RunDescription description, Workload workload, double seconds) {
+    double endNanos = (description.warmupSeconds() + seconds) * 1e9;
     ReferenceFigures reference = new ReferenceFigures(new Figures(1), new Figures(1), seconds);
     DecisionSource source = workload.openAllSources(0);
     DecisionSource prefix =
         () -> {
           PlannedDecision next = source.readDecision();
-          return next == null || (double) next.launchNanos() >= seconds * 1e9 ? null : next;
+          return next == null || (double) next.launchNanos() >= endNanos ? null : next;
         };
-    new SerialReference().applyAll(prefix, reference::recordDisposition);
+    new SerialReference()
+        .applyAll(
+            prefix,
+            (decision, disposition, winningRank) -> {
+              if (description.isMeasured(decision)) {
+                reference.recordDisposition(decision, disposition, winningRank);
+              }
+            });
     return reference;
   }
 

@@ -1,6 +1,7 @@
 package dev.fenceline.testkit.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.Branch;
@@ -77,13 +78,25 @@ class ProfileWorkloadTest {
   void keepsTheSharesThroughASkewedBurstAndARamp() {
     RateSchedule schedule =
         new RateSchedule(
-            new RateSchedule.Change(5, 10, 2), 0.25, new RateSchedule.Change(20, 10, 3));
+            new RateSchedule.Change(5, 10, 2), 0.25, List.of(new RateSchedule.Change(20, 10, 3)));
     ProfileOptions options =
         new ProfileOptions(
             1000, 30, 1, schedule, null, Map.of(), ProfileOptions.HotBerthRole.MIXED, 0, 0);
     Shares shares = applyWorkload(new SerialReference(), createConfig(4, 6, 4), options, "a");
     shares.assertPortShares();
     assertThat(shares.decisionCount).isBetween(49_000.0, 51_000.0);
+  }
+
+  @Test
+  void startsEachRampFromThePreviousFactor() {
+    var first = new RateSchedule.Change(10, 10, 5);
+    var second = new RateSchedule.Change(30, 10, 8);
+    var schedule = new RateSchedule(RateSchedule.Change.NONE, 1, List.of(first, second));
+    assertThat(List.of(5, 15, 25, 35, 45).stream().map(seconds -> schedule.getFactor(seconds, 1)))
+        .containsExactly(1.0, 3.0, 5.0, 6.5, 8.0);
+    assertThat(schedule.integrateFactor(50, 1)).isEqualTo(10 + 30 + 50 + 65 + 80);
+    assertThatThrownBy(() -> new RateSchedule(RateSchedule.Change.NONE, 1, List.of(second, first)))
+        .hasMessage("ramp start=10.0 is before the previous ramp's end=40.0");
   }
 
   @Test
