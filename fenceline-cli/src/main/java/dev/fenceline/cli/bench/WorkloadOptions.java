@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
 /** The options that choose a workload. */
 final class WorkloadOptions {
   private static final String PROFILE_NAMES =
-      "port, orphans, hot-berth, hot-account, exhausted-account, abandon, flood, fill, overload, preload";
+      "port, orphans, hot-berth, hot-account, exhausted-account, abandon, flood, fill, overload, preload, growth";
 
   @Spec(Spec.Target.MIXEE)
   CommandSpec command;
@@ -145,9 +145,16 @@ final class WorkloadOptions {
   @Nullable Double preloadRate;
 
   @Option(
+      names = "--growth-rate",
+      paramLabel = "R",
+      description = "Decisions per second whose leases are released a minute later. growth: 600.")
+  @Nullable Double growthRate;
+
+  @Option(
       names = "--extra-start",
       paramLabel = "S",
-      description = "When the hot, abandoned, flood, fill and preload traffic begins. Default: 0.")
+      description =
+          "When the hot, abandoned, flood, fill, preload and growth traffic begins. Default: 0.")
   double extraStartSeconds;
 
   /** Throws {@link ParameterException} if the options are inconsistent. */
@@ -206,6 +213,7 @@ final class WorkloadOptions {
     extraRates.put(Component.ABANDON, selectValue(abandonRate, "abandon", 5_000.0, 0.0));
     extraRates.put(Component.FLOOD, selectValue(floodRate, "flood", 20_000.0, 0.0));
     extraRates.put(Component.PRELOAD, selectValue(preloadRate, "preload", 100_000.0, 0.0));
+    extraRates.put(Component.GROWTH, selectValue(growthRate, "growth", 600.0, 0.0));
     String thinkRange = selectValue(thinkTime, "orphans", "3000:7000", "");
     double[] thinkMillis = thinkRange.isEmpty() ? null : parseNumbers("--think-ms", thinkRange, 2);
     String burstText = selectValue(burst, "overload", Math.round(seconds / 3) + ":10:10", "");

@@ -38,7 +38,9 @@ public record ProfileOptions(
     /** Decisions that the last coordinator commits without think time. */
     FLOOD,
     /** New leases without conflicts, which enlarge the committed state. */
-    PRELOAD
+    PRELOAD,
+    /** Decisions whose leases are all released a minute later. */
+    GROWTH
   }
 
   /** The part that the hot berth's group plays in its bidders' decisions. */

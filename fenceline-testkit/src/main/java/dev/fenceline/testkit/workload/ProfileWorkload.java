@@ -134,6 +134,7 @@ public final class ProfileWorkload implements Workload {
       case ABANDON -> new PortGenerator(context, ABANDON_THINK_TIME, 1);
       case FLOOD -> new PortGenerator(context, new MillisRange(0, 0), 0);
       case PRELOAD -> new PreloadGenerator(context);
+      case GROWTH -> new GrowthGenerator(context);
     };
   }
 

@@ -191,6 +191,25 @@ class ProfileWorkloadTest {
     assertThat(shares.firstChoiceCount).isEqualTo(shares.decisionCount).isBetween(500.0, 700.0);
   }
 
+  @Test
+  void releasesTheGrowthLeasesAfterAMinute() {
+    ProfileOptions options =
+        ProfileOptions.createPort(1e-9, 300, 1).withExtraRate(Component.GROWTH, 50);
+    ClusterConfig config = createConfig(1, 2, 2);
+    long liveLeaseCount =
+        readDecisions(new ProfileWorkload(config, options, "a").openAllSources(0)).stream()
+            .flatMap(decision -> decision.branches().getFirst().effects().stream())
+            .mapToLong(
+                effect ->
+                    effect instanceof Effect.AcquireLease
+                        ? 1
+                        : effect instanceof Effect.ReleaseLease ? -1 : 0)
+            .sum();
+    assertThat(liveLeaseCount).isBetween(4L * 50 * 55, 4L * 50 * 70);
+    Shares shares = applyWorkload(new SerialReference(), config, options, "a");
+    assertThat(shares.firstChoiceCount).isEqualTo(shares.decisionCount);
+  }
+
   private static Shares applyComponent(Component component, double rate) {
     ProfileOptions options =
         new ProfileOptions(
