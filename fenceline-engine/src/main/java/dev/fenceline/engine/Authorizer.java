@@ -125,6 +125,18 @@ final class Authorizer {
     checkGrant(sender, attempt.getDecision().getHome());
   }
 
+  /** Admits the readers of the home terminal, and the replicas of the attempt's participants. */
+  void checkResolveSender(Principal sender, ParsedAttempt attempt) throws RefusalException {
+    if (sender.role() == Principal.Role.REPLICA) {
+      checkRole(
+          sender.group() != group && attempt.findFence(sender.group()) != null,
+          sender,
+          "resolve an attempt in which its group is no participant");
+    } else {
+      checkReader(sender, attempt.attempt().getDecision().getHome());
+    }
+  }
+
   void checkReader(Principal reader, String zoneOrResource) throws RefusalException {
     if (!reader.equals(Principal.OPERATOR) && !isConsumer(reader)) {
       checkGrant(reader, zoneOrResource);

@@ -13,16 +13,11 @@ import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Release;
-import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Verdict;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** Executes the requests for decisions whose home is this group. */
 final class HomeRequests {
-  private static final Release OUT_OF_RETENTION =
-      Results.createRelease(ReleaseReason.OUT_OF_RETENTION, "");
-
   private final GroupState state;
 
   HomeRequests(GroupState state) {
@@ -67,30 +62,7 @@ final class HomeRequests {
   }
 
   ByteString resolveAttempt(Principal sender, ParsedAttempt attempt) throws RefusalException {
-    state.authorizer.checkHomeGroup(attempt.homeGroup());
-    DecisionKey decision = attempt.attempt().getDecision();
-    if (sender.role() != Principal.Role.REPLICA) {
-      state.authorizer.checkReader(sender, decision.getHome());
-    }
-    RowKey decisionId = DecisionIndex.createDecisionId(decision);
-    Verdict.Builder verdict = Verdict.newBuilder().setDecision(decision).setAttemptId(attempt.id());
-    if (findVerdict(attempt, decisionId, verdict)) {
-      return Results.encodeVerdict(verdict);
-    }
-    // The date floor and the clock never decrease, so the first two releases need no record.
-    GroupFence fence = Objects.requireNonNull(attempt.findFence(state.group));
-    if (decision.getDate() < state.retention.getDateFloor()) {
-      verdict.setRelease(OUT_OF_RETENTION);
-    } else if (isExpired(fence)) {
-      verdict.setRelease(Results.EXPIRED);
-    } else {
-      Release release = findEarlyRelease(sender, decision, fence);
-      if (release != null) {
-        state.decisions.recordRelease(attempt, decisionId, release);
-        verdict.setRelease(release);
-      }
-    }
-    return Results.encodeVerdict(verdict);
+    return Results.encodeVerdict(new AttemptResolution(state, sender, attempt).decideVerdict());
   }
 
   ByteString abortDecision(Principal sender, DecisionKey decision) throws RefusalException {
@@ -124,25 +96,6 @@ final class HomeRequests {
       verdict.setRelease(release);
     }
     return release != null;
-  }
-
-  /** A replica can release an unexpired attempt only if that attempt could not commit now. */
-  private @Nullable Release findEarlyRelease(
-      Principal sender, DecisionKey decision, GroupFence fence) {
-    if (Long.compareUnsigned(fence.getEpoch(), state.epoch) < 0) {
-      return Results.createStaleEpochRelease(fence, state.epoch);
-    }
-    if (!state.retention.acceptsDate(decision.getDate())) {
-      return OUT_OF_RETENTION;
-    }
-    try {
-      state.checkExpiryCap(fence);
-    } catch (RefusalException exception) {
-      return Results.createInvalidRelease(exception);
-    }
-    return sender.role() == Principal.Role.COORDINATOR
-        ? Results.createRelease(ReleaseReason.CANCELLED, "")
-        : null;
   }
 
   private void checkCompensatedDecision(DecisionKey decision) throws RefusalException {

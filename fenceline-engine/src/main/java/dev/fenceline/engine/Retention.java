@@ -104,6 +104,16 @@ final class Retention {
     }
   }
 
+  /**
+   * Refuses to record a release with a date that pruning would not reach. An attempt whose date is
+   * a day above the accepted range expires before the range includes it, and so needs no record.
+   */
+  void checkReleaseDate(long date) throws RefusalException {
+    if (date > getDateCeiling() + MIN_FUTURE_SECONDS) {
+      checkDate(date);
+    }
+  }
+
   boolean isPruned(long date) {
     return date < prunedBeforeDate;
   }

@@ -181,17 +181,6 @@ class CommitProtocolTest {
   }
 
   @Test
-  void resolvesAttemptWhoseHomeExpiryExceedsCap() {
-    Attempt.Builder builder = cluster.createAttempt(postLine(HOME_BERTH, 1)).toBuilder();
-    builder.getFencesBuilder(0).setExpiryMs(cluster.timeMs + 100_000);
-    assertThat(cluster.resolveAttempt(REPLICA, builder.build()).getReleaseReason())
-        .isEqualTo(ReleaseReason.INVALID_ATTEMPT);
-    cluster.timeMs += 99_000;
-    assertThat(cluster.commitAttempt(builder.build()).getReleaseReason())
-        .isEqualTo(ReleaseReason.INVALID_ATTEMPT);
-  }
-
-  @Test
   void resolvesAttemptWhoseDateOnlyParticipantAccepts() {
     home.clockSkewMs = 8 * 86_400_000L;
     Attempt attempt = cluster.createAttempt(acquireLease(BERTH, 0, 10));

@@ -22,8 +22,10 @@ import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 
@@ -53,6 +55,7 @@ final class RandomWorkload {
   private final List<Message> delivered = new ArrayList<>();
   private final Map<DecisionKey, Reply> ageProofs = new HashMap<>();
   private final Map<ByteString, Release> releases = new HashMap<>();
+  private final Set<ByteString> releasedAttemptIds = new HashSet<>();
   private final List<AdmissionOracle> oracles = new ArrayList<>();
 
   RandomWorkload(long seed) {
@@ -205,7 +208,7 @@ final class RandomWorkload {
     } else if (result.hasVote()) {
       handleVote(message.group(), run, reply);
     } else if (result.getVerdict().getStateCase() != Verdict.StateCase.STATE_NOT_SET) {
-      handleVerdict(message.group(), run, reply);
+      handleVerdict(message, reply);
     }
   }
 
@@ -231,22 +234,36 @@ final class RandomWorkload {
     }
   }
 
-  private void handleVerdict(int group, Run run, Reply reply) {
+  private void handleVerdict(Message message, Reply reply) {
     Verdict verdict = reply.result().getVerdict();
     if (verdict.hasOutcome()) {
       DecisionOutcome first = outcomes.putIfAbsent(verdict.getDecision(), verdict.getOutcome());
       assertThat(first).isIn(null, verdict.getOutcome());
-      assertThat(releases).doesNotContainKey(verdict.getOutcome().getAttemptId());
+      assertThat(releasedAttemptIds).doesNotContain(verdict.getOutcome().getAttemptId());
     } else {
-      assertThat(outcomes).doesNotContainKey(verdict.getDecision());
-      assertThat(releases.putIfAbsent(verdict.getAttemptId(), verdict.getRelease()))
-          .isIn(null, verdict.getRelease());
+      checkRelease(message, verdict);
       if (reply.getReleaseReason() == ReleaseReason.CONTENDED) {
         ageProofs.putIfAbsent(verdict.getDecision(), reply);
       }
     }
-    oracles.get(group).observeVerdict(verdict, runsById);
-    sendToParticipants(run, TestCluster.createFinalize(reply));
+    oracles.get(message.group()).observeVerdict(verdict, runsById);
+    sendToParticipants(message.run(), TestCluster.createFinalize(reply));
+  }
+
+  private void checkRelease(Message message, Verdict verdict) {
+    DecisionOutcome outcome = outcomes.get(verdict.getDecision());
+    if (outcome != null) {
+      // Only a replica gets a release after the outcome, and only for an attempt that lost.
+      assertThat(message.sender().role()).isEqualTo(Principal.Role.REPLICA);
+      assertThat(outcome.getAttemptId()).isNotEqualTo(verdict.getAttemptId());
+    }
+    releasedAttemptIds.add(verdict.getAttemptId());
+    assertThat(releases.get(verdict.getAttemptId())).isIn(null, verdict.getRelease());
+    // Resolve does not record a stale epoch, so a later reply may give another reason.
+    if (!message.request().hasResolve()
+        || verdict.getRelease().getReason() != ReleaseReason.STALE_EPOCH) {
+      releases.put(verdict.getAttemptId(), verdict.getRelease());
+    }
   }
 
   private void sendToHome(Run run, Principal sender, Request request) {

@@ -33,6 +33,7 @@ class TombstoneLimitTest {
     }
     Attempt attempt = createAttempt();
     assertThat(reserveAfterAbort(attempt).listStatuses()).containsExactly(CandidateStatus.RESERVED);
+    cluster.timeMs = attempt.getFences(0).getExpiryMs();
     cluster.finalizeVerdict(1, cluster.resolveAttempt(Principal.ofReplica(1, 0), attempt));
     assertThat(cluster.getGroup(1).engine.getReservationCount()).isZero();
   }

@@ -42,7 +42,7 @@ final class VerdictCall extends OrderedCall<Outcome> {
 
   /**
    * Creates a call for a decision that is known to have an outcome. It resolves an attempt that was
-   * never made, which any principal may do and which cannot change the decision.
+   * never made, which any reader may do and which cannot change the decision.
    */
   static VerdictCall createLookup(ClientContext context, DecisionKey decision) {
     int homeGroup = context.config.getGroup(decision.getHome());

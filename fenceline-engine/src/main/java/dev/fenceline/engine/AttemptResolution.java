@@ -1,0 +1,159 @@
+package dev.fenceline.engine;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.engine.state.ExpiringRecords;
+import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.batch.ParsedAttempt;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.DecisionRow;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.GroupFence;
+import dev.fenceline.protocol.wire.Release;
+import dev.fenceline.protocol.wire.ReleaseReason;
+import dev.fenceline.protocol.wire.Verdict;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes one Resolve request in the home group. The attempt is unsigned, so a replica may have
+ * forged it: a forged attempt must neither reveal the decision's state nor leave a row. See
+ * journal/resolve-authorization.md.
+ */
+final class AttemptResolution {
+  static final int MAX_REPORTS_PER_REPLICA = 128;
+
+  /** Longer than the 7 s in which a replica's {@code Resolver} tries each member of the home. */
+  private static final long REPORT_LIFETIME_MS = 10_000;
+
+  private static final Release OUT_OF_RETENTION =
+      Results.createRelease(ReleaseReason.OUT_OF_RETENTION, "");
+
+  private final GroupState state;
+  private final Principal sender;
+  private final ParsedAttempt attempt;
+  private final DecisionKey decision;
+  private final RowKey decisionId;
+  private final GroupFence fence;
+
+  /** Throws if {@code sender} may not resolve the attempt in this group. */
+  AttemptResolution(GroupState state, Principal sender, ParsedAttempt attempt)
+      throws RefusalException {
+    state.authorizer.checkHomeGroup(attempt.homeGroup());
+    state.authorizer.checkResolveSender(sender, attempt);
+    this.state = state;
+    this.sender = sender;
+    this.attempt = attempt;
+    this.decision = attempt.attempt().getDecision();
+    this.decisionId = DecisionIndex.createDecisionId(decision);
+    this.fence = Objects.requireNonNull(attempt.findFence(state.group));
+  }
+
+  /** Returns a verdict with neither an outcome nor a release if none is due. */
+  Verdict.Builder decideVerdict() throws RefusalException {
+    Verdict.Builder verdict = Verdict.newBuilder().setDecision(decision).setAttemptId(attempt.id());
+    DecisionRow row = state.decisions.getRow(decision, decisionId);
+    boolean isDecided = DecisionIndex.isDecided(row);
+    // A replica that knows the winning attempt's bytes, with its nonce, has not forged them.
+    if (isDecided
+        && (sender.role() != Principal.Role.REPLICA
+            || row.getOutcome().getAttemptId().equals(attempt.id()))) {
+      return verdict.setOutcome(row.getOutcome());
+    }
+    Release release = state.decisions.findRelease(attempt, row);
+    if (release == null) {
+      release = findPermanentRelease();
+    }
+    if (release != null) {
+      return verdict.setRelease(release);
+    }
+    release = findEarlyRelease();
+    if (release == null) {
+      return verdict;
+    }
+    if (isDecided) {
+      return verdict.setOutcome(row.getOutcome());
+    }
+    state.decisions.recordRelease(attempt, decisionId, release);
+    return verdict.setRelease(release);
+  }
+
+  /** The date floor, the clock and the epoch never decrease, so these releases need no record. */
+  private @Nullable Release findPermanentRelease() {
+    if (decision.getDate() < state.retention.getDateFloor()) {
+      return OUT_OF_RETENTION;
+    }
+    if (fence.getExpiryMs() <= state.clock.getNowMs()) {
+      return Results.EXPIRED;
+    }
+    return Long.compareUnsigned(fence.getEpoch(), state.epoch) < 0
+        ? Results.createStaleEpochRelease(fence, state.epoch)
+        : null;
+  }
+
+  /** Returns the release of an attempt that could otherwise commit later, if one is allowed. */
+  private @Nullable Release findEarlyRelease() throws RefusalException {
+    Release release = findPrematureRelease();
+    return switch (sender.role()) {
+      case COORDINATOR -> {
+        state.retention.checkReleaseDate(decision.getDate());
+        yield release == null ? Results.createRelease(ReleaseReason.CANCELLED, "") : release;
+      }
+      case REPLICA -> release != null && addReport() >= Quorums.WEAK_QUORUM ? release : null;
+      case CONSUMER, OPERATOR -> null;
+    };
+  }
+
+  /** Returns a release if the attempt's date or expiry is further ahead than the group accepts. */
+  private @Nullable Release findPrematureRelease() {
+    if (!state.retention.acceptsDate(decision.getDate())) {
+      return OUT_OF_RETENTION;
+    }
+    try {
+      state.checkExpiryCap(fence);
+      return null;
+    } catch (RefusalException exception) {
+      return Results.createInvalidRelease(exception);
+    }
+  }
+
+  /**
+   * Records that the sender reports a reservation of the attempt, and returns how many replicas of
+   * its group have done so. Three include an honest one.
+   */
+  private int addReport() throws RefusalException {
+    int owner = ExpiringRecords.NO_OWNER - 1 - sender.encode();
+    int reportCount = 1;
+    for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
+      if (index != sender.index() && state.recentRecords.getValue(createReportKey(index)) != null) {
+        reportCount++;
+      }
+    }
+    if (reportCount < Quorums.WEAK_QUORUM) {
+      if (state.recentRecords.getRecordCount(owner) >= MAX_REPORTS_PER_REPLICA) {
+        throw new RefusalException(
+            ErrorCode.RESOURCE_EXHAUSTED,
+            sender + " has " + MAX_REPORTS_PER_REPLICA + " unexpired reports of reservations");
+      }
+      state.recentRecords.addRecord(
+          createReportKey(sender.index()),
+          ByteString.EMPTY,
+          state.clock.getNowMs() + REPORT_LIFETIME_MS,
+          owner);
+    }
+    return reportCount;
+  }
+
+  /** The first byte separates it from a decision id, and the length from an attempt id. */
+  private RowKey createReportKey(int replicaIndex) {
+    return new RowKey(
+        KeySpace.RELEASE
+            .startKey(Principal.ofReplica(sender.group(), replicaIndex).encode(), Digests.SIZE)
+            .put(attempt.id().toByteArray())
+            .array());
+  }
+}
