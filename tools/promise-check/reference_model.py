@@ -76,31 +76,53 @@ def encode_text(length_format: str, text: str) -> bytes:
     return struct.pack(length_format, len(text.encode())) + text.encode()
 
 
-def encode_effect(effect: Json) -> bytes:
+def encode_operand(value: int) -> bytes:
+    signed_value = (value + 2**63) % 2**64 - 2**63
+    width = max(signed_value, ~signed_value).bit_length() // 8 + 1 if signed_value else 0
+    return signed_value.to_bytes(width, "little", signed=True)
+
+
+def list_fields(effect: Json) -> tuple[int, int, bytes, str]:
+    """Returns the operation, the first operand, the encoded second operand and the text."""
     match effect["op"]:
         case "acquire_lease":
-            fields = (1, effect["start"], effect["end"], effect["holder"])
+            duration = encode_operand(effect["end"] - effect["start"])
+            return 1, effect["start"], duration, effect["holder"]
         case "release_lease":
-            fields = (2, effect["start"], 0, effect["holder"])
+            return 2, effect["start"], b"", effect["holder"]
         case "post_ledger_line":
             minimum = effect.get("min_balance", MIN_BALANCE)
-            fields = (3, effect["amount"], minimum, effect.get("memo", ""))
+            operand = b"" if minimum == MIN_BALANCE else encode_operand(minimum) or b"\0"
+            return 3, effect["amount"], operand, effect.get("memo", "")
         case "external_command":
-            fields = (4, 0, 0, effect["command"])
+            return 4, 0, b"", effect["command"]
         case _:
-            fields = (5, effect["version"], 0, "")
-    operation, first_operand, second_operand, text = fields
-    header = bytes([operation]) + encode_text("B", effect["resource"])
-    return header + struct.pack("<qq", first_operand, second_operand) + encode_text("<H", text)
+            return 5, effect["version"], b"", ""
+
+
+def encode_part(effects: Effects) -> bytes:
+    body = table = b""
+    string_offsets: dict[str, int] = {}
+    for effect in effects:
+        operation, first_value, second_operand, text = list_fields(effect)
+        zone, name = effect["resource"].rsplit("/", 1)
+        for string in (zone, text):
+            if string not in string_offsets:
+                string_offsets[string] = len(table)
+                table += encode_text("<H", string)
+        first_operand = encode_operand(first_value)
+        widths = len(first_operand) | len(second_operand) << 4
+        body += struct.pack("<BBHH", operation, widths, string_offsets[zone], string_offsets[text])
+        body += encode_text("B", name) + first_operand + second_operand
+    return struct.pack("<H", 2 + len(body)) + body + table
 
 
 def compute_branch_id(cluster: Json, decision: Json, effects: Effects) -> str:
-    parts: dict[int, bytes] = {}
+    parts: dict[int, list[Json]] = {}
     for effect in effects:
-        group = find_group(cluster, effect["resource"])
-        parts[group] = parts.get(group, b"\3") + encode_effect(effect)
+        parts.setdefault(find_group(cluster, effect["resource"]), []).append(effect)
     message = b"\4" + encode_text("B", decision["home"]) + encode_text("B", decision["name"])
     message += struct.pack(">qB", decision["date"], 0)
     for group, part in sorted(parts.items()):
-        message += struct.pack(">I", group) + hashlib.sha256(part).digest()
+        message += struct.pack(">I", group) + hashlib.sha256(b"\3" + encode_part(part)).digest()
     return hashlib.sha256(message).hexdigest()

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The components of one group's replicated state, restored from the store's last checkpoint. */
 final class GroupState {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   final ClusterConfig config;
   final int group;

@@ -6,7 +6,9 @@ import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.EffectCursor;
+import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.AppliedEffectsAnswer;
@@ -20,7 +22,9 @@ import dev.fenceline.protocol.wire.HistoryRecord;
 import dev.fenceline.protocol.wire.OutcomeAnswer;
 import dev.fenceline.protocol.wire.Query;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 
 /** Validates and answers queries. */
 final class Queries {
@@ -131,11 +135,12 @@ final class Queries {
   }
 
   private static HistoryRecord createRecord(Resource resource, long version, Applied applied) {
-    byte[] part = applied.getPart().toByteArray();
-    ByteString.Output effects = ByteString.newOutput();
-    for (EffectCursor cursor = new EffectCursor(part); cursor.advance(); ) {
-      if (resource.hasName(part, cursor.getResourceOffset(), cursor.getResourceLength())) {
-        effects.write(part, cursor.getOffset(), cursor.getEndOffset() - cursor.getOffset());
+    String name = resource.getName();
+    List<Effect> effects = new ArrayList<>();
+    for (EffectCursor cursor = new EffectCursor(applied.getPart().toByteArray());
+        cursor.advance(); ) {
+      if (cursor.getResource().equals(name)) {
+        effects.add(PartCodec.decodeEffect(cursor));
       }
     }
     return HistoryRecord.newBuilder()
@@ -143,7 +148,7 @@ final class Queries {
         .setDecision(applied.getDecision())
         .setBranchId(applied.getBranchId())
         .setCommitTimestamp(applied.getCommitTimestamp())
-        .setEffects(effects.toByteString())
+        .setEffects(ByteString.copyFrom(PartCodec.encodePart(effects)))
         .build();
   }
 

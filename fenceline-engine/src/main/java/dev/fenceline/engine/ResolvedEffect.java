@@ -20,6 +20,8 @@ final class ResolvedEffect {
   final int textOffset;
   final int textLength;
   final long nameHash;
+  private final int zoneOffset;
+  private final int zoneLength;
   private final int nameOffset;
   private final int nameLength;
 
@@ -45,16 +47,27 @@ final class ResolvedEffect {
     this.textOffset = cursor.getTextOffset();
     this.textLength = cursor.getTextLength();
     this.nameHash = cursor.getResourceHash();
-    this.nameOffset = cursor.getResourceOffset();
-    this.nameLength = cursor.getResourceLength();
+    this.zoneOffset = cursor.getZoneOffset();
+    this.zoneLength = cursor.getZoneLength();
+    this.nameOffset = cursor.getNameOffset();
+    this.nameLength = cursor.getNameLength();
+  }
+
+  String getZone() {
+    return new String(part, zoneOffset, zoneLength, StandardCharsets.UTF_8);
   }
 
   String getResourceName() {
-    return new String(part, nameOffset, nameLength, StandardCharsets.UTF_8);
+    return getZone() + "/" + new String(part, nameOffset, nameLength, StandardCharsets.UTF_8);
   }
 
   boolean namesResource(Resource candidate) {
-    return candidate.hasName(part, nameOffset, nameLength);
+    byte[] name = candidate.name;
+    return name.length == zoneLength + 1 + nameLength
+        && name[zoneLength] == '/'
+        && Arrays.equals(name, 0, zoneLength, part, zoneOffset, zoneOffset + zoneLength)
+        && Arrays.equals(
+            name, zoneLength + 1, name.length, part, nameOffset, nameOffset + nameLength);
   }
 
   boolean isChainStart() {

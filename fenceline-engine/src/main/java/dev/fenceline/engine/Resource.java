@@ -6,7 +6,6 @@ import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.RowCache;
 import dev.fenceline.protocol.wire.ResourceRow;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,10 +47,6 @@ final class Resource extends RowCache.Entry {
 
   String getName() {
     return new String(name, StandardCharsets.UTF_8);
-  }
-
-  boolean hasName(byte[] part, int offset, int length) {
-    return Arrays.equals(name, 0, name.length, part, offset, offset + length);
   }
 
   /** Returns the version that the resource has once its queued commits are applied. */

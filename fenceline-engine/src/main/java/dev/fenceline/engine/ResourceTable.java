@@ -210,6 +210,10 @@ final class ResourceTable {
       throw new IllegalArgumentException(
           "effect at index " + effect.index + " has a resource name that is not UTF-8");
     }
+    if (resource.getName().lastIndexOf('/') != effect.getZone().length()) {
+      throw new IllegalArgumentException(
+          "effect at index " + effect.index + " has a zone that is not terminal/zone");
+    }
     resource.nameHash = hash;
     int probe = 0;
     while (probe < PROBE_LENGTH - 1 && slots[getSlot(hash, probe)] != null) {

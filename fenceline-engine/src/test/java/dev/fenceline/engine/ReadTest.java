@@ -127,7 +127,7 @@ class ReadTest {
   void refusesInvalidParts() {
     byte[] valid = PartCodec.encodePart(List.of(postLine(BERTH, 1)));
     byte[] malformedName = valid.clone();
-    malformedName[2 + BERTH.length() - 1] = (byte) 0xff;
+    malformedName[9] = (byte) 0xff;
     byte[] foreign = PartCodec.encodePart(List.of(postLine(HOME_BERTH, 1)));
     for (byte[] part :
         List.of(new byte[0], Arrays.copyOf(valid, valid.length - 1), malformedName, foreign)) {

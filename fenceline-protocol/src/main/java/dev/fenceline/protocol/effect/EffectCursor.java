@@ -10,10 +10,13 @@ import java.nio.charset.StandardCharsets;
 /**
  * Reads an encoded part without allocating.
  *
- * <p>A part is a concatenation of effects. Each is, in little-endian order: operation (1 byte),
- * resource length (1), resource, first operand (8), second operand (8), text length (2), text.
- * Unused operands are 0. The cursor checks the structure and the operands; callers check the
- * resource name.
+ * <p>A part is the offset of its string table (2 bytes), its effects, and that table. An effect is:
+ * operation (1), operand widths (1, the first in the low 4 bits), the offsets of its zone and text
+ * in the table (2 each), name length (1), name, and two signed operands of 0 to 8 bytes. A string
+ * is its length (2) and its bytes. Numbers are little-endian. A lease's end is relative to its
+ * start, and a minimum balance of width 0 sets no minimum.
+ *
+ * <p>The cursor checks the structure and the operands; callers check the resource name.
  */
 public final class EffectCursor {
   /** Operands: start, end. Text: holder. */
@@ -31,19 +34,48 @@ public final class EffectCursor {
   /** Operand: version. */
   public static final int EXPECT_VERSION = 5;
 
-  static final int FIXED_BYTES = 20;
+  /** The longest zone or name that its head word, tail word and length identify. */
+  public static final int MAX_INLINE_BYTES = 2 * Long.BYTES;
+
+  static final int HEADER_BYTES = 7;
+
+  /**
+   * What an effect counts against {@link Limits#MAX_PART_BYTES}, besides its resource and text. It
+   * covers the longest encoding, so any subset of a valid part's effects can be encoded.
+   */
+  static final int FIXED_BYTES = 28;
 
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle CHARS =
+      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
   private final byte[] part;
+  private final int tableOffset;
+  private final boolean isTableAscii;
   private int index = -1;
-  private int offset;
-  private int operandOffset;
   private int endOffset;
+  private int expandedByteCount;
+  private int operation;
+  private int zoneOffset;
+  private int zoneLength;
+  private int nameOffset;
+  private int nameLength;
+  private int textOffset;
+  private int textLength;
+  private long firstOperand;
+  private long secondOperand;
 
   public EffectCursor(byte[] part) {
     this.part = part;
+    int declaredOffset = part.length < Character.BYTES ? 0 : (char) CHARS.get(part, 0);
+    boolean isValid =
+        declaredOffset > Character.BYTES + HEADER_BYTES && declaredOffset < part.length;
+    // The first advance reports an invalid offset, unless the part is empty.
+    tableOffset = isValid ? declaredOffset : 0;
+    endOffset = Math.min(part.length, Character.BYTES);
+    isTableAscii = isValid && isAscii(part, tableOffset);
   }
 
   /**
@@ -52,30 +84,28 @@ public final class EffectCursor {
    * @throws IllegalArgumentException if the effect is malformed
    */
   public boolean advance() {
-    offset = endOffset;
-    if (offset == part.length) {
+    if (endOffset == tableOffset) {
       return false;
     }
     index++;
     require(index < Limits.MAX_EFFECTS_PER_BRANCH, "exceeds the limit on effects");
-    require(part.length - offset >= FIXED_BYTES, "is truncated");
-    operandOffset = getResourceOffset() + getResourceLength();
-    require(getTextOffset() <= part.length, "is truncated");
-    int textLength = (part[operandOffset + 16] & 0xff) | (part[operandOffset + 17] & 0xff) << 8;
-    endOffset = getTextOffset() + textLength;
-    require(endOffset <= part.length, "is truncated");
-    boolean isHolder = textLength > 0 && textLength <= Limits.MAX_NAME_BYTES;
+    require(tableOffset - endOffset > HEADER_BYTES, "is truncated");
+    long header = (long) LONGS.get(part, endOffset);
+    operation = (int) header & 0xff;
+    nameOffset = endOffset + HEADER_BYTES;
+    nameLength = (int) (header >>> 48) & 0xff;
+    readOperands((int) (header >>> 8) & 0xf, (int) (header >>> 12) & 0xf);
+    zoneOffset = tableOffset + (char) (header >>> 16) + Character.BYTES;
+    textOffset = tableOffset + (char) (header >>> 32) + Character.BYTES;
+    zoneLength = readStringLength(zoneOffset);
+    textLength = readStringLength(textOffset);
+    expandedByteCount += FIXED_BYTES + zoneLength + 1 + nameLength + textLength;
+    require(expandedByteCount <= Limits.MAX_PART_BYTES, "exceeds the size limit of a part");
+    require(zoneLength > 0 && nameLength > 0, "has an empty zone or name");
+    require(hasValidOperands(), "has an invalid operation, operand or text length");
     require(
-        switch (getOperation()) {
-          case ACQUIRE_LEASE -> isHolder && getFirstOperand() < getSecondOperand();
-          case RELEASE_LEASE -> isHolder;
-          case POST_LEDGER_LINE -> textLength <= Limits.MAX_TEXT_BYTES;
-          case EXTERNAL_COMMAND -> textLength > 0 && textLength <= Limits.MAX_TEXT_BYTES;
-          case EXPECT_VERSION -> textLength == 0 && getFirstOperand() >= 0;
-          default -> false;
-        },
-        "has an invalid operation, operand or text length");
-    require(isTextWellFormed(), "has text that is not UTF-8");
+        isTableAscii || UnsafeByteOperations.unsafeWrap(part, textOffset, textLength).isValidUtf8(),
+        "has text that is not UTF-8");
     return true;
   }
 
@@ -87,73 +117,129 @@ public final class EffectCursor {
     return index;
   }
 
-  public int getOffset() {
-    return offset;
-  }
-
-  public int getEndOffset() {
-    return endOffset;
-  }
-
   public int getOperation() {
-    return part[offset];
+    return operation;
   }
 
-  public int getResourceOffset() {
-    return offset + 2;
+  /** Returns the offset of the resource's {@code terminal/zone}. */
+  public int getZoneOffset() {
+    return zoneOffset;
   }
 
-  public int getResourceLength() {
-    return part[offset + 1] & 0xff;
+  public int getZoneLength() {
+    return zoneLength;
+  }
+
+  /** Returns the offset of the resource's last segment. */
+  public int getNameOffset() {
+    return nameOffset;
+  }
+
+  public int getNameLength() {
+    return nameLength;
   }
 
   public long getFirstOperand() {
-    return (long) LONGS.get(part, operandOffset);
+    return firstOperand;
   }
 
   public long getSecondOperand() {
-    return (long) LONGS.get(part, operandOffset + 8);
+    return secondOperand;
   }
 
   public int getTextOffset() {
-    return operandOffset + 18;
+    return textOffset;
   }
 
   public int getTextLength() {
-    return endOffset - getTextOffset();
+    return textLength;
   }
 
   public String getResource() {
-    return new String(part, getResourceOffset(), getResourceLength(), StandardCharsets.UTF_8);
+    byte[] resource = new byte[zoneLength + 1 + nameLength];
+    System.arraycopy(part, zoneOffset, resource, 0, zoneLength);
+    resource[zoneLength] = '/';
+    System.arraycopy(part, nameOffset, resource, zoneLength + 1, nameLength);
+    return new String(resource, StandardCharsets.UTF_8);
   }
 
   public String getText() {
-    return new String(part, getTextOffset(), getTextLength(), StandardCharsets.UTF_8);
+    return new String(part, textOffset, textLength, StandardCharsets.UTF_8);
   }
 
   /** Returns a non-cryptographic hash of the resource name. */
   public long getResourceHash() {
-    int length = getResourceLength();
-    long hash = length;
-    for (int position = 0; position < length; position += 8) {
-      // The operands follow the name, so an 8-byte read stays within the part.
-      long word = (long) LONGS.get(part, getResourceOffset() + position);
-      if (length - position < 8) {
-        word &= (1L << ((length - position) * 8)) - 1;
-      }
-      hash = (hash ^ word) * 0x9e3779b97f4a7c15L;
-      hash ^= hash >>> 32;
-    }
-    return hash;
+    long hash = hashString(zoneOffset, zoneLength) * HASH_MULTIPLIER;
+    hash = (Long.rotateLeft(hash, 29) ^ hashString(nameOffset, nameLength)) * HASH_MULTIPLIER;
+    hash = (hash ^ hash >>> 32) * HASH_MULTIPLIER;
+    return hash ^ hash >>> 32;
   }
 
-  private boolean isTextWellFormed() {
-    int combined = 0;
-    for (int position = getTextOffset(); position < endOffset; position++) {
-      combined |= part[position];
+  /** Returns up to 8 leading bytes of a zone or name of {@code part}, which is not empty. */
+  public static long readHeadWord(byte[] part, int offset, int length) {
+    return readTailWord(part, offset, Math.min(length, Long.BYTES));
+  }
+
+  /** Returns up to 8 trailing bytes of a zone or name. At least an effect header precedes it. */
+  public static long readTailWord(byte[] part, int offset, int length) {
+    long word = (long) LONGS.get(part, offset + length - Long.BYTES);
+    return word >>> (Math.max(Long.BYTES - length, 0) * Byte.SIZE);
+  }
+
+  private long hashString(int offset, int length) {
+    long hash = (readHeadWord(part, offset, length) + length) * HASH_MULTIPLIER;
+    for (int position = Long.BYTES; position < length - Long.BYTES; position += Long.BYTES) {
+      hash = (hash ^ hash >>> 32 ^ (long) LONGS.get(part, offset + position)) * HASH_MULTIPLIER;
     }
-    return combined >= 0
-        || UnsafeByteOperations.unsafeWrap(part, getTextOffset(), getTextLength()).isValidUtf8();
+    return hash ^ hash >>> 32 ^ readTailWord(part, offset, length);
+  }
+
+  /** Selects with masks, since a processor cannot predict the operations of a part. */
+  private void readOperands(int firstWidth, int secondWidth) {
+    int secondOffset = nameOffset + nameLength + firstWidth;
+    endOffset = secondOffset + secondWidth;
+    require(endOffset <= tableOffset, "is truncated");
+    require(firstWidth <= Long.BYTES && secondWidth <= Long.BYTES, "has an operand over 8 bytes");
+    firstOperand = readOperand(secondOffset, firstWidth);
+    long acquireMask = ((operation ^ ACQUIRE_LEASE) - 1L) >> 63;
+    long noMinimumMask = (((operation ^ POST_LEDGER_LINE) | secondWidth) - 1L) >> 63;
+    secondOperand =
+        readOperand(endOffset, secondWidth)
+            + (firstOperand & acquireMask)
+            + (Effect.PostLedgerLine.NO_MINIMUM & noMinimumMask);
+  }
+
+  private long readOperand(int operandEndOffset, int width) {
+    long word = (long) LONGS.get(part, operandEndOffset - Long.BYTES);
+    return (word >> (Long.SIZE - width * Byte.SIZE)) & (-width >> 31);
+  }
+
+  private int readStringLength(int offset) {
+    require(offset <= part.length, "has a string outside the table");
+    int length = (char) CHARS.get(part, offset - Character.BYTES);
+    require(offset + length <= part.length, "has a string outside the table");
+    return length;
+  }
+
+  private boolean hasValidOperands() {
+    boolean isHolder = textLength > 0 && textLength <= Limits.MAX_NAME_BYTES;
+    return switch (operation) {
+      case ACQUIRE_LEASE -> isHolder && firstOperand < secondOperand;
+      case RELEASE_LEASE -> isHolder;
+      case POST_LEDGER_LINE -> textLength <= Limits.MAX_TEXT_BYTES;
+      case EXTERNAL_COMMAND -> textLength > 0 && textLength <= Limits.MAX_TEXT_BYTES;
+      case EXPECT_VERSION -> textLength == 0 && firstOperand >= 0;
+      default -> false;
+    };
+  }
+
+  /** Requires {@code fromOffset < part.length} and at least 8 bytes in {@code part}. */
+  private static boolean isAscii(byte[] part, int fromOffset) {
+    long combined = readTailWord(part, fromOffset, part.length - fromOffset);
+    for (int offset = fromOffset; offset + Long.BYTES < part.length; offset += Long.BYTES) {
+      combined |= (long) LONGS.get(part, offset);
+    }
+    return (combined & 0x8080808080808080L) == 0;
   }
 
   private void require(boolean condition, String problem) {
