@@ -15,6 +15,12 @@ public interface Decision extends AutoCloseable {
   List<BranchId> getBranchIds();
 
   /**
+   * Returns a branch, which decodes its effects on each access. A planner with many live decisions
+   * can drop its own {@link Branch} objects after the launch, and so shorten garbage collections.
+   */
+  Branch getBranch(BranchId branchId);
+
+  /**
    * Completes, in the order of {@link #getBranchIds}, once 5 replicas of each group have
    * acknowledged every branch. It fails with {@link FencelineException} if they refuse, on timeout,
    * and if the decision ends first.

@@ -19,7 +19,10 @@ public final class Names {
   /** Checks that {@code text} is well-formed Unicode of an allowed length in UTF-8. */
   public static void checkText(String field, String text, int minimumBytes, int maximumBytes) {
     int byteCount = 0;
-    for (int index = 0; index < text.length(); ) {
+    while (byteCount < text.length() && text.charAt(byteCount) < 0x80) {
+      byteCount++;
+    }
+    for (int index = byteCount; index < text.length(); ) {
       int codePoint = text.codePointAt(index);
       if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
         throw new IllegalArgumentException(field + " has an unpaired surrogate at index " + index);
@@ -61,18 +64,23 @@ public final class Names {
   }
 
   private static void checkPath(String field, String path, int expectedSegmentCount, String form) {
-    checkText(field, path, 1, Limits.MAX_NAME_BYTES);
     int segmentCount = 1;
     char previous = '/';
     boolean isValid = true;
+    boolean isAscii = true;
     for (int index = 0; index < path.length(); index++) {
       char character = path.charAt(index);
       if (character == '/') {
         segmentCount++;
         isValid &= previous != '/';
+      } else if (character < ' ' || character > '~') {
+        isAscii = false;
+        isValid &= !Character.isISOControl(character);
       }
-      isValid &= !Character.isISOControl(character);
       previous = character;
+    }
+    if (!isAscii || path.isEmpty() || path.length() > Limits.MAX_NAME_BYTES) {
+      checkText(field, path, 1, Limits.MAX_NAME_BYTES);
     }
     if (!isValid || previous == '/' || segmentCount != expectedSegmentCount) {
       throw new IllegalArgumentException(

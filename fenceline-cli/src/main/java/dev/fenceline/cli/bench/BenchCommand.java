@@ -42,7 +42,8 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--history",
       paramLabel = "FILE",
-      description = "Record every call for `fenceline check`; compressed if FILE ends in .gz.")
+      description =
+          "Record every call for `fenceline check`; JSON Lines, compressed if FILE ends in .gz, or binary and far cheaper if it ends in .bin.")
   @Nullable Path historyFile;
 
   @Option(

@@ -103,7 +103,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
 
   private int runBenchmark(Path root, RunDescription description, ClientOptions clientOptions)
       throws Exception {
-    Path history = isCheckSkipped ? null : root.resolve("history.jsonl.gz");
+    Path history = isCheckSkipped ? null : root.resolve("history.bin");
     try (LocalCluster cluster = createCluster(root)) {
       ClusterDirectory directory = cluster.getDirectory();
       Workload workload = description.createWorkload(directory.getConfig());

@@ -8,16 +8,22 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.DecisionKey;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Routes names to groups, checks grants and encodes branches, on the caller's thread. */
 final class BranchEncoder {
   private static final int MAX_CACHED_ZONES = 1 << 16;
+
+  private record Route(String resource, int group) {}
+
+  /** A direct-mapped cache. Its entries are immutable, so threads share it without a lock. */
+  private final @Nullable Route[] recentRoutes = new Route[1 << 14];
 
   private final ClusterConfig config;
   private final Principal principal;
@@ -46,26 +52,21 @@ final class BranchEncoder {
   }
 
   EncodedBranch encodeBranch(DecisionKey decision, int homeGroup, Branch branch) {
-    List<Effect> effects = branch.effects();
+    List<Effect> effects = List.copyOf(branch.effects());
     int[] groups = routeEffects(effects);
     List<EncodedBranch.Part> parts = new ArrayList<>(3);
-
+    byte[] partIndexes = new byte[groups.length];
+    List<Effect> partEffects = new ArrayList<>(groups.length);
     int groupCount = 1;
     for (int group = findNextGroup(groups, -1); group >= 0; group = findNextGroup(groups, group)) {
-      List<Effect> partEffects = new ArrayList<>(effects.size());
-      int[] effectIndexes = new int[effects.size()];
+      partEffects.clear();
       for (int index = 0; index < groups.length; index++) {
         if (groups[index] == group) {
-          effectIndexes[partEffects.size()] = index;
+          partIndexes[index] = (byte) parts.size();
           partEffects.add(effects.get(index));
         }
       }
-      boolean isWhole = partEffects.size() == effects.size();
-      parts.add(
-          new EncodedBranch.Part(
-              group,
-              partEffects,
-              isWhole ? null : Arrays.copyOf(effectIndexes, partEffects.size())));
+      parts.add(new EncodedBranch.Part(group, PartCodec.encodePart(partEffects)));
       groupCount += group == homeGroup ? 0 : 1;
     }
     if (groupCount > Limits.MAX_GROUPS_PER_ATTEMPT) {
@@ -73,21 +74,20 @@ final class BranchEncoder {
           "the branch and its home span %d groups; the limit is %d"
               .formatted(groupCount, Limits.MAX_GROUPS_PER_ATTEMPT));
     }
-    return new EncodedBranch(decision, parts);
+    return new EncodedBranch(decision, parts, partIndexes);
   }
 
   private int[] routeEffects(List<Effect> effects) {
     int[] groups = new int[effects.size()];
-    String zone = "";
-    int group = -1;
     for (int index = 0; index < groups.length; index++) {
       String resource = effects.get(index).resource();
-      int zoneLength = resource.lastIndexOf('/');
-      if (zoneLength != zone.length() || !resource.startsWith(zone)) {
-        zone = resource.substring(0, zoneLength);
-        group = routeZone(zone);
+      int slot = resource.hashCode() & (recentRoutes.length - 1);
+      Route route = recentRoutes[slot];
+      if (route == null || !route.resource().equals(resource)) {
+        route = new Route(resource, routeZone(resource.substring(0, resource.lastIndexOf('/'))));
+        recentRoutes[slot] = route;
       }
-      groups[index] = group;
+      groups[index] = route.group();
     }
     return groups;
   }

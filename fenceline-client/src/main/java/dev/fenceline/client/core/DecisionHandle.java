@@ -56,6 +56,11 @@ final class DecisionHandle implements Decision {
   }
 
   @Override
+  public synchronized Branch getBranch(BranchId branchId) {
+    return new Branch(findBranch(branchId).getEffects());
+  }
+
+  @Override
   public synchronized CompletableFuture<List<Speculation>> awaitSpeculations() {
     checkOpen();
     return dispatcher.startWait(new SpeculationCall(dispatcher.context, decision));
@@ -74,7 +79,7 @@ final class DecisionHandle implements Decision {
   @Override
   public synchronized void withdrawBranch(BranchId branchId) {
     checkThinking();
-    EncodedBranch branch = getBranch(branchId);
+    EncodedBranch branch = findBranch(branchId);
     dispatcher.execute(() -> decision.withdrawBranch(branch));
     branches.remove(branch);
   }
@@ -89,7 +94,7 @@ final class DecisionHandle implements Decision {
     checkOpen();
     checkBranchCount(ranking.size());
     List<EncodedBranch> ranked = new ArrayList<>(ranking.size());
-    ranking.forEach(branchId -> ranked.add(getBranch(branchId)));
+    ranking.forEach(branchId -> ranked.add(findBranch(branchId)));
     CompletableFuture<Outcome> outcome =
         dispatcher.startCall(new CommitCall(dispatcher.context, decision, ranked, timeout));
     isChosen = true;
@@ -123,7 +128,7 @@ final class DecisionHandle implements Decision {
     isClosed = true;
   }
 
-  private EncodedBranch getBranch(BranchId branchId) {
+  private EncodedBranch findBranch(BranchId branchId) {
     for (EncodedBranch branch : branches) {
       if (branch.id.equals(branchId)) {
         return branch;

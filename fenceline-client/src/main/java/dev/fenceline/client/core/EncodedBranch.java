@@ -6,13 +6,12 @@ import dev.fenceline.client.BranchId;
 import dev.fenceline.client.Infeasibility;
 import dev.fenceline.client.Speculation;
 import dev.fenceline.protocol.crypto.Digests;
-import dev.fenceline.protocol.effect.Effect;
-import dev.fenceline.protocol.effect.EffectCursor;
-import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.effect.EffectList;
 import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.PartReference;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -33,13 +32,6 @@ final class EncodedBranch {
     final int group;
     private final byte[] bytes;
 
-    /**
-     * For each effect of the part, its index in the branch; null if the part is the whole branch.
-     */
-    private final int @Nullable [] effectIndexes;
-
-    private final int effectCount;
-
     ByteString branchId = ByteString.EMPTY;
     @Nullable PartLaunch launch;
 
@@ -51,11 +43,9 @@ final class EncodedBranch {
     @Nullable EffectFailure hintedFailure;
     int rivalHoldCount;
 
-    Part(int group, List<Effect> effects, int @Nullable [] effectIndexes) {
+    Part(int group, byte[] bytes) {
       this.group = group;
-      this.bytes = PartCodec.encodePart(effects);
-      this.effectIndexes = effectIndexes;
-      this.effectCount = effects.size();
+      this.bytes = bytes;
     }
 
     ByteString getBytes() {
@@ -74,7 +64,11 @@ final class EncodedBranch {
   final BranchId id;
   final List<Part> parts;
 
-  EncodedBranch(DecisionKey decision, List<Part> parts) {
+  /** For each effect of the branch, the index of its part. */
+  private final byte[] partIndexes;
+
+  EncodedBranch(DecisionKey decision, List<Part> parts, byte[] partIndexes) {
+    this.partIndexes = partIndexes;
     this.parts = List.copyOf(parts);
     ByteString branchId = Digests.computeBranchId(decision, createCandidate(parts));
     this.id = new BranchId(branchId);
@@ -130,21 +124,20 @@ final class EncodedBranch {
 
   /** Locates a failure in the branch. It is empty if the branch has no such effect. */
   Optional<Infeasibility> locateFailure(int group, EffectFailure failure) {
-    Part part = findPart(group);
-    int index = failure.getEffectIndex();
-    if (part == null || index < 0 || index >= part.effectCount) {
-      return Optional.empty();
+    int remaining = failure.getEffectIndex();
+    for (int index = 0; index < partIndexes.length && remaining >= 0; index++) {
+      if (parts.get(partIndexes[index]).group == group && remaining-- == 0) {
+        return Optional.of(
+            new Infeasibility(id, index, getEffects().get(index), failure.getReason()));
+      }
     }
-    EffectCursor cursor = new EffectCursor(part.bytes);
-    for (int position = 0; position <= index; position++) {
-      cursor.advance();
-    }
-    return Optional.of(
-        new Infeasibility(
-            id,
-            part.effectIndexes == null ? index : part.effectIndexes[index],
-            PartCodec.decodeEffect(cursor),
-            failure.getReason()));
+    return Optional.empty();
+  }
+
+  EffectList getEffects() {
+    byte[][] encodings = new byte[parts.size()][];
+    Arrays.setAll(encodings, index -> parts.get(index).bytes);
+    return new EffectList(encodings, partIndexes);
   }
 
   Speculation createSpeculation() {

@@ -1,14 +1,16 @@
 package dev.fenceline.protocol.evidence;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.ConflictingOutcomes;
-import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -28,8 +30,6 @@ public final class ForkDetector {
   private static final int DEFAULT_RECEIPT_WINDOW = 128;
   private static final int DEFAULT_OUTCOME_WINDOW = 4096;
 
-  private record CertifiedOutcome(DecisionOutcome outcome, Certificate certificate) {}
-
   private final EvidenceVerifier evidenceVerifier;
   private final Consumer<Fork> onFork;
   private final int receiptWindow;
@@ -38,7 +38,9 @@ public final class ForkDetector {
   /** For each group, the links indexed by sequence modulo {@code receiptWindow}. */
   private final Map<Integer, @Nullable ReceiptLink[]> linksByGroup = new HashMap<>();
 
-  private final LinkedHashMap<DecisionKey, CertifiedOutcome> outcomes = new LinkedHashMap<>();
+  /** Serialized certificates by serialized decision key: few objects for the collector to copy. */
+  private final LinkedHashMap<ByteString, byte[]> outcomes = new LinkedHashMap<>();
+
   private final Map<Integer, Fork> forks = new TreeMap<>();
 
   /** Calls {@code onFork} at most once for each group, inside the call that finds the fork. */
@@ -80,19 +82,28 @@ public final class ForkDetector {
     if (!verdict.hasOutcome()) {
       return;
     }
-    CertifiedOutcome known =
-        outcomes.putIfAbsent(
-            verdict.getDecision(), new CertifiedOutcome(verdict.getOutcome(), certificate));
-    if (known != null && !known.outcome().equals(verdict.getOutcome())) {
-      observeEvidence(
-          Evidence.newBuilder()
-              .setOutcomes(
-                  ConflictingOutcomes.newBuilder()
-                      .setFirst(known.certificate())
-                      .setSecond(certificate))
-              .build());
+    byte[] known =
+        outcomes.putIfAbsent(verdict.getDecision().toByteString(), certificate.toByteArray());
+    if (known != null) {
+      compareOutcomes(known, certificate, verdict.getOutcome());
     } else if (outcomes.size() > outcomeWindow) {
       outcomes.remove(outcomes.keySet().iterator().next());
+    }
+  }
+
+  private void compareOutcomes(byte[] known, Certificate certificate, DecisionOutcome outcome) {
+    try {
+      Certificate first = Certificate.parseFrom(known);
+      Verdict verdict = Result.parseFrom(first.getIncluded().getResult()).getVerdict();
+      if (!verdict.getOutcome().equals(outcome)) {
+        observeEvidence(
+            Evidence.newBuilder()
+                .setOutcomes(
+                    ConflictingOutcomes.newBuilder().setFirst(first).setSecond(certificate))
+                .build());
+      }
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IllegalStateException("a verified certificate is malformed", exception);
     }
   }
 

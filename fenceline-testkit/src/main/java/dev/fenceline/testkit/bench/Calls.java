@@ -2,8 +2,6 @@ package dev.fenceline.testkit.bench;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.fenceline.client.Branch;
-import dev.fenceline.client.BranchId;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.HistoryPage;
 import dev.fenceline.client.Outcome;
@@ -14,8 +12,6 @@ import dev.fenceline.protocol.wire.HistoryRecord;
 import dev.fenceline.protocol.wire.LeaseRecord;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.testkit.history.Call;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -45,14 +41,6 @@ final class Calls {
 
   static String formatError(@Nullable Throwable failure) {
     return failure == null ? "" : String.valueOf(unwrapFailure(failure).getMessage());
-  }
-
-  static List<Call.Branch> convertBranches(List<BranchId> ids, List<Branch> branches) {
-    List<Call.Branch> converted = new ArrayList<>(ids.size());
-    for (int index = 0; index < ids.size(); index++) {
-      converted.add(new Call.Branch(ids.get(index).bytes(), branches.get(index).effects()));
-    }
-    return converted;
   }
 
   static Call.Outcome convertOutcome(Outcome outcome) {

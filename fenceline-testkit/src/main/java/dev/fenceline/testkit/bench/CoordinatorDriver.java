@@ -4,7 +4,6 @@ import dev.fenceline.client.FencelineClient;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.testkit.workload.DecisionSource;
 import dev.fenceline.testkit.workload.PlannedDecision;
-import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +19,13 @@ final class CoordinatorDriver {
   /** A launch may wait this long, so that it shares a wake-up with a choice or another launch. */
   private static final long MAX_LAUNCH_DELAY_NANOS = 4_000_000;
 
-  private record Thinking(long choiceNanos, DecisionDriver driver, boolean isReadAfterwards) {}
+  private record Thinking(long choiceNanos, DecisionDriver driver, boolean isReadAfterwards)
+      implements Comparable<Thinking> {
+    @Override
+    public int compareTo(Thinking other) {
+      return Long.compare(choiceNanos, other.choiceNanos);
+    }
+  }
 
   private final FencelineClient client;
   private final Scheduler scheduler;
@@ -28,8 +33,7 @@ final class CoordinatorDriver {
   private final DecisionSource source;
   private final boolean isSpeculationEnabled;
   private final ReadDriver reads;
-  private final PriorityQueue<Thinking> thinking =
-      new PriorityQueue<>(Comparator.comparingLong(Thinking::choiceNanos));
+  private final PriorityQueue<Thinking> thinking = new PriorityQueue<>();
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
   private @Nullable PlannedDecision next;
   private long launchCount;

@@ -1,5 +1,6 @@
 package dev.fenceline.testkit.bench;
 
+import dev.fenceline.client.Branch;
 import dev.fenceline.client.BranchId;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionId;
@@ -14,6 +15,7 @@ import dev.fenceline.testkit.bench.Figures.Series;
 import dev.fenceline.testkit.history.Call;
 import dev.fenceline.testkit.workload.PlannedDecision;
 import dev.fenceline.testkit.workload.PlannedDecision.Action;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -23,11 +25,15 @@ import org.jspecify.annotations.Nullable;
 final class DecisionDriver implements DecisionListener {
   private final FencelineClient client;
   private final RunContext run;
-  private final PlannedDecision plan;
   private final DecisionId id;
+  private final int homeGroup;
+
+  /** It has no branches once the client holds them, unless the history needs every effect. */
+  private PlannedDecision plan;
+
+  private boolean hasExpectation;
   private @Nullable Decision decision;
   private @Nullable FencelineException launchRefusal;
-  private List<BranchId> branchIds = List.of();
   private long launchStartNanos;
   private boolean hasChosen;
   private int winnerIndex;
@@ -39,10 +45,11 @@ final class DecisionDriver implements DecisionListener {
     long granularity = client.getConfig().getSetting(Setting.DATE_GRANULARITY_SECONDS);
     long unixSeconds = run.clock().convertToUnixMicros(plan.firstLaunchNanos()) / 1_000_000;
     id = new DecisionId(plan.home(), unixSeconds - unixSeconds % granularity, plan.name());
+    homeGroup = client.getConfig().getGroup(plan.home());
   }
 
   CompletableFuture<?> startRead(ReadDriver reads) {
-    return reads.startRead(plan, id, winnerIndex);
+    return reads.startRead(plan, id, getWinnerEffects());
   }
 
   /** Launch latency counts from {@code deadlineNanos} if the call starts later than that. */
@@ -55,7 +62,10 @@ final class DecisionDriver implements DecisionListener {
     try {
       Decision launched = client.launch(id, plan.branches(), this);
       decision = launched;
-      branchIds = launched.getBranchIds();
+      hasExpectation = hasExpectation(plan.branches());
+      if (run.history() == null || run.history().isCompact()) {
+        plan = plan.withBranches(List.of());
+      }
       return isSpeculationEnabled
           ? launched.awaitSpeculations().handle((_, failure) -> endLaunch(scheduledNanos, failure))
           : CompletableFuture.completedFuture(null);
@@ -77,7 +87,7 @@ final class DecisionDriver implements DecisionListener {
     }
     long startNanos = run.clock().getNanos();
     if (plan.action() == Action.COMMIT) {
-      run.measurements().recordChoice(plan, getHomeGroup(), startNanos);
+      run.measurements().recordChoice(plan, homeGroup, startNanos);
     }
     return Calls.startCall(() -> sendChoice(launched))
         .handle((outcome, failure) -> endChoice(startNanos, outcome, failure));
@@ -96,7 +106,7 @@ final class DecisionDriver implements DecisionListener {
     }
     return launched == null
         ? CompletableFuture.failedFuture(Objects.requireNonNull(launchRefusal))
-        : launched.commit(branchIds);
+        : launched.commit();
   }
 
   private Call.Span endLaunch(long scheduledNanos, @Nullable Throwable failure) {
@@ -110,7 +120,8 @@ final class DecisionDriver implements DecisionListener {
       run.measurements().recordError(plan, "launch " + code);
     }
     run.writeCall(
-        () -> new Call.Launch(span, id.toKey(), convertBranches(), Calls.formatError(failure)));
+        () ->
+            new Call.Launch(span, id.toKey(), convertBranches(false), Calls.formatError(failure)));
     return span;
   }
 
@@ -134,7 +145,7 @@ final class DecisionDriver implements DecisionListener {
     if (plan.action() == Action.COMMIT) {
       recordCommitCall(outcome, span.endNanos());
       run.writeCall(
-          () -> new Call.Commit(span, id.toKey(), launchStartNanos, convertBranches(), result));
+          () -> new Call.Commit(span, id.toKey(), launchStartNanos, convertBranches(true), result));
     } else {
       run.writeCall(() -> new Call.Abort(span, id.toKey(), result));
     }
@@ -146,14 +157,11 @@ final class DecisionDriver implements DecisionListener {
   }
 
   private void recordCommitCall(@Nullable Outcome outcome, long endNanos) {
-    int homeGroup = getHomeGroup();
     List<Integer> groups =
         outcome instanceof Outcome.Committed committed ? committed.groups() : listGroups(false);
     boolean isMultiGroup = groups.size() > 1 || groups.getFirst() != homeGroup;
     run.measurements().recordCommitCall(plan, homeGroup, isMultiGroup, outcome, endNanos);
     if (outcome instanceof Outcome.Committed committed && committed.branchIndex().isPresent()) {
-      boolean hasExpectation =
-          getWinnerEffects().stream().anyMatch(Effect.ExpectVersion.class::isInstance);
       run.deliveries()
           .addCommit(plan, committed.branchId(), hasExpectation ? listGroups(true) : groups);
     } else if (!(outcome instanceof Outcome.Certified)) {
@@ -169,17 +177,44 @@ final class DecisionDriver implements DecisionListener {
         .toList();
   }
 
-  /** Returns the first choice's effects if there is no winner. */
+  /** Returns the first choice's effects if there is no winner, and none if there is no branch. */
   private List<Effect> getWinnerEffects() {
-    return plan.branches().get(winnerIndex).effects();
+    if (!plan.branches().isEmpty()) {
+      return plan.branches().get(winnerIndex).effects();
+    }
+    return decision == null
+        ? List.of()
+        : decision.getBranch(decision.getBranchIds().get(winnerIndex)).effects();
   }
 
-  private int getHomeGroup() {
-    return client.getConfig().getGroup(plan.home());
+  /** {@code isChosen} is false for a launch, of which a compact history records only the ids. */
+  private List<Call.Branch> convertBranches(boolean isChosen) {
+    Decision launched = decision;
+    if (launched == null) {
+      return List.of();
+    }
+    List<Call.Branch> converted = new ArrayList<>();
+    for (BranchId branchId : launched.getBranchIds()) {
+      List<Effect> effects = List.of();
+      if (!plan.branches().isEmpty()) {
+        effects = plan.branches().get(converted.size()).effects();
+      } else if (isChosen) {
+        effects = launched.getBranch(branchId).effects();
+      }
+      converted.add(new Call.Branch(branchId.bytes(), effects));
+    }
+    return converted;
   }
 
-  private List<Call.Branch> convertBranches() {
-    return Calls.convertBranches(branchIds, plan.branches());
+  private static boolean hasExpectation(List<Branch> branches) {
+    for (Branch branch : branches) {
+      for (Effect effect : branch.effects()) {
+        if (effect instanceof Effect.ExpectVersion) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private static Counter getDisposition(Call.Status status) {

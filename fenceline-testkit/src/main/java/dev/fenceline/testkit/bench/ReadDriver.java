@@ -34,20 +34,21 @@ final class ReadDriver {
   }
 
   /** Of every 10 reads, 8 are of a resource, 1 of a history and 1 of the decision's outcome. */
-  CompletableFuture<?> startRead(PlannedDecision decision, DecisionId id, int branchIndex) {
+  CompletableFuture<?> startRead(PlannedDecision decision, DecisionId id, List<Effect> effects) {
     long index = readCount++;
-    if (index % 20 == 4 || index % 20 == 15 || decision.branches().isEmpty()) {
+    if (index % 20 == 4 || index % 20 == 15 || effects.isEmpty()) {
       return readOutcome(decision, id);
     }
     if ((index % 20 == 9 || index % 20 == 18) && !lastResource.isEmpty()) {
       return readHistory(decision);
     }
-    List<Effect> effects = decision.branches().get(branchIndex).effects();
-    Effect target =
-        effects.stream()
-            .filter(effect -> run.measurements().hotResources.contains(effect.resource()))
-            .findFirst()
-            .orElse(effects.get((int) (index % effects.size())));
+    Effect target = effects.get((int) (index % effects.size()));
+    for (Effect effect : effects) {
+      if (run.measurements().hotResources.contains(effect.resource())) {
+        target = effect;
+        break;
+      }
+    }
     return readResource(decision, target);
   }
 

@@ -70,7 +70,12 @@ public sealed interface Call {
       long launchStartNanos,
       List<Branch> branches,
       Outcome outcome)
-      implements Call {}
+      implements Call {
+    /** Returns whether a compact history keeps the effects of {@code branch}. */
+    boolean canHaveCommitted(Branch branch) {
+      return outcome.status() == Status.UNKNOWN || branch.id().equals(outcome.branchId());
+    }
+  }
 
   record Abort(Span span, DecisionKey decision, Outcome outcome) implements Call {}
 

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /** Writes history lines. {@link CallParser} is its inverse. */
-final class CallEncoder {
+final class CallEncoder implements CallWriter {
   private final JsonGenerator output;
   private final boolean isCompact;
 
@@ -24,7 +24,8 @@ final class CallEncoder {
     output.setRootValueSeparator(null);
   }
 
-  void writeHeader(HistoryHeader header) throws IOException {
+  @Override
+  public void writeHeader(HistoryHeader header) throws IOException {
     startLine("header");
     output.writeNumberField("format_version", HistoryHeader.FORMAT_VERSION);
     output.writeStringField("run_id", header.runId());
@@ -34,13 +35,15 @@ final class CallEncoder {
     endLine();
   }
 
-  void writeFooter(long callCount) throws IOException {
+  @Override
+  public void writeFooter(long callCount) throws IOException {
     startLine("footer");
     output.writeNumberField("call_count", callCount);
     endLine();
   }
 
-  void writeCall(Call call) throws IOException {
+  @Override
+  public void writeCall(Call call) throws IOException {
     switch (call) {
       case Call.Launch launch -> {
         startCall("launch", call);
@@ -65,16 +68,17 @@ final class CallEncoder {
     endLine();
   }
 
+  @Override
+  public void close() throws IOException {
+    output.close();
+  }
+
   private void writeCommit(Call.Commit commit) throws IOException {
-    Call.Outcome outcome = commit.outcome();
     startCall("commit", commit);
     writeDecision(commit.decision());
     output.writeNumberField("launch_start_ns", commit.launchStartNanos());
-    writeBranches(
-        commit.branches(),
-        branch ->
-            outcome.status() == Call.Status.UNKNOWN || branch.id().equals(outcome.branchId()));
-    writeOutcome(outcome);
+    writeBranches(commit.branches(), commit::canHaveCommitted);
+    writeOutcome(commit.outcome());
   }
 
   private void writeResourceRead(Call.ReadResource read) throws IOException {

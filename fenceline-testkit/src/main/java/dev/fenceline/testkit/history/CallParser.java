@@ -40,6 +40,9 @@ public final class CallParser {
   }
 
   public static Call parseCall(JsonFields fields) {
+    if (fields.getText("type").equals("footer")) {
+      throw new IllegalArgumentException("a line follows the footer");
+    }
     Call.Span span =
         new Call.Span(
             fields.getInt("coordinator"), fields.getLong("start_ns"), fields.getLong("end_ns"));

@@ -1,31 +1,38 @@
 package dev.fenceline.testkit.history;
 
-import dev.fenceline.protocol.json.Json;
-import dev.fenceline.protocol.json.JsonFields;
 import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.OptionalLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Streams one history file. Each {@link IOException} names the file and the line. */
+/** Streams one history file. Each {@link IOException} names the file and the line or record. */
 public final class HistoryReader implements Closeable {
-  private final LineReader lines;
+  private final Path file;
+  private final RecordReader records;
   private final HistoryHeader header;
+  private @Nullable HistoryRecordBytes nextRecord;
   private long callCount;
+  private boolean hasFooter;
   private boolean isComplete;
 
   public HistoryReader(Path file) throws IOException {
-    lines = new LineReader(file);
+    this.file = file;
+    records =
+        file.toString().endsWith(BinaryCallWriter.FILE_SUFFIX)
+            ? new BinaryRecordReader(file)
+            : new JsonRecordReader(file);
     try {
-      JsonFields fields = readFields();
-      if (fields == null) {
-        throw new IllegalArgumentException("the history has no header");
+      HistoryRecordBytes first = records.readRecord();
+      if (first == null) {
+        throw new IOException(file + ": the history has no header");
       }
-      header = CallParser.parseHeader(fields);
-    } catch (IllegalArgumentException exception) {
-      lines.close();
-      throw lines.createError(exception.getMessage(), exception);
+      header = parseRecord(first, records::parseHeader);
+      nextRecord = records.readRecord();
+    } catch (IOException exception) {
+      records.close();
+      throw exception;
     }
   }
 
@@ -33,25 +40,44 @@ public final class HistoryReader implements Closeable {
     return header;
   }
 
-  /** Returns the next call, or null at the end. A truncated last line is skipped. */
+  /** Returns the next call, or null at the end. A truncated last call is skipped. */
   public @Nullable Call readCall() throws IOException {
-    try {
-      JsonFields fields = readFields();
-      if (fields == null) {
-        return null;
-      }
-      if (fields.getText("type").equals("footer")) {
-        isComplete = fields.getLong("call_count") == callCount;
-        if (readFields() != null) {
-          throw new IllegalArgumentException("a line follows the footer");
-        }
-        return null;
-      }
-      callCount++;
-      return CallParser.parseCall(fields);
-    } catch (IllegalArgumentException exception) {
-      throw lines.createError(exception.getMessage(), exception);
+    HistoryRecordBytes entry = readCallRecord();
+    return entry == null ? null : parseCall(entry);
+  }
+
+  /** Like {@link #readCall}, but leaves {@link #parseCall} to the caller. */
+  public @Nullable HistoryRecordBytes readCallRecord() throws IOException {
+    HistoryRecordBytes entry = nextRecord;
+    if (entry == null) {
+      return null;
     }
+    nextRecord = records.readRecord();
+    if (nextRecord == null) {
+      OptionalLong footerCount = parseRecord(entry, records::parseFooter);
+      if (footerCount.isPresent()) {
+        hasFooter = true;
+        isComplete = footerCount.getAsLong() == callCount;
+        return null;
+      }
+    }
+    callCount++;
+    return entry;
+  }
+
+  /** Thread-safe. */
+  public Call parseCall(HistoryRecordBytes entry) throws IOException {
+    return parseRecord(entry, records::parseCall);
+  }
+
+  /** Returns true only for a launch, without parsing it. Thread-safe. */
+  public boolean isLaunch(HistoryRecordBytes entry) {
+    return records.isLaunch(entry.content());
+  }
+
+  /** After the last call: returns whether the file ends with a footer. */
+  public boolean hasFooter() {
+    return hasFooter;
   }
 
   /** After the last call: returns whether a footer confirms that no call is missing. */
@@ -59,22 +85,25 @@ public final class HistoryReader implements Closeable {
     return isComplete;
   }
 
-  @Override
-  public void close() throws IOException {
-    lines.close();
+  /** Returns an error that names the file and the position of {@code entry}. Thread-safe. */
+  public IOException createError(HistoryRecordBytes entry, IllegalArgumentException cause) {
+    return new IOException(
+        "%s, %s %d: %s"
+            .formatted(file, records.getRecordNoun(), entry.number(), cause.getMessage()),
+        cause);
   }
 
-  private @Nullable JsonFields readFields() throws IOException {
+  @Override
+  public void close() throws IOException {
+    records.close();
+  }
+
+  private <T> T parseRecord(HistoryRecordBytes entry, Function<byte[], T> parser)
+      throws IOException {
     try {
-      byte[] line = lines.readLine();
-      return line == null ? null : new JsonFields(Json.parseValue(line));
-    } catch (EOFException truncatedGzipStream) {
-      return null;
+      return parser.apply(entry.content());
     } catch (IllegalArgumentException exception) {
-      if (lines.isLineTerminated()) {
-        throw exception;
-      }
-      return null;
+      throw createError(entry, exception);
     }
   }
 }

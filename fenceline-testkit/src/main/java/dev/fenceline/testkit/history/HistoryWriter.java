@@ -1,6 +1,5 @@
 package dev.fenceline.testkit.history;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import dev.fenceline.protocol.json.Json;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
@@ -20,15 +19,16 @@ import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 
 /**
- * Writes a history file, compressed if its name ends in {@code .gz}. Thread-safe. Background
- * threads encode and compress batches in parallel, and append them in submission order.
+ * Writes a history file, binary if its name ends in {@code .bin}, and otherwise JSON Lines, which
+ * are compressed if it ends in {@code .gz}. Thread-safe. Background threads encode and compress
+ * batches in parallel, and append them in submission order.
  */
 public final class HistoryWriter implements Closeable {
   private static final int BATCH_CALL_COUNT = 64;
   private static final int MAX_PENDING_BATCH_COUNT = 512;
 
   private interface Content {
-    void writeTo(CallEncoder encoder) throws IOException;
+    void writeTo(CallWriter encoder) throws IOException;
   }
 
   private static final class FastGzipStream extends GZIPOutputStream {
@@ -41,6 +41,7 @@ public final class HistoryWriter implements Closeable {
   private final Path file;
   private final OutputStream output;
   private final boolean isCompressed;
+  private final boolean isBinary;
   private final boolean isCompact;
   private final Semaphore batchPermits = new Semaphore(MAX_PENDING_BATCH_COUNT);
   private final ExecutorService encoders =
@@ -55,8 +56,13 @@ public final class HistoryWriter implements Closeable {
     this.file = file;
     output = Files.newOutputStream(file);
     isCompressed = file.toString().endsWith(".gz");
+    isBinary = file.toString().endsWith(BinaryCallWriter.FILE_SUFFIX);
     isCompact = header.isCompact();
     submitContent(encoder -> encoder.writeHeader(header));
+  }
+
+  public boolean isCompact() {
+    return isCompact;
   }
 
   /** Queues a call. Blocks if the disk falls behind; {@link #close} reports a write failure. */
@@ -105,13 +111,20 @@ public final class HistoryWriter implements Closeable {
 
   private ByteArrayOutputStream encodeContent(Content content) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream(1 << 17);
-    try (JsonGenerator generator =
-        Json.MAPPER.createGenerator(isCompressed ? new FastGzipStream(bytes) : bytes)) {
-      content.writeTo(new CallEncoder(generator, isCompact));
+    try (CallWriter writer = openWriter(bytes)) {
+      content.writeTo(writer);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
     return bytes;
+  }
+
+  private CallWriter openWriter(OutputStream target) throws IOException {
+    if (isBinary) {
+      return new BinaryCallWriter(target, isCompact);
+    }
+    return new CallEncoder(
+        Json.MAPPER.createGenerator(isCompressed ? new FastGzipStream(target) : target), isCompact);
   }
 
   private void appendBytes(ByteArrayOutputStream bytes) {

@@ -58,6 +58,10 @@ public final class LineReader implements Closeable {
     }
   }
 
+  long getLineNumber() {
+    return lineNumber;
+  }
+
   /** Returns whether the last line that was read ended with a line feed. */
   public boolean isLineTerminated() {
     return isLineTerminated;

@@ -38,6 +38,20 @@ public record PlannedDecision(
     DISRUPTIVE
   }
 
+  public PlannedDecision withBranches(List<Branch> newBranches) {
+    return new PlannedDecision(
+        launchNanos,
+        thinkNanos,
+        coordinator,
+        name,
+        home,
+        action,
+        newBranches,
+        category,
+        firstLaunchNanos,
+        lineCount);
+  }
+
   public long getChoiceNanos() {
     return launchNanos + thinkNanos;
   }

@@ -3,7 +3,6 @@ package dev.fenceline.testkit.workload;
 import dev.fenceline.client.Branch;
 import dev.fenceline.protocol.effect.Effect;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
@@ -27,14 +26,41 @@ final class PortGenerator extends Generator {
   private static final int MIN_REMEMBERED_BOOKINGS = 16;
 
   /** The first choice of an earlier decision. It has usually, but not always, committed. */
-  private record Booking(
-      long revisableAtNanos, List<Zone> zones, List<Effect.AcquireLease> leases) {}
+  private static final class Booking {
+    final long revisableAtNanos;
+    final List<Zone> zones;
+    // Bookings live for seconds, so they hold arrays instead of an object for each lease.
+    private final String holder;
+    private final String[] berths;
+    private final long[] starts;
+
+    Booking(long revisableAtNanos, List<Zone> zones, List<Effect.AcquireLease> leases) {
+      this.revisableAtNanos = revisableAtNanos;
+      this.zones = zones;
+      holder = leases.getFirst().holder();
+      berths = new String[leases.size()];
+      starts = new long[leases.size()];
+      for (int index = 0; index < starts.length; index++) {
+        berths[index] = leases.get(index).resource();
+        starts[index] = leases.get(index).start();
+      }
+    }
+
+    int getLeaseCount() {
+      return starts.length;
+    }
+
+    Effect createRelease(int index) {
+      return new Effect.ReleaseLease(berths[index], starts[index], holder);
+    }
+  }
 
   private final ProfileOptions.@Nullable MillisRange thinkTime;
   private final double abandonedShare;
   private final BookingHorizon horizon;
   private final PriorityQueue<Booking> bookings =
-      new PriorityQueue<>(Comparator.comparingLong(Booking::revisableAtNanos));
+      new PriorityQueue<>(
+          (first, second) -> Long.compare(first.revisableAtNanos, second.revisableAtNanos));
 
   PortGenerator(
       Context context, ProfileOptions.@Nullable MillisRange thinkTime, double abandonedShare) {
@@ -49,18 +75,18 @@ final class PortGenerator extends Generator {
     long thinkNanos = thinkTime == null ? sampleThinkNanos() : thinkTime.sampleNanos(random);
     boolean isAbandoned = random.nextDouble() < abandonedShare;
     Booking revised = random.nextDouble() < RELEASING_SHARE ? takeBooking() : null;
-    Zone home = revised == null ? sampleHomeZone() : revised.zones().getFirst();
+    Zone home = revised == null ? sampleHomeZone() : revised.zones.getFirst();
     boolean hasTwoTerminals =
         context.topology().getTerminalCount() > 1 && random.nextDouble() < TWO_TERMINAL_SHARE;
     Branch[] branches = new Branch[sampleBranchCount()];
     for (int rank = 0; rank < branches.length; rank++) {
       List<Effect.AcquireLease> acquired = new ArrayList<>();
       if (revised != null && rank < RELEASING_BRANCH_COUNT) {
-        branches[rank] = createBranch(name, revised.zones(), revised.leases(), acquired);
+        branches[rank] = createBranch(name, revised.zones, revised, acquired);
         continue;
       }
       List<Zone> zones = sampleZones(home, hasTwoTerminals);
-      branches[rank] = createBranch(name, zones, List.of(), acquired);
+      branches[rank] = createBranch(name, zones, null, acquired);
       if (rank == 0 && !isAbandoned && !acquired.isEmpty()) {
         long revisableAtNanos = getNowNanos() + thinkNanos + REVISION_DELAY_NANOS;
         rememberBooking(new Booking(revisableAtNanos, zones, acquired));
@@ -71,13 +97,13 @@ final class PortGenerator extends Generator {
 
   private @Nullable Booking takeBooking() {
     Booking oldest = bookings.peek();
-    return oldest != null && oldest.revisableAtNanos() <= getNowNanos() ? bookings.poll() : null;
+    return oldest != null && oldest.revisableAtNanos <= getNowNanos() ? bookings.poll() : null;
   }
 
   private void rememberBooking(Booking booking) {
     bookings.add(booking);
     while (bookings.size() > MIN_REMEMBERED_BOOKINGS
-        && bookings.element().revisableAtNanos() < getNowNanos() - BOOKING_MEMORY_NANOS) {
+        && bookings.element().revisableAtNanos < getNowNanos() - BOOKING_MEMORY_NANOS) {
       bookings.remove();
     }
   }
@@ -101,11 +127,11 @@ final class PortGenerator extends Generator {
         home, second, topology.getZone(home.terminalIndex, home.index + 1 + thirdOffset));
   }
 
-  /** Its lease effects release {@code oldLeases} first, and then add to {@code acquired}. */
+  /** Its lease effects release those of {@code revised} first, and then add to {@code acquired}. */
   private Branch createBranch(
       String holder,
       List<Zone> zones,
-      List<Effect.AcquireLease> oldLeases,
+      @Nullable Booking revised,
       List<Effect.AcquireLease> acquired) {
     Effect[] effects = new Effect[sampleEffectCount()];
     int releaseCount = 0;
@@ -113,9 +139,8 @@ final class PortGenerator extends Generator {
       Zone zone = zones.get(index % zones.size());
       if (random.nextDouble() >= LEASE_SHARE) {
         effects[index] = zone.createNonLeaseEffect(random);
-      } else if (releaseCount < oldLeases.size()) {
-        Effect.AcquireLease lease = oldLeases.get(releaseCount++);
-        effects[index] = new Effect.ReleaseLease(lease.resource(), lease.start(), lease.holder());
+      } else if (revised != null && releaseCount < revised.getLeaseCount()) {
+        effects[index] = revised.createRelease(releaseCount++);
       } else {
         acquired.add(createDisjointLease(zone, holder, acquired));
         effects[index] = acquired.getLast();

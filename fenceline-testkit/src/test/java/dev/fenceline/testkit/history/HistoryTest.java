@@ -15,6 +15,7 @@ import dev.fenceline.protocol.wire.LeaseRecord;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -54,22 +55,23 @@ class HistoryTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"history.jsonl", "history.jsonl.gz"})
+  @ValueSource(strings = {"history.jsonl", "history.jsonl.gz", "history.bin"})
   void preservesEveryCallTypeAndTheOrder(String name) throws IOException {
     List<Call> calls = createCalls();
     assertThat(readCalls(writeCalls(name, false, calls), true)).isEqualTo(calls);
   }
 
-  @Test
-  void compactFormKeepsEffectsThatCanHaveCommitted() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"compact.jsonl", "compact.bin"})
+  void compactFormKeepsEffectsThatCanHaveCommitted(String name) throws IOException {
     Call unknown = createCommit(LOSER, UNKNOWN);
-    Path file = writeCalls("compact", true, List.of(createCommit(LOSER, COMMITTED), unknown));
+    Path file = writeCalls(name, true, List.of(createCommit(LOSER, COMMITTED), unknown));
     assertThat(readCalls(file, true))
         .containsExactly(createCommit(new Call.Branch(LOSER.id(), List.of()), COMMITTED), unknown);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"history.jsonl", "history.jsonl.gz"})
+  @ValueSource(strings = {"history.jsonl", "history.jsonl.gz", "history.bin"})
   void readsThePrefixOfATruncatedFile(String name) throws IOException {
     List<Call> calls = createCalls();
     Path file = writeCalls(name, false, calls);
@@ -85,6 +87,22 @@ class HistoryTest {
     Files.writeString(file, Files.readString(file).replaceFirst("\"abort\"", "\"halt\""));
     assertThatThrownBy(() -> readCalls(file, true))
         .hasMessageContaining("line 4: unknown type \"halt\"");
+  }
+
+  @Test
+  void namesTheMalformedBinaryRecord() throws IOException {
+    Path file = writeCalls("history.bin", false, createCalls());
+    byte[] content = Files.readAllBytes(file);
+    content[2 * Integer.BYTES + ByteBuffer.wrap(content).getInt()] = 99;
+    Files.write(file, content);
+    assertThatThrownBy(() -> readCalls(file, true))
+        .hasMessageContaining("record 2: unknown type 99");
+  }
+
+  @Test
+  void rejectsJsonLinesWithTheBinarySuffix() throws IOException {
+    Path file = Files.move(writeCalls("history", false, List.of()), directory.resolve("json.bin"));
+    assertThatThrownBy(() -> readCalls(file, true)).hasMessageContaining("may end in .bin");
   }
 
   private static Call createCommit(Call.Branch firstBranch, Call.Outcome outcome) {
