@@ -27,6 +27,11 @@ abstract class AbstractConnection implements Connection, Session.Owner {
   }
 
   @Override
+  public boolean sendDeferred(Frame frame) {
+    return session != null && session.sendDeferred(frame);
+  }
+
+  @Override
   public void flush() {
     if (session != null) {
       session.flush();

@@ -15,14 +15,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The byte stream inside TLS. Each side first sends a greeting: the ASCII bytes {@code FNCL} and
  * the wire version. Each frame is then a length and a serialized {@link Frame}; a length of 0 is a
- * keepalive, and the top bit of the length marks {@link FrameCompressor compressed} content.
- * Integers have 4 bytes and are big-endian.
+ * keepalive. Integers have 4 bytes and are big-endian.
  */
 final class FrameCodec {
   static final int VERSION = 1;
   static final int GREETING_BYTES = 8;
   static final int HEADER_BYTES = 4;
-  static final int COMPRESSED_FLAG = 1 << 31;
   private static final int MAGIC = 0x464e434c;
 
   /**
@@ -70,21 +68,22 @@ final class FrameCodec {
    */
   static @Nullable Frame readFrame(ByteBuf input, int maxFrameBytes) {
     while (input.readableBytes() >= HEADER_BYTES) {
-      int header = input.getInt(input.readerIndex());
-      int length = header & ~COMPRESSED_FLAG;
-      if (length > maxFrameBytes) {
+      int length = input.getInt(input.readerIndex());
+      if (length < 0 || length > maxFrameBytes) {
         throw new CorruptedFrameException(
-            "frame length=" + length + " exceeds the limit of " + maxFrameBytes);
+            "frame length="
+                + Integer.toUnsignedString(length)
+                + " exceeds the limit of "
+                + maxFrameBytes);
       }
       if (input.readableBytes() < HEADER_BYTES + length) {
         return null;
       }
       input.skipBytes(HEADER_BYTES);
-      if (header != 0) {
+      if (length != 0) {
         ByteBuffer content = input.nioBuffer(input.readerIndex(), length);
         input.skipBytes(length);
-        return parseFrame(
-            header == length ? content : FrameCompressor.decompressContent(content, maxFrameBytes));
+        return parseFrame(content);
       }
     }
     return null;

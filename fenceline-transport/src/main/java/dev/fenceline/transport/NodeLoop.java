@@ -5,6 +5,8 @@ import dev.fenceline.protocol.wire.Frame;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -30,6 +32,9 @@ final class NodeLoop implements Scheduler {
   /** After this time, tasks that other tasks submit wait for the next poll of the sockets. */
   private static final long NESTED_TASK_BUDGET_NANOS = 200_000;
 
+  /** The longest wait of a deferred frame. A busy connection has other output before that. */
+  private static final long MAX_DEFERRAL_NANOS = 15_000_000;
+
   private static final class TaskCost {
     long averageNanos;
   }
@@ -37,11 +42,16 @@ final class NodeLoop implements Scheduler {
   private final EventLoop eventLoop;
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final ArrayDeque<Session> unflushedSessions = new ArrayDeque<>();
+
+  /** The deadline of each session that has deferred frames, earliest first. */
+  private final Map<Session, Long> deferralDeadlines = new LinkedHashMap<>();
+
   private final Map<Class<?>, TaskCost> taskCosts = new HashMap<>();
   private final Runnable finishIterationTask = this::finishIteration;
   private volatile Consumer<Throwable> failureHandler =
       failure -> LOGGER.error("A callback failed", failure);
   private boolean isFinishPending;
+  private boolean isDeferralTimerSet;
   private volatile boolean isStopped;
   private long oldestOutputNanos;
   private @Nullable Frame lastFrame;
@@ -92,6 +102,7 @@ final class NodeLoop implements Scheduler {
   /** Flushes the output and runs no further callback. */
   void stop() {
     flushSessions();
+    List.copyOf(deferralDeadlines.keySet()).forEach(Session::flush);
     isStopped = true;
   }
 
@@ -101,10 +112,9 @@ final class NodeLoop implements Scheduler {
 
   /** Serializes {@code frame}, or reuses the bytes if it was the last frame sent. */
   @SuppressWarnings("ReferenceEquality")
-  byte[] encodeFrame(Frame frame, boolean mayCompress) {
+  byte[] encodeFrame(Frame frame) {
     if (frame != lastFrame) {
-      byte[] encoded = FrameCodec.encodeFrame(frame);
-      lastFrameBytes = mayCompress ? FrameCompressor.compressFrame(encoded) : encoded;
+      lastFrameBytes = FrameCodec.encodeFrame(frame);
       lastFrame = frame;
     }
     return lastFrameBytes;
@@ -116,6 +126,18 @@ final class NodeLoop implements Scheduler {
     }
     unflushedSessions.add(session);
     requestFinish();
+  }
+
+  void requestDeferredFlush(Session session) {
+    deferralDeadlines.put(session, System.nanoTime() + MAX_DEFERRAL_NANOS);
+    if (!isDeferralTimerSet) {
+      isDeferralTimerSet = true;
+      schedule(MAX_DEFERRAL_NANOS, this::flushDeferredOutput);
+    }
+  }
+
+  void cancelDeferredFlush(Session session) {
+    deferralDeadlines.remove(session);
   }
 
   void flushOverdueOutput() {
@@ -169,6 +191,19 @@ final class NodeLoop implements Scheduler {
     runCallback(task);
     cost.averageNanos += (System.nanoTime() - startNanos - cost.averageNanos) / 4;
     flushOverdueOutput();
+  }
+
+  private void flushDeferredOutput() {
+    while (!deferralDeadlines.isEmpty()) {
+      Map.Entry<Session, Long> earliest = deferralDeadlines.entrySet().iterator().next();
+      long delayNanos = earliest.getValue() - System.nanoTime();
+      if (delayNanos > MAX_OUTPUT_DELAY_NANOS) {
+        schedule(delayNanos, this::flushDeferredOutput);
+        return;
+      }
+      earliest.getKey().flush();
+    }
+    isDeferralTimerSet = false;
   }
 
   private void flushSessions() {

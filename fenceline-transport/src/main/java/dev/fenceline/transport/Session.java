@@ -10,7 +10,6 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -51,6 +50,7 @@ final class Session extends ByteToMessageDecoder {
   private final Channel channel;
   private final SslHandler tls;
   private final List<Runnable> closeListeners = new ArrayList<>();
+  private final List<byte[]> deferredFrames = new ArrayList<>();
   private Owner owner;
   private @Nullable String peerName;
   private @Nullable ByteBuf output;
@@ -128,6 +128,14 @@ final class Session extends ByteToMessageDecoder {
   }
 
   boolean send(Frame frame) {
+    return enqueueFrame(frame, false);
+  }
+
+  boolean sendDeferred(Frame frame) {
+    return enqueueFrame(frame, true);
+  }
+
+  private boolean enqueueFrame(Frame frame, boolean isDeferred) {
     if (isClosed || queuedBytes >= MAX_QUEUED_BYTES) {
       return false;
     }
@@ -139,7 +147,16 @@ final class Session extends ByteToMessageDecoder {
           Limits.MAX_FRAME_BYTES);
       return false;
     }
-    enqueueBytes(loop.encodeFrame(frame, frame.hasLaunch() && !isLoopback()));
+    byte[] bytes = loop.encodeFrame(frame);
+    if (isDeferred) {
+      if (deferredFrames.isEmpty()) {
+        loop.requestDeferredFlush(this);
+      }
+      deferredFrames.add(bytes);
+      queuedBytes += bytes.length;
+    } else {
+      enqueueBytes(bytes);
+    }
     updateCharge();
     return !isClosed;
   }
@@ -148,6 +165,11 @@ final class Session extends ByteToMessageDecoder {
    * Passes all queued frames to TLS as one buffer, so that they share records and a system call.
    */
   void flush() {
+    if (!deferredFrames.isEmpty()) {
+      loop.cancelDeferredFlush(this);
+      deferredFrames.forEach(this::appendOutput);
+      deferredFrames.clear();
+    }
     ByteBuf buffer = output;
     if (buffer != null) {
       output = null;
@@ -190,12 +212,6 @@ final class Session extends ByteToMessageDecoder {
     }
   }
 
-  /** On loopback, copying bytes is cheaper than compressing them. */
-  private boolean isLoopback() {
-    return channel.remoteAddress() instanceof InetSocketAddress address
-        && address.getAddress().isLoopbackAddress();
-  }
-
   private void updateCharge() {
     if (budget != null) {
       long change = (isClosed ? 0 : queuedBytes + incompleteInputBytes) - chargedBytes;
@@ -206,11 +222,17 @@ final class Session extends ByteToMessageDecoder {
 
   private void enqueueBytes(byte[] bytes) {
     if (output == null) {
-      output = channel.alloc().directBuffer(Math.max(bytes.length, 2 << 10));
       loop.requestFlush(this);
     }
-    output.writeBytes(bytes);
+    appendOutput(bytes);
     queuedBytes += bytes.length;
+  }
+
+  private void appendOutput(byte[] bytes) {
+    if (output == null) {
+      output = channel.alloc().directBuffer(Math.max(bytes.length, 2 << 10));
+    }
+    output.writeBytes(bytes);
     ticksSinceWrite = 0;
   }
 

@@ -20,10 +20,16 @@ final class GroupLink {
   static final long UNKNOWN_EPOCH = -1;
   static final int ALL_REPLICAS = (1 << Quorums.GROUP_SIZE) - 1;
 
+  /** How far one relayed reply may lower a replica's clock offset. */
+  private static final long MAX_CLOCK_DRIFT_MS = 2;
+
+  private static final long UNKNOWN_OFFSET_MS = Long.MIN_VALUE / 2;
+
   final int group;
   final Backlog backlog = new Backlog();
   final Launcher launcher;
   final Submitter submitter;
+  final Relay relay;
   final Map<Long, QuorumRead> reads = new LinkedHashMap<>();
   final Map<Long, StatusCall> statusCalls = new LinkedHashMap<>();
 
@@ -47,8 +53,10 @@ final class GroupLink {
     this.context = context;
     this.group = group;
     Arrays.fill(reportedEpochs, UNKNOWN_EPOCH);
+    Arrays.fill(reportedClockOffsetsMs, UNKNOWN_OFFSET_MS);
     Network network = context.environment.network();
     Arrays.setAll(connections, index -> network.getConnection(Principal.ofReplica(group, index)));
+    this.relay = new Relay(context, this);
     this.launcher = new Launcher(context, this);
     this.submitter = new Submitter(context, this);
   }
@@ -67,6 +75,10 @@ final class GroupLink {
     return Integer.bitCount(activeMask);
   }
 
+  boolean isActive(int replicaIndex) {
+    return (activeMask & 1 << replicaIndex) != 0;
+  }
+
   boolean isConnected(int replicaIndex) {
     return connections[replicaIndex].isConnected();
   }
@@ -77,6 +89,10 @@ final class GroupLink {
 
   boolean send(int replicaIndex, Frame frame) {
     return connections[replicaIndex].send(frame);
+  }
+
+  boolean sendDeferred(int replicaIndex, Frame frame) {
+    return connections[replicaIndex].sendDeferred(frame);
   }
 
   void broadcast(Frame frame) {
@@ -117,6 +133,8 @@ final class GroupLink {
       }
       case SUBMIT_REPLY -> submitter.onReply(replicaIndex, frame.getSubmitReply());
       case EPOCH_NOTICE -> onNotice(replicaIndex, frame.getEpochNotice().getEpoch());
+      case RELAY_REPLY -> relay.onReply(frame.getRelayReply());
+      case RELAY_REFUSAL -> relay.onRefusal(replicaIndex);
       case READ_REPLY -> {
         QuorumRead read = reads.get(frame.getReadReply().getRequestId());
         if (read != null) {
@@ -134,6 +152,21 @@ final class GroupLink {
     }
   }
 
+  /** The relay may have delayed the frame, so it can lower neither the epoch nor the clock. */
+  void onRelayedFrame(int replicaIndex, Frame frame) {
+    LaunchReply reply = frame.getLaunchReply();
+    if (frame.hasReadReply()) {
+      onFrame(replicaIndex, frame);
+    } else if (frame.hasLaunchReply() && reply.getEpoch() >= reportedEpochs[replicaIndex]) {
+      reportedClockOffsetsMs[replicaIndex] =
+          Math.max(
+              reply.getGroupClockMs() - getLocalClockMs(),
+              reportedClockOffsetsMs[replicaIndex] - MAX_CLOCK_DRIFT_MS);
+      onEpochReported(replicaIndex, reply.getEpoch());
+      launcher.onReply(replicaIndex, reply);
+    }
+  }
+
   void onConnected(int replicaIndex) {
     if (fork != null) {
       send(replicaIndex, Frame.newBuilder().setEvidence(fork.evidence()).build());
@@ -143,6 +176,7 @@ final class GroupLink {
 
   void onDisconnected(int replicaIndex) {
     activeMask &= ~(1 << replicaIndex);
+    relay.onDisconnected(replicaIndex);
     if ((readMask & 1 << replicaIndex) != 0) {
       readMask = ALL_REPLICAS;
     }

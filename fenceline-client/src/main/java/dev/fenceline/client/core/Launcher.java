@@ -47,6 +47,12 @@ final class Launcher {
   /** A longer frame would delay the commits behind it, and save little. */
   private static final int MAX_LINGERING_LAUNCHES = 64;
 
+  /** A relayed frame needs no packet of its own, so a long linger would save nothing. */
+  private static final long MAX_RELAYED_LINGER_NANOS = ClientContext.toNanos(25);
+
+  /** A relayed launch that a choice is waiting for is repeated directly after this time. */
+  private static final long AWAITED_RELAY_TIMEOUT_NANOS = ClientContext.toNanos(50);
+
   private record Withdrawal(ByteString branchId, long dueNanos) {}
 
   private final ClientContext context;
@@ -66,6 +72,7 @@ final class Launcher {
   private int rerunsPerTick = MIN_RERUNS_PER_TICK;
   private long lastFlushNanos;
   private boolean isFlushPending;
+  private boolean hasUrgentLaunch;
   private Scheduler.@Nullable Timer lingerTimer;
 
   Launcher(ClientContext context, GroupLink link) {
@@ -86,11 +93,15 @@ final class Launcher {
       launch.failure = null;
       queued.add(launch);
     }
+    hasUrgentLaunch |= isUrgent;
     if (isFlushPending) {
       return;
     }
     long lingerNanos =
         Math.min(maxLingerNanos, context.decisions.size() * LINGER_NANOS_PER_DECISION);
+    if (link.relay.isAvailable()) {
+      lingerNanos = Math.min(lingerNanos, MAX_RELAYED_LINGER_NANOS);
+    }
     long delayNanos = lastFlushNanos + lingerNanos - context.getNowNanos();
     if (isUrgent
         || queued.size() >= MAX_LINGERING_LAUNCHES
@@ -154,8 +165,14 @@ final class Launcher {
     resendLaunches(replicaIndex, minimumEpoch, unanswered);
   }
 
+  /** Repeats directly the launches that the relay has not completed. */
+  void bypassRelay() {
+    bypassRelay(unanswered.stream().filter(launch -> launch.isRelayed).toList());
+  }
+
   /** Returns whether a launch or a withdrawal remains. */
   boolean onTick(long nowNanos) {
+    checkRelayedLaunches(nowNanos);
     retransmitLaunches(nowNanos);
     renewLaunches(nowNanos);
     for (int count = 0; count < rerunsPerTick && !deferred.isEmpty(); ) {
@@ -171,7 +188,7 @@ final class Launcher {
     // Withdrawals normally ride on launches. They get a frame of their own after a second delay.
     if (!withdrawals.isEmpty()
         && nowNanos - withdrawals.element().dueNanos() > WITHDRAWAL_DELAY_NANOS) {
-      sendFrames(List.of(), nowNanos);
+      sendFrames(List.of(), nowNanos, true);
     }
     return !launchesById.isEmpty() || !withdrawals.isEmpty();
   }
@@ -187,7 +204,7 @@ final class Launcher {
   }
 
   void close() {
-    sendFrames(List.of(), context.getNowNanos() + WITHDRAWAL_DELAY_NANOS);
+    sendFrames(List.of(), context.getNowNanos() + WITHDRAWAL_DELAY_NANOS, false);
   }
 
   private void finishRun(PartLaunch launch, long previousEpoch) {
@@ -216,6 +233,28 @@ final class Launcher {
       if (launch.state == PartLaunch.State.IDLE) {
         requestRerun(launch, DecisionListener.RerunCause.EXPIRED);
       }
+    }
+  }
+
+  private void checkRelayedLaunches(long nowNanos) {
+    List<PartLaunch> awaited = new ArrayList<>();
+    for (PartLaunch launch : unanswered) {
+      long ageNanos = launch.isRelayed ? nowNanos - launch.sentAtNanos : 0;
+      if (ageNanos > Relay.TIMEOUT_NANOS && !launch.isAnswered()) {
+        link.relay.suspend();
+        return;
+      }
+      if (ageNanos > AWAITED_RELAY_TIMEOUT_NANOS && launch.decision.isAwaited()) {
+        awaited.add(launch);
+      }
+    }
+    bypassRelay(awaited);
+  }
+
+  private void bypassRelay(List<PartLaunch> launches) {
+    launches.forEach(launch -> launch.isRelayed = false);
+    for (int index = 0; index < Quorums.GROUP_SIZE && !launches.isEmpty(); index++) {
+      resendLaunches(index, link.getEpoch(), launches);
     }
   }
 
@@ -267,7 +306,9 @@ final class Launcher {
     }
     long nowNanos = context.getNowNanos();
     FencelineException distrust = link.findDistrust();
-    List<Launch> messages = new ArrayList<>(queued.size());
+    List<PartLaunch> launches = new ArrayList<>(queued.size());
+    boolean mayRelay = !hasUrgentLaunch;
+    hasUrgentLaunch = false;
     for (int count = queued.size(); count > 0; count--) {
       PartLaunch launch = queued.remove();
       if (launch.state != PartLaunch.State.QUEUED) {
@@ -282,22 +323,31 @@ final class Launcher {
       launch.startRun(context.createMessageId(), nowNanos);
       launchesById.put(launch.id, launch);
       unanswered.add(launch);
-      messages.add(launch.createMessage());
+      launches.add(launch);
     }
-    if (!messages.isEmpty()) {
+    if (!launches.isEmpty()) {
       lastFlushNanos = nowNanos;
-      sendFrames(messages, nowNanos);
+      sendFrames(launches, nowNanos, mayRelay);
       context.requestTick();
     }
   }
 
   /** Sends launches to all 7 replicas, with the withdrawals that are due at {@code nowNanos}. */
-  private void sendFrames(List<Launch> messages, long nowNanos) {
+  private void sendFrames(List<PartLaunch> launches, long nowNanos, boolean mayRelay) {
     List<ByteString> withdrawnIds = new ArrayList<>();
     while (!withdrawals.isEmpty() && nowNanos - withdrawals.element().dueNanos() >= 0) {
       withdrawnIds.add(withdrawals.remove().branchId());
     }
-    packFrames(messages, withdrawnIds, link::broadcast);
+    List<Launch> messages = new ArrayList<>(launches.size());
+    launches.forEach(launch -> messages.add(launch.createMessage()));
+    List<Frame> frames = new ArrayList<>(1);
+    packFrames(messages, withdrawnIds, frames::add);
+    boolean isRelayed =
+        mayRelay && frames.size() == 1 && link.relay.send(GroupLink.ALL_REPLICAS, frames.get(0));
+    if (!isRelayed) {
+      frames.forEach(link::broadcast);
+    }
+    launches.forEach(launch -> launch.isRelayed = isRelayed);
   }
 
   private static void packFrames(

@@ -54,6 +54,9 @@ final class PartLaunch {
 
   long sentAtNanos;
 
+  /** Whether the latest run went only through the relay. */
+  boolean isRelayed;
+
   /** The cause of the rerun that is due or running, if the planner must learn of it. */
   DecisionListener.@Nullable RerunCause rerunCause;
 

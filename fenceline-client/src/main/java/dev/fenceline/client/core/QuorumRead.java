@@ -44,6 +44,7 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
   private int recipientMask;
   private int fullAnswerMask;
   private int answerCount;
+  private boolean isRelayed;
   private long retryAtNanos;
   private long retryDelayNanos;
   private long orderAtNanos;
@@ -65,7 +66,7 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
     }
     id = context.createMessageId();
     link.reads.put(id, this);
-    recipientMask = link.readMask;
+    recipientMask = link.relay.isAvailable() ? GroupLink.ALL_REPLICAS : link.readMask;
     for (int offset = 0; offset < Quorums.GROUP_SIZE; offset++) {
       int index = Math.floorMod(id + offset, Quorums.GROUP_SIZE);
       if ((recipientMask & 1 << index) != 0
@@ -77,8 +78,21 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
     if (Integer.bitCount(fullAnswerMask) < FULL_ANSWER_COUNT) {
       fullAnswerMask = -1;
     }
-    sendRequests(recipientMask);
-    retryAtNanos = context.getNowNanos() + FIRST_RETRY_NANOS;
+    isRelayed =
+        link.relay.send(fullAnswerMask, createRequest(false))
+            && link.relay.send(~fullAnswerMask, createRequest(true));
+    if (!isRelayed) {
+      sendRequests(recipientMask);
+    }
+    retryAtNanos = context.getNowNanos() + (isRelayed ? Relay.TIMEOUT_NANOS : FIRST_RETRY_NANOS);
+  }
+
+  /** Repeats the request directly, if it went only through the relay. */
+  void bypassRelay() {
+    if (isRelayed) {
+      isRelayed = false;
+      sendRequests(recipientMask);
+    }
   }
 
   @Override
@@ -88,6 +102,7 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
         orderRead();
       }
     } else if (nowNanos - retryAtNanos >= 0) {
+      bypassRelay();
       int addedMask = GroupLink.ALL_REPLICAS & ~recipientMask;
       recipientMask = GroupLink.ALL_REPLICAS;
       sendRequests(retryDelayNanos == 0 ? addedMask : recipientMask);
@@ -113,12 +128,9 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
 
   void sendRequest(int replicaIndex) {
     if (digests[replicaIndex] == null && orderedRead == null) {
-      ReadRequest.Builder request =
-          ReadRequest.newBuilder()
-              .setRequestId(id)
-              .setQuery(query)
-              .setDigestOnly((fullAnswerMask & 1 << replicaIndex) == 0);
-      context.getLink(group).send(replicaIndex, Frame.newBuilder().setRead(request).build());
+      context
+          .getLink(group)
+          .send(replicaIndex, createRequest((fullAnswerMask & 1 << replicaIndex) == 0));
     }
   }
 
@@ -153,6 +165,13 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
     } else if (answerCount >= Quorums.QUORUM && !isMatchPossible()) {
       orderRead();
     }
+  }
+
+  private Frame createRequest(boolean isDigestOnly) {
+    return Frame.newBuilder()
+        .setRead(
+            ReadRequest.newBuilder().setRequestId(id).setQuery(query).setDigestOnly(isDigestOnly))
+        .build();
   }
 
   private void sendRequests(int replicaMask) {

@@ -69,6 +69,7 @@ public enum Setting {
 
   // Clients.
   LAUNCH_LINGER_MS(80, 0, 1_000),
+  RELAY_THRESHOLD_DECISIONS(200, 0, 1L << 40),
   FINALIZE_LINGER_MS(8, 0, 1_000),
   ATTEMPT_LIFETIME_MS(2_000, 50, 600_000);
 

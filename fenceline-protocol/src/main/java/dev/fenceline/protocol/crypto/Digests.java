@@ -28,7 +28,8 @@ public final class Digests {
     ORDERED_READ(9),
     SNAPSHOT(10),
     PROOF(11),
-    REPLICA_KEYS(12);
+    REPLICA_KEYS(12),
+    RELAYED_FRAME(13);
 
     private final byte tag;
 

@@ -13,6 +13,14 @@ public interface Connection {
    */
   boolean send(Frame frame);
 
+  /**
+   * Like {@link #send}, but the frame may wait a few milliseconds for a later one, and then follows
+   * it in the same packet. Deferred frames keep their order among themselves.
+   */
+  default boolean sendDeferred(Frame frame) {
+    return send(frame);
+  }
+
   /** Writes the queued frames now. Call it before slow work that they must not wait for. */
   default void flush() {}
 

@@ -66,6 +66,7 @@ public final class Replica implements Endpoint {
   private final ReadService readService;
   private final StreamService streamService;
   private final Resolver resolver;
+  private final RelayService relayService;
   private final Set<Connection> clients = new LinkedHashSet<>();
   private long epoch;
   private @Nullable GroupConfig comparedConfig;
@@ -97,6 +98,7 @@ public final class Replica implements Endpoint {
     readService = new ReadService(consensus, chain, readBarrier);
     streamService = new StreamService(environment, chain, store);
     resolver = new Resolver(environment, consensus, chain, submitService, verifier, forkDetector);
+    relayService = new RelayService(environment, this::onFrame);
   }
 
   /** Replays the log and starts recovery. */
@@ -174,6 +176,7 @@ public final class Replica implements Endpoint {
   public void onDisconnected(Connection connection) {
     clients.remove(connection);
     streamService.onDisconnected(connection);
+    relayService.onDisconnected(connection);
     if (isOtherMember(connection.getPeer())) {
       consensus.onPeerDisconnected(connection.getPeer().index());
     }
@@ -204,6 +207,9 @@ public final class Replica implements Endpoint {
       case SUBMIT -> submitService.onSubmit(connection, frame.getSubmit());
       case SUBMIT_REPLY -> resolver.onSubmitReply(connection, frame.getSubmitReply());
       case READ -> readService.onRead(connection, frame.getRead());
+      case RELAY_KEY -> relayService.onKey(connection, frame.getRelayKey());
+      case RELAY_REQUEST -> relayService.onRequest(connection, frame.getRelayRequest());
+      case RELAY_REPLY -> relayService.onReply(connection, frame.getRelayReply());
       case STREAM -> streamService.onStreamRequest(connection, frame.getStream());
       case STATUS -> sendStatus(connection, frame.getStatus());
       case EVIDENCE -> addEvidence(frame.getEvidence());
@@ -239,6 +245,7 @@ public final class Replica implements Endpoint {
     environment.scheduler().schedule(TICK_NANOS, this::onTick);
     long now = environment.scheduler().getMonotonicNanos();
     provisional.reclaim(now);
+    relayService.onTick();
     readBarrier.onTick(now);
     speculationService.onTick(now);
     submitService.dispatchBatches();

@@ -61,6 +61,7 @@ final class PlanGenerator {
     drawSetting(Setting.SNAPSHOT_RETAINED_CHECKPOINTS, 2, 2);
     drawSetting(Setting.SNAPSHOT_CHUNK_BYTES, 256, 4_000);
     drawSetting(Setting.LAUNCH_LINGER_MS, 0, 0);
+    drawSetting(Setting.RELAY_THRESHOLD_DECISIONS, 0, 0, 2);
     drawSetting(Setting.FINALIZE_LINGER_MS, 0, 100);
     drawSetting(Setting.PROVISIONAL_TTL_MS, 500, 2_000);
     drawSetting(Setting.ATTEMPT_LIFETIME_MS, 300, 800);

@@ -1,6 +1,7 @@
 package dev.fenceline.testkit.simulation.invariant;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.ParsedBatch;
@@ -40,7 +41,7 @@ final class RequestMonitor implements SimulatedNetwork.FrameFilter {
   public boolean acceptFrame(Principal sender, Principal receiver, Frame frame) {
     if (sender.role() == Principal.Role.COORDINATOR && frame != lastFrame) {
       lastFrame = frame;
-      for (Launch launch : frame.getLaunch().getLaunchesList()) {
+      for (Launch launch : unwrapRequest(frame).getLaunch().getLaunchesList()) {
         launch.getPartsList().forEach(part -> recordPart(part.getPart()));
       }
       if (frame.hasSubmit()) {
@@ -49,6 +50,14 @@ final class RequestMonitor implements SimulatedNetwork.FrameFilter {
       }
     }
     return true;
+  }
+
+  private static Frame unwrapRequest(Frame frame) {
+    try {
+      return frame.hasRelayRequest() ? Frame.parseFrom(frame.getRelayRequest().getFrame()) : frame;
+    } catch (InvalidProtocolBufferException exception) {
+      return frame;
+    }
   }
 
   private void recordPart(ByteString part) {

@@ -1,0 +1,235 @@
+package dev.fenceline.server.replica;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.crypto.RelayAuthenticator;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.RelayKey;
+import dev.fenceline.protocol.wire.RelayRefusal;
+import dev.fenceline.protocol.wire.RelayReply;
+import dev.fenceline.protocol.wire.RelayRequest;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Forwards a coordinator's launches and reads to the other members and their replies back, in the
+ * packets that agreement sends anyway, and accepts what another member forwards.
+ */
+final class RelayService {
+  // These limits keep relayed traffic from delaying votes. The excess goes to each replica
+  // directly.
+  private static final int MAX_BYTES_PER_TICK = 1 << 20;
+  private static final int MAX_SESSION_BYTES_PER_TICK = 256 << 10;
+  private static final int MAX_REPLY_BYTES_PER_TICK = 64 << 10;
+  private static final int MIN_CHARGED_BYTES = 4 << 10;
+
+  private static final Frame REFUSAL =
+      Frame.newBuilder().setRelayRefusal(RelayRefusal.getDefaultInstance()).build();
+
+  private record SessionId(int coordinator, long id) {}
+
+  /** One client connection that has sent a key. */
+  private static final class Session {
+    final SessionId id;
+    final Connection client;
+    final RelayAuthenticator authenticator;
+    final @Nullable RelayedConnection[] connectionsByRelay =
+        new RelayedConnection[Quorums.GROUP_SIZE];
+
+    /** By sender, so that a faulty member cannot fill the client's queue. */
+    final int[] forwardedByteCounts = new int[Quorums.GROUP_SIZE];
+
+    long replySequence;
+    int requestByteCount;
+    int replyByteCount;
+
+    Session(SessionId id, Connection client, ByteString key) {
+      this.id = id;
+      this.client = client;
+      this.authenticator = new RelayAuthenticator(key, false);
+    }
+
+    /** The limit has slack for the envelopes, and for ticks that are out of phase. */
+    boolean chargeForwardedReply(RelayReply reply) {
+      int index = reply.getReplicaIndex();
+      if (forwardedByteCounts[index] + reply.getSerializedSize() > 3 * MAX_REPLY_BYTES_PER_TICK) {
+        return false;
+      }
+      forwardedByteCounts[index] += reply.getSerializedSize();
+      return true;
+    }
+  }
+
+  private final Environment environment;
+  private final Principal self;
+  private final BiConsumer<Connection, Frame> requestHandler;
+  private final Map<SessionId, Session> sessionsById = new HashMap<>();
+  private final Map<Connection, Session> sessionsByClient = new LinkedHashMap<>();
+  private int requestByteCount;
+
+  RelayService(Environment environment, BiConsumer<Connection, Frame> requestHandler) {
+    this.environment = environment;
+    this.self = environment.keyring().getPrincipal();
+    this.requestHandler = requestHandler;
+  }
+
+  void onKey(Connection client, RelayKey key) {
+    if (client.getPeer().role() == Principal.Role.COORDINATOR
+        && key.getKey().size() == RelayAuthenticator.KEY_BYTES
+        && !sessionsByClient.containsKey(client)) {
+      SessionId id = new SessionId(client.getPeer().index(), key.getSessionId());
+      Session session = new Session(id, client, key.getKey());
+      sessionsByClient.put(client, session);
+      sessionsById.put(id, session);
+    }
+  }
+
+  void onDisconnected(Connection client) {
+    Session session = sessionsByClient.remove(client);
+    if (session != null) {
+      sessionsById.remove(session.id, session);
+    }
+  }
+
+  void onTick() {
+    requestByteCount = 0;
+    for (Session session : sessionsByClient.values()) {
+      session.requestByteCount = 0;
+      session.replyByteCount = 0;
+      Arrays.fill(session.forwardedByteCounts, 0);
+    }
+  }
+
+  void onRequest(Connection connection, RelayRequest request) {
+    if (request.getTagsCount() != Quorums.GROUP_SIZE) {
+      return;
+    }
+    if (connection.getPeer().isReplicaOf(self.group())) {
+      acceptRequest(connection.getPeer().index(), request);
+      return;
+    }
+    Session session = sessionsByClient.get(connection);
+    if (session == null || !chargeRequest(session, request.getSerializedSize())) {
+      connection.send(REFUSAL);
+      return;
+    }
+    RelayRequest forwarded =
+        request.toBuilder()
+            .setCoordinator(session.id.coordinator)
+            .setSessionId(session.id.id)
+            .build();
+    Frame frame = Frame.newBuilder().setRelayRequest(forwarded).build();
+    for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
+      if (index != self.index()
+          && !request.getTags(index).isEmpty()
+          && getMember(index).isWritable()) {
+        getMember(index).sendDeferred(frame);
+      }
+    }
+    acceptRequest(self.index(), forwarded);
+  }
+
+  void onReply(Connection connection, RelayReply reply) {
+    Session session = sessionsById.get(new SessionId(reply.getCoordinator(), reply.getSessionId()));
+    if (session != null
+        && connection.getPeer().isReplicaOf(self.group())
+        && connection.getPeer().index() == reply.getReplicaIndex()
+        && session.chargeForwardedReply(reply)
+        && session.client.isWritable()) {
+      session.client.sendDeferred(Frame.newBuilder().setRelayReply(reply).build());
+    }
+  }
+
+  private boolean chargeRequest(Session session, int size) {
+    int byteCount = Math.max(size, MIN_CHARGED_BYTES);
+    if (session.requestByteCount + byteCount > MAX_SESSION_BYTES_PER_TICK
+        || requestByteCount + byteCount > MAX_BYTES_PER_TICK) {
+      return false;
+    }
+    session.requestByteCount += byteCount;
+    requestByteCount += byteCount;
+    return true;
+  }
+
+  private void acceptRequest(int relayIndex, RelayRequest request) {
+    Session session =
+        sessionsById.get(new SessionId(request.getCoordinator(), request.getSessionId()));
+    ByteString tag = request.getTags(self.index());
+    if (session == null || tag.isEmpty()) {
+      return;
+    }
+    Frame frame = session.authenticator.verifyFrame(request.getSequence(), request.getFrame(), tag);
+    if (frame != null && (frame.hasLaunch() || frame.hasRead())) {
+      RelayedConnection connection = session.connectionsByRelay[relayIndex];
+      if (connection == null) {
+        connection = new RelayedConnection(session, relayIndex);
+        session.connectionsByRelay[relayIndex] = connection;
+      }
+      requestHandler.accept(connection, frame);
+    }
+  }
+
+  private Connection getMember(int index) {
+    return environment.network().getConnection(Principal.ofReplica(self.group(), index));
+  }
+
+  /** A client as seen through one relay. Bulk replies take the client's own connection. */
+  private final class RelayedConnection implements Connection {
+    private final Session session;
+    private final Connection nextHop;
+
+    RelayedConnection(Session session, int relayIndex) {
+      this.session = session;
+      this.nextHop = relayIndex == self.index() ? session.client : getMember(relayIndex);
+    }
+
+    @Override
+    public Principal getPeer() {
+      return session.client.getPeer();
+    }
+
+    @Override
+    public boolean send(Frame frame) {
+      int size = frame.getSerializedSize();
+      if (session.replyByteCount + size > MAX_REPLY_BYTES_PER_TICK || !nextHop.isWritable()) {
+        return session.client.send(frame);
+      }
+      session.replyByteCount += size;
+      ByteString bytes = frame.toByteString();
+      long sequence = ++session.replySequence;
+      RelayReply.Builder reply =
+          RelayReply.newBuilder()
+              .setSessionId(session.id.id)
+              .setCoordinator(session.id.coordinator)
+              .setReplicaIndex(self.index())
+              .setSequence(sequence)
+              .setFrame(bytes)
+              .setTag(
+                  session.authenticator.createTag(
+                      sequence, RelayAuthenticator.computeFrameDigest(bytes)));
+      return nextHop.sendDeferred(Frame.newBuilder().setRelayReply(reply).build());
+    }
+
+    @Override
+    public boolean isConnected() {
+      return session.client.isConnected();
+    }
+
+    @Override
+    public boolean isWritable() {
+      return session.client.isWritable();
+    }
+
+    @Override
+    public void close() {
+      session.client.close();
+    }
+  }
+}
