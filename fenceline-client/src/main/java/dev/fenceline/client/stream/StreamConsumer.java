@@ -33,7 +33,7 @@ public final class StreamConsumer implements Endpoint {
   // between a group's polls grows with the number of groups; see journal/external-service.md.
   private static final long MIN_POLL_INTERVAL_MS = 30;
   private static final long MAX_POLL_INTERVAL_MS = 100;
-  private static final long POLL_INTERVAL_PER_GROUP_MS = 3;
+  private static final long POLL_INTERVAL_PER_GROUP_MS = 5;
 
   /** Exceeds the results between two checkpoints, which an honest source may send unproven. */
   private static final long DEFAULT_MAX_UNPROVEN_BYTES = 256L << 20;

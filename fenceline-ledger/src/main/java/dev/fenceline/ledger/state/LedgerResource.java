@@ -1,5 +1,6 @@
 package dev.fenceline.ledger.state;
 
+import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.LeaseRecord;
 import dev.fenceline.protocol.wire.ResourceAnswer;
@@ -7,12 +8,14 @@ import dev.fenceline.protocol.wire.ResourceQuery;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 
 /** One resource's version, balance and leases, as its delivered effects determine them. */
 public final class LedgerResource {
   private final String name;
+  private final byte[] nameBytes;
   private final int index;
   final LeaseCalendar calendar = new LeaseCalendar();
   long version;
@@ -24,6 +27,7 @@ public final class LedgerResource {
 
   LedgerResource(String name, int index) {
     this.name = name;
+    this.nameBytes = name.getBytes(StandardCharsets.UTF_8);
     this.index = index;
   }
 
@@ -64,6 +68,23 @@ public final class LedgerResource {
         .build();
   }
 
+  boolean isNamedBy(EffectCursor cursor) {
+    byte[] part = cursor.getPart();
+    int zoneLength = cursor.getZoneLength();
+    int zoneOffset = cursor.getZoneOffset();
+    int nameOffset = cursor.getNameOffset();
+    return nameBytes.length == zoneLength + 1 + cursor.getNameLength()
+        && nameBytes[zoneLength] == '/'
+        && Arrays.equals(nameBytes, 0, zoneLength, part, zoneOffset, zoneOffset + zoneLength)
+        && Arrays.equals(
+            nameBytes,
+            zoneLength + 1,
+            nameBytes.length,
+            part,
+            nameOffset,
+            nameOffset + cursor.getNameLength());
+  }
+
   LedgerResource createCopy() {
     LedgerResource copy = new LedgerResource(name, index);
     copy.calendar.copyFrom(calendar);
@@ -83,13 +104,13 @@ public final class LedgerResource {
     calendar.writeTo(output);
   }
 
-  void readFrom(DataInput input, Map<String, String> holders) throws IOException {
+  void readFrom(DataInput input) throws IOException {
     version = input.readLong();
     balance = input.readLong();
     long timestamp = input.readLong();
     byte[] decision = new byte[input.readUnsignedShort()];
     input.readFully(decision);
     lastCommit = new CommitPosition(timestamp, DecisionKey.parseFrom(decision));
-    calendar.readFrom(input, holders);
+    calendar.readFrom(input);
   }
 }

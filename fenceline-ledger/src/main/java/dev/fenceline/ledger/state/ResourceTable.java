@@ -27,10 +27,11 @@ public final class ResourceTable {
   }
 
   private final Map<String, LedgerResource> resources = new HashMap<>();
-  private final boolean isPrefixMissing;
 
-  /** The last lease holder. A branch's leases mostly have one holder, and share this string. */
-  private String lastHolder = "";
+  /** A direct-mapped cache of {@code resources}, which spares most effects a string. */
+  private final @Nullable LedgerResource[] recentResources = new LedgerResource[1 << 14];
+
+  private final boolean isPrefixMissing;
 
   /** If {@code isPrefixMissing}, a resource may start at any version, with an unknown state. */
   public ResourceTable(boolean isPrefixMissing) {
@@ -54,8 +55,7 @@ public final class ResourceTable {
       if (version == 0) {
         continue;
       }
-      LedgerResource resource =
-          resources.computeIfAbsent(cursor.getResource(), this::createResource);
+      LedgerResource resource = openResource(cursor);
       // The identity of `commit` tells whether this call gave the resource its current version.
       boolean isAccepted =
           (resource.lastCommit == commit && version == resource.version)
@@ -89,10 +89,19 @@ public final class ResourceTable {
   }
 
   public void readFrom(DataInput input) throws IOException {
-    Map<String, String> holders = new HashMap<>();
     for (int count = input.readInt(); count > 0; count--) {
-      resources.computeIfAbsent(input.readUTF(), this::createResource).readFrom(input, holders);
+      resources.computeIfAbsent(input.readUTF(), this::createResource).readFrom(input);
     }
+  }
+
+  private LedgerResource openResource(EffectCursor cursor) {
+    int slot = (int) cursor.getResourceHash() & (recentResources.length - 1);
+    LedgerResource resource = recentResources[slot];
+    if (resource == null || !resource.isNamedBy(cursor)) {
+      resource = resources.computeIfAbsent(cursor.getResource(), this::createResource);
+      recentResources[slot] = resource;
+    }
+    return resource;
   }
 
   private LedgerResource createResource(String name) {
@@ -147,11 +156,14 @@ public final class ResourceTable {
     long second = cursor.getSecondOperand();
     return switch (cursor.getOperation()) {
       case EffectCursor.ACQUIRE_LEASE ->
-          resource.calendar.addLease(first, second, readHolder(cursor))
+          resource.calendar.addLease(
+                  first, second, cursor.getPart(), cursor.getTextOffset(), cursor.getTextLength())
               ? null
               : "double booking of the window start=%d end=%d".formatted(first, second);
       case EffectCursor.RELEASE_LEASE ->
-          resource.calendar.removeLease(first, cursor.getText()) || resource.isPartial
+          resource.calendar.removeLease(
+                      first, cursor.getPart(), cursor.getTextOffset(), cursor.getTextLength())
+                  || resource.isPartial
               ? null
               : "holder=%s has no lease at start=%d"
                   .formatted(Names.quote(cursor.getText()), first);
@@ -170,14 +182,6 @@ public final class ResourceTable {
     }
     resource.balance = sum;
     return null;
-  }
-
-  private String readHolder(EffectCursor cursor) {
-    String holder = cursor.getText();
-    if (!holder.equals(lastHolder)) {
-      lastHolder = holder;
-    }
-    return lastHolder;
   }
 
   private static String describeViolation(

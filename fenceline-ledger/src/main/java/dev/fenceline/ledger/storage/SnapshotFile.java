@@ -18,7 +18,7 @@ import java.util.zip.CheckedOutputStream;
 
 /** A group's state at the start of a journal segment: a version, the state and a checksum. */
 public final class SnapshotFile {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int BUFFER_BYTES = 1 << 16;
 
   /** The checksum of any bytes that are followed by their own little-endian CRC-32C. */

@@ -3,6 +3,12 @@ package dev.fenceline.ledger.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.protocol.wire.LeaseRecord;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -10,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 final class LeaseCalendarTest {
   @Test
-  void agreesWithASortedMapAndLeavesCopiesUnchanged() {
+  void agreesWithASortedMapAndLeavesCopiesUnchanged() throws IOException {
     SplittableRandom random = new SplittableRandom(1);
     LeaseCalendar calendar = new LeaseCalendar();
     TreeMap<Long, LeaseRecord> model = new TreeMap<>();
@@ -19,12 +25,13 @@ final class LeaseCalendarTest {
     for (int step = 0; step < 200_000; step++) {
       long start = random.nextLong(-3_000, 3_000);
       long end = start + random.nextLong(1, 6);
-      String holder = "holder-" + random.nextInt(2);
+      String holder = random.nextBoolean() ? "holder" : "é".repeat(64);
+      byte[] source = ("." + holder).getBytes(StandardCharsets.UTF_8);
       // Phases of mostly additions and of only removals split and empty the chunks.
       if (step / 50_000 % 2 == 0 && random.nextInt(4) > 0) {
         var previous = model.lowerEntry(end);
         boolean isFree = previous == null || previous.getValue().getEnd() <= start;
-        assertThat(calendar.addLease(start, end, holder)).isEqualTo(isFree);
+        assertThat(calendar.addLease(start, end, source, 1, source.length - 1)).isEqualTo(isFree);
         if (isFree) {
           model.put(
               start,
@@ -32,7 +39,7 @@ final class LeaseCalendarTest {
         }
       } else {
         boolean isHeld = model.containsKey(start) && model.get(start).getHolder().equals(holder);
-        assertThat(calendar.removeLease(start, holder)).isEqualTo(isHeld);
+        assertThat(calendar.removeLease(start, source, 1, source.length - 1)).isEqualTo(isHeld);
         if (isHeld) {
           model.remove(start);
         }
@@ -46,10 +53,21 @@ final class LeaseCalendarTest {
                     .toList());
         assertThat(copy.listLeases(Long.MIN_VALUE, Long.MAX_VALUE, Integer.MAX_VALUE))
             .isEqualTo(copiedLeases);
+        if (step % 5_000 == 0) {
+          calendar = reloadCalendar(calendar);
+        }
         copy = new LeaseCalendar();
         copy.copyFrom(calendar);
         copiedLeases = List.copyOf(model.values());
       }
     }
+  }
+
+  private static LeaseCalendar reloadCalendar(LeaseCalendar calendar) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    calendar.writeTo(new DataOutputStream(bytes));
+    LeaseCalendar reloaded = new LeaseCalendar();
+    reloaded.readFrom(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
+    return reloaded;
   }
 }
