@@ -1,17 +1,17 @@
 package dev.fenceline.engine.provisional;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.crypto.ByteStrings;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.HotResource;
-import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,54 +19,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The parts that ran early in the current epoch, keyed by coordinator and branch. It is never an
- * input to the state machine. Fencing and expiry drop whole segments, with no work per entry.
+ * input to the state machine. Fencing drops whole accounts, with no work per entry.
  *
- * <p>Time is divided into generations of a quarter of the time to live, so an entry lives between 1
- * and 1.25 times that setting.
+ * <p>Time is divided into generations of a quarter of the time to live, so an entry expires after 1
+ * to 1.25 times that setting. Each call of {@link #reclaim} removes a bounded number of them.
  */
 public final class ProvisionalStore {
   private static final int GENERATIONS_PER_TTL = 4;
-  private static final int MIN_SEGMENT_BYTES = 4 << 10;
-  private static final int MAX_SEGMENT_BYTES = 4 << 20;
-  private static final long RECLAIM_BYTES_PER_CALL = 16 << 20;
-
-  /** One coordinator's segments, oldest first. */
-  private static final class Account {
-    final List<Segment> segments = new ArrayList<>();
-    long byteCount;
-
-    /** The index of the segment with the last match. A launch's branches are stored together. */
-    int matchIndex;
-
-    /** Returns the offset of the branch's record in the segment at {@link #matchIndex}, or 0. */
-    int findRecord(int hash, byte[] branchId) {
-      int offset =
-          matchIndex < segments.size() ? segments.get(matchIndex).findRecord(hash, branchId) : 0;
-      for (int index = segments.size() - 1; index >= 0 && offset == 0; index--) {
-        offset = segments.get(index).findRecord(hash, branchId);
-        matchIndex = offset == 0 ? matchIndex : index;
-      }
-      return offset;
-    }
-  }
+  private static final long FREED_BYTES_PER_CALL = 16 << 20;
+  private static final long EXPIRED_BYTES_PER_CALL = 4 << 20;
 
   private final long generationNanos;
   private final long quotaBytes;
   private final long totalLimitBytes;
   private final long fairShareBytes;
   private final long hashSeed;
-
-  /** Lists of dead segments that await reuse or release. */
-  private final Deque<List<Segment>> deadSegments = new ArrayDeque<>();
-
+  private final SegmentPool pool = new SegmentPool();
   private final Map<Integer, Account> accounts = new LinkedHashMap<>();
   private @Nullable HoldCounts holdCounts;
   private long epoch;
   private long generation;
-  private long entryCount;
   private long fencedEntryCount;
-  private long liveByteCount;
-  private long allocatedByteCount;
 
   public ProvisionalStore(ClusterConfig config, long nowNanos, long hashSeed) {
     this.generationNanos =
@@ -83,12 +56,10 @@ public final class ProvisionalStore {
   public void enterEpoch(long newEpoch) {
     if (newEpoch != epoch) {
       epoch = newEpoch;
-      accounts.values().forEach(account -> deadSegments.add(account.segments));
+      fencedEntryCount += getEntryCount();
+      accounts.values().forEach(Account::releaseSegments);
       accounts.clear();
       holdCounts = null;
-      fencedEntryCount += entryCount;
-      entryCount = 0;
-      liveByteCount = 0;
     }
   }
 
@@ -98,18 +69,17 @@ public final class ProvisionalStore {
    */
   public void checkQuota(int coordinator) throws RefusalException {
     Account account = getAccount(coordinator);
-    // An open segment whose branches are all withdrawn must not count against the next launch.
-    if (account.byteCount > Math.min(quotaBytes, fairShareBytes)
-        && account.segments.getLast().getEntryCount() == 0) {
-      dropSegment(account, account.segments.size() - 1);
+    if (account.getByteCount() > Math.min(quotaBytes, fairShareBytes)) {
+      account.releaseEmptySegment();
     }
-    long byteCount = account.byteCount;
-    if (byteCount > quotaBytes) {
+    if (account.getByteCount() > quotaBytes) {
       throw new RefusalException(
           ErrorCode.RESOURCE_EXHAUSTED,
           "coordinator=" + coordinator + " exceeds provisional_quota_bytes=" + quotaBytes);
     }
-    if (liveByteCount > totalLimitBytes && byteCount > fairShareBytes) {
+    if (account.getByteCount() > fairShareBytes
+        && pool.getAllocatedByteCount() > totalLimitBytes
+        && accounts.values().stream().mapToLong(Account::getByteCount).sum() > totalLimitBytes) {
       throw new RefusalException(
           ErrorCode.RESOURCE_EXHAUSTED,
           "coordinator="
@@ -120,103 +90,95 @@ public final class ProvisionalStore {
   }
 
   /**
-   * Stores one launch's well-formed, non-empty parts, replacing earlier copies of its branches.
+   * Stores one launch's parts, replacing earlier copies of its branches.
    *
    * @return for each part, the holds of other launches on its resources
    */
-  public int[] storeLaunch(int coordinator, List<ByteString> branchIds, List<byte[]> parts) {
+  public int[] storeLaunch(int coordinator, ParsedLaunch launch) {
     HoldCounts holds = getHoldCounts();
-    branchIds.forEach(branchId -> withdrawBranch(coordinator, branchId));
-    int[][] slots = new int[parts.size()][];
-    int[] rivalHoldCounts = new int[parts.size()];
-    for (int index = 0; index < slots.length; index++) {
-      slots[index] = holds.listSlots(parts.get(index));
-      rivalHoldCounts[index] = holds.countHolds(parts.get(index), slots[index]);
-    }
     Account account = getAccount(coordinator);
-    for (int index = 0; index < slots.length; index++) {
-      byte[] part = parts.get(index);
-      byte[] branchId = branchIds.get(index).toByteArray();
-
-      getOpenSegment(account, Segment.computeBodyLength(part, slots[index]))
-          .appendRecord(hashBranchId(branchId), branchId, part, slots[index]);
-      holds.addHolds(slots[index], generation, 1);
-      entryCount += slots[index].length;
+    account.removeBranches(launch.branchIds);
+    int[] rivalHoldCounts = new int[launch.parts.length];
+    for (int index = 0; index < rivalHoldCounts.length; index++) {
+      rivalHoldCounts[index] = holds.countHolds(launch.parts[index], launch.resourceHashes[index]);
+    }
+    for (int index = 0; index < rivalHoldCounts.length; index++) {
+      if (!launch.isRepeated(index)) {
+        account.addBranch(
+            launch.branchIds[index], launch.parts[index], launch.resourceHashes[index], generation);
+      }
     }
     return rivalHoldCounts;
   }
 
-  /** Returns a branch's part if it ran in {@code partEpoch}, is still live and has this digest. */
-  public byte @Nullable [] findPart(
-      long partEpoch, int coordinator, ByteString branchId, ByteString digest) {
+  /** Withdraws the branches of a launch that {@link #storeLaunch} has stored in this epoch. */
+  public void withdrawLaunch(int coordinator, ParsedLaunch launch) {
+    getAccount(coordinator).removeBranches(launch.branchIds);
+  }
+
+  /**
+   * Returns an array with each required part that ran in {@code partEpoch}, is still live and has
+   * the required digest, and null for the others. It stops reading above the limit of one batch.
+   */
+  public byte[][] findParts(
+      long partEpoch, int coordinator, List<ParsedBatch.RequiredPart> required) {
     Account account = partEpoch == epoch ? accounts.get(coordinator) : null;
     if (account == null) {
-      return null;
+      return new byte[required.size()][];
     }
-    byte[] key = branchId.toByteArray();
-    int offset = account.findRecord(hashBranchId(key), key);
-    if (offset == 0) {
-      return null;
+    byte[][] keys = new byte[required.size()][];
+    for (int index = 0; index < keys.length; index++) {
+      keys[index] = ByteStrings.getArray(required.get(index).branchId());
     }
+    byte[][] parts = account.readParts(keys, Limits.MAX_BATCH_PART_BYTES);
     // Most parts are never named by an attempt, so the digest is not computed before this.
-    byte[] part = account.segments.get(account.matchIndex).readPart(offset);
-    return Digests.computeDigest(Digests.Domain.PART, part).equals(digest) ? part : null;
-  }
-
-  /** Ends a branch's holds. Its bytes are reclaimed when its segment is sparse or expires. */
-  public void withdrawBranch(int coordinator, ByteString branchId) {
-    Account account = accounts.get(coordinator);
-    if (account == null || branchId.size() != Digests.SIZE) {
-      return;
-    }
-    byte[] key = branchId.toByteArray();
-    int offset = account.findRecord(hashBranchId(key), key);
-    if (offset == 0) {
-      return;
-    }
-    Segment segment = account.segments.get(account.matchIndex);
-    HoldCounts holds = getHoldCounts();
-    holds.addHolds(segment.readHoldSlots(offset), segment.getGeneration(), -1);
-    entryCount -= segment.withdrawRecord(offset);
-    if (segment.isSparse() && account.matchIndex < account.segments.size() - 1) {
-      compactSegment(account, account.matchIndex);
-    }
-  }
-
-  /** Expires old segments and releases a bounded amount of memory. Call it every 100 ms or so. */
-  public void reclaim(long nowNanos) {
-    releaseDeadSegments(RECLAIM_BYTES_PER_CALL);
-    long newGeneration = Math.floorDiv(nowNanos, generationNanos);
-    if (newGeneration == generation) {
-      return;
-    }
-    long oldestLive = newGeneration - GENERATIONS_PER_TTL;
-    for (long expired = generation - GENERATIONS_PER_TTL;
-        holdCounts != null && expired < oldestLive && expired <= generation;
-        expired++) {
-      holdCounts.clearGeneration(expired);
-    }
-    generation = newGeneration;
-    for (Account account : accounts.values()) {
-      while (!account.segments.isEmpty()
-          && account.segments.getFirst().getGeneration() < oldestLive) {
-        dropSegment(account, 0);
+    for (int index = 0; index < parts.length; index++) {
+      if (parts[index] != null
+          && !Digests.computeDigest(Digests.Domain.PART, parts[index])
+              .equals(required.get(index).digest())) {
+        parts[index] = null;
       }
     }
+    return parts;
+  }
+
+  /** Ends the branches' holds. Their bytes are reclaimed when a segment is sparse or expires. */
+  public void withdrawBranches(int coordinator, List<ByteString> branchIds) {
+    Account account = accounts.get(coordinator);
+    if (account != null && !branchIds.isEmpty()) {
+      account.removeBranches(listKeys(branchIds));
+    }
+  }
+
+  /** Expires old segments and frees a bounded amount of memory. Call it every 100 ms or so. */
+  public void reclaim(long nowNanos) {
+    long newGeneration = Math.floorDiv(nowNanos, generationNanos);
+    if (newGeneration != generation && holdCounts != null) {
+      holdCounts.removeUnusedNames();
+    }
+    generation = newGeneration;
+    long expiredBytes = 0;
+    for (Account account : accounts.values()) {
+      // Each account expires at least one segment, so that a flood delays only its sender's expiry.
+      expiredBytes +=
+          account.expireSegments(
+              generation - GENERATIONS_PER_TTL, Math.max(1, EXPIRED_BYTES_PER_CALL - expiredBytes));
+    }
+    pool.freeSegments(FREED_BYTES_PER_CALL);
   }
 
   /** Returns the number of live provisional effects. */
   public long getEntryCount() {
-    return entryCount;
+    return accounts.values().stream().mapToLong(Account::getEntryCount).sum();
   }
 
   public long getFencedEntryCount() {
     return fencedEntryCount;
   }
 
-  /** Returns the size of all segments, including dead ones that are not yet released. */
+  /** Returns the size of all segments, including dead ones that are not yet freed. */
   public long getByteCount() {
-    return allocatedByteCount;
+    return pool.getAllocatedByteCount();
   }
 
   public List<HotResource> listHotResources(int limit) {
@@ -224,7 +186,12 @@ public final class ProvisionalStore {
   }
 
   private Account getAccount(int coordinator) {
-    return accounts.computeIfAbsent(coordinator, _ -> new Account());
+    Account account = accounts.get(coordinator);
+    if (account == null) {
+      account = new Account(pool, getHoldCounts(), hashSeed, quotaBytes / 8);
+      accounts.put(coordinator, account);
+    }
+    return account;
   }
 
   private HoldCounts getHoldCounts() {
@@ -235,101 +202,15 @@ public final class ProvisionalStore {
     return holdCounts;
   }
 
-  /** Segment sizes follow the coordinator's usage, which keeps both the count and the slack low. */
-  private Segment getOpenSegment(Account account, int bodyLength) {
-    Segment last = account.segments.isEmpty() ? null : account.segments.getLast();
-    if (last != null && last.getGeneration() == generation && last.hasRoom(bodyLength)) {
-      return last;
-    }
-    int preferredBytes =
-        Math.clamp(
-            Math.min(account.byteCount / 4, quotaBytes / 8), MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
-    Segment segment = allocateSegment(account, preferredBytes, bodyLength, generation);
-    account.segments.add(segment);
-    return segment;
-  }
-
-  /**
-   * Moves a segment's live records into its predecessor, or into a smaller segment of the same
-   * generation. Otherwise one slow or abandoned branch would retain the whole segment until it
-   * expires.
-   */
-  private void compactSegment(Account account, int index) {
-    Segment sparse = account.segments.get(index);
-    int preferredBytes = Math.max(MIN_SEGMENT_BYTES, 3 * sparse.getLiveByteCount());
-    List<Segment> older = account.segments.subList(0, index);
-    sparse.copyLiveRecords(
-        bodyLength -> {
-          if (older.isEmpty()
-              || older.getLast().getGeneration() != sparse.getGeneration()
-              || !older.getLast().hasRoom(bodyLength)) {
-            older.add(allocateSegment(account, preferredBytes, bodyLength, sparse.getGeneration()));
-          }
-          return older.getLast();
-        });
-    entryCount += sparse.getEntryCount();
-    dropSegment(account, older.size());
-  }
-
-  private Segment allocateSegment(
-      Account account, int preferredBytes, int bodyLength, long segmentGeneration) {
-    int capacity =
-        Integer.highestOneBit(Math.max(preferredBytes, 4 * (Segment.HEADER_BYTES + bodyLength)));
-    account.byteCount += capacity;
-    liveByteCount += capacity;
-    for (long releasedBytes = 0; releasedBytes < capacity; ) {
-      Segment dead = pollDeadSegment();
-      if (dead == null) {
-        break;
+  /** Returns the bytes of the ids that have the size of a digest. */
+  private static byte[][] listKeys(List<ByteString> branchIds) {
+    byte[][] keys = new byte[branchIds.size()][];
+    int keyCount = 0;
+    for (ByteString branchId : branchIds) {
+      if (branchId.size() == Digests.SIZE) {
+        keys[keyCount++] = ByteStrings.getArray(branchId);
       }
-      if (dead.getCapacity() == capacity) {
-        dead.reset(segmentGeneration);
-        return dead;
-      }
-      releasedBytes += releaseSegment(dead);
     }
-    allocatedByteCount += capacity;
-    return new Segment(capacity, segmentGeneration);
-  }
-
-  private void dropSegment(Account account, int index) {
-    Segment segment = account.segments.remove(index);
-    account.byteCount -= segment.getCapacity();
-    liveByteCount -= segment.getCapacity();
-    entryCount -= segment.getEntryCount();
-    deadSegments.add(new ArrayList<>(List.of(segment)));
-  }
-
-  private void releaseDeadSegments(long byteLimit) {
-    long releasedBytes = 0;
-    Segment dead;
-    while (releasedBytes < byteLimit && (dead = pollDeadSegment()) != null) {
-      releasedBytes += releaseSegment(dead);
-    }
-  }
-
-  private int releaseSegment(Segment segment) {
-    int capacity = segment.getCapacity();
-    segment.free();
-    allocatedByteCount -= capacity;
-    return capacity;
-  }
-
-  private @Nullable Segment pollDeadSegment() {
-    while (!deadSegments.isEmpty() && deadSegments.getFirst().isEmpty()) {
-      deadSegments.removeFirst();
-    }
-    return deadSegments.isEmpty() ? null : deadSegments.getFirst().removeLast();
-  }
-
-  /** Branch ids are unverified here, so the hash is seeded against chosen collisions. */
-  private int hashBranchId(byte[] branchId) {
-    ByteBuffer words = ByteBuffer.wrap(branchId);
-    long hash = hashSeed;
-    while (words.hasRemaining()) {
-      hash = (hash ^ words.getLong()) * 0x9e3779b97f4a7c15L;
-      hash ^= hash >>> 29;
-    }
-    return (int) (hash >>> 24);
+    return keyCount == keys.length ? keys : Arrays.copyOf(keys, keyCount);
   }
 }

@@ -2,58 +2,73 @@ package dev.fenceline.engine.provisional;
 
 import dev.fenceline.protocol.crypto.Digests;
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
-import java.util.function.IntFunction;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An append-only block of one coordinator's parts, with its own index. A record is its body's
- * length, its entry count (0 once withdrawn), the branch id and the body: each entry's 2-byte slot
- * in {@link HoldCounts}, then the part.
+ * An append-only block of one coordinator's parts. A record is its length, its entry count, the
+ * hash of its branch id, that id, each entry's 2-byte resource hash, and the part.
  */
 final class Segment {
-  static final int HEADER_BYTES = 8 + Digests.SIZE;
+  static final int MIN_BYTES = 4 << 10;
+  static final int MAX_BYTES = 1 << 20;
+
+  /** Records start at multiples of this. */
+  static final int ALIGNMENT = 32;
 
   /** Smaller segments live on the heap, where they cost less than a native allocation. */
   private static final int MIN_NATIVE_BYTES = 128 << 10;
 
-  /** The index has one 8-byte slot for each 128 bytes, and is at most half full. */
-  private static final int BYTES_PER_SLOT = 128;
+  /** Bounds the record count, and so the size of the {@link BranchIndex} for a given quota. */
+  private static final int MIN_MEAN_RECORD_BYTES = 256;
 
-  private static final int BRANCH_ID_OFFSET = 8;
+  private static final int ENTRY_COUNT_OFFSET = 4;
+  private static final int HASH_OFFSET = 8;
+  private static final int BRANCH_ID_OFFSET = 12;
+  private static final int HEADER_BYTES = BRANCH_ID_OFFSET + Digests.SIZE;
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
+  /** The index of the segment in its {@link Account}. */
+  int id;
+
+  long generation;
 
   private final @Nullable Arena arena;
   private final ByteBuffer bytes;
-  private final int slotCount;
-  private long generation;
-  private int endOffset;
-  private int withdrawnByteCount;
-  private int recordCount;
-  private int entryCount;
 
-  /** {@code capacity} is a power of two. */
+  /** The offsets of the records that are not removed, divided by {@link #ALIGNMENT}. */
+  private final BitSet liveRecords;
+
+  private int endOffset;
+  private int liveByteCount;
+  private int recordCount;
+
   @SuppressWarnings("MustBeClosedChecker") // free() closes the arena.
-  Segment(int capacity, long generation) {
-    this.arena = capacity < MIN_NATIVE_BYTES ? null : Arena.ofConfined();
-    this.bytes =
-        (arena == null ? ByteBuffer.allocate(capacity) : arena.allocate(capacity, 8).asByteBuffer())
+  Segment(int capacity) {
+    arena = capacity < MIN_NATIVE_BYTES ? null : Arena.ofConfined();
+    bytes =
+        (arena == null
+                ? ByteBuffer.allocate(capacity)
+                : arena.allocate(capacity, 64).asByteBuffer())
             .order(ByteOrder.nativeOrder());
-    this.slotCount = capacity / BYTES_PER_SLOT;
-    this.generation = generation;
-    this.endOffset = slotCount * 8;
+    liveRecords = new BitSet(capacity / ALIGNMENT);
+  }
+
+  static int computeRecordLength(byte[] part, char[] resourceHashes) {
+    return HEADER_BYTES + Character.BYTES * resourceHashes.length + part.length;
   }
 
   /** Empties the segment for reuse. */
-  void reset(long newGeneration) {
-    MemorySegment.ofBuffer(bytes).asSlice(0, slotCount * 8L).fill((byte) 0);
-    generation = newGeneration;
-    endOffset = slotCount * 8;
-    withdrawnByteCount = 0;
+  void clear() {
+    liveRecords.clear();
+    endOffset = 0;
+    liveByteCount = 0;
     recordCount = 0;
-    entryCount = 0;
   }
 
   void free() {
@@ -66,111 +81,104 @@ final class Segment {
     return bytes.capacity();
   }
 
-  long getGeneration() {
-    return generation;
+  int getLiveByteCount() {
+    return liveByteCount;
   }
 
-  int getEntryCount() {
+  /** Returns whether at least three quarters of the records' bytes are removed. */
+  boolean isSparse() {
+    return endOffset >= 4 * liveByteCount;
+  }
+
+  boolean hasRoom(int recordLength) {
+    return recordCount < bytes.capacity() / MIN_MEAN_RECORD_BYTES
+        && endOffset + recordLength <= bytes.capacity();
+  }
+
+  /** Returns the offset of the new record. */
+  int appendRecord(int hash, byte[] branchId, byte[] part, char[] resourceHashes) {
+    int length = computeRecordLength(part, resourceHashes);
+    int offset = allocateRecord(length);
+    bytes
+        .putInt(offset, length)
+        .putInt(offset + ENTRY_COUNT_OFFSET, resourceHashes.length)
+        .putInt(offset + HASH_OFFSET, hash)
+        .put(offset + BRANCH_ID_OFFSET, branchId);
+    for (int index = 0; index < resourceHashes.length; index++) {
+      bytes.putChar(offset + HEADER_BYTES + Character.BYTES * index, resourceHashes[index]);
+    }
+    bytes.put(offset + length - part.length, part);
+    return offset;
+  }
+
+  /** Appends a copy of a record of {@code source}, and returns its offset. */
+  int copyRecord(Segment source, int sourceOffset) {
+    int length = source.getRecordLength(sourceOffset);
+    int offset = allocateRecord(length);
+    bytes.put(offset, source.bytes, sourceOffset, length);
+    return offset;
+  }
+
+  /** Removes a record and its holds, and returns its entry count. */
+  int removeRecord(int offset, HoldCounts holds) {
+    int entryCount = bytes.getInt(offset + ENTRY_COUNT_OFFSET);
+    for (int index = 0; index < entryCount; index++) {
+      holds.removeHold(bytes.getChar(offset + HEADER_BYTES + Character.BYTES * index));
+    }
+    liveRecords.clear(offset / ALIGNMENT);
+    liveByteCount -= alignLength(getRecordLength(offset));
     return entryCount;
   }
 
-  boolean hasRoom(int bodyLength) {
-    return recordCount < slotCount / 2 && endOffset + HEADER_BYTES + bodyLength <= bytes.capacity();
-  }
-
-  static int computeBodyLength(byte[] part, int[] holdSlots) {
-    return Character.BYTES * holdSlots.length + part.length;
-  }
-
-  void appendRecord(int hash, byte[] branchId, byte[] part, int[] holdSlots) {
-    bytes
-        .putInt(endOffset, computeBodyLength(part, holdSlots))
-        .putInt(endOffset + 4, holdSlots.length);
-    bytes.put(endOffset + BRANCH_ID_OFFSET, branchId);
-    int position = endOffset + HEADER_BYTES;
-    for (int holdSlot : holdSlots) {
-      bytes.putChar(position, (char) holdSlot);
-      position += Character.BYTES;
+  int[] listLiveOffsets() {
+    int[] offsets = new int[liveRecords.cardinality()];
+    for (int index = 0, bit = -1; index < offsets.length; index++) {
+      bit = liveRecords.nextSetBit(bit + 1);
+      offsets[index] = bit * ALIGNMENT;
     }
-    bytes.put(position, part);
-    indexRecord(hash);
+    return offsets;
   }
 
-  /** Returns the size of the records that are not withdrawn. */
-  int getLiveByteCount() {
-    return endOffset - slotCount * 8 - withdrawnByteCount;
+  int getRecordLength(int offset) {
+    return bytes.getInt(offset);
   }
 
-  /** Returns whether at least three quarters of the records' bytes are withdrawn. */
-  boolean isSparse() {
-    return withdrawnByteCount >= 3 * getLiveByteCount();
+  int getHash(int offset) {
+    return bytes.getInt(offset + HASH_OFFSET);
   }
 
-  /** Copies each live record to the segment that {@code findTarget} returns for its body length. */
-  void copyLiveRecords(IntFunction<Segment> findTarget) {
-    for (int slot = 0; slot < slotCount; slot++) {
-      int offset = bytes.getInt(slot * 8 + 4);
-      if (offset != 0 && bytes.getInt(offset + 4) != 0) {
-        int bodyLength = bytes.getInt(offset);
-        Segment target = findTarget.apply(bodyLength);
-        target.bytes.put(target.endOffset, bytes, offset, HEADER_BYTES + bodyLength);
-        target.indexRecord(bytes.getInt(slot * 8));
-      }
+  /** Loads the two cache lines that a removal reads, and returns a meaningless value. */
+  int prefetchRecord(int offset) {
+    return bytes.get(offset) + bytes.get(Math.min(offset + 64, bytes.capacity() - 1));
+  }
+
+  boolean hasBranchId(int offset, byte[] branchId) {
+    long difference = 0;
+    for (int position = 0; position < Digests.SIZE; position += Long.BYTES) {
+      difference |=
+          bytes.getLong(offset + BRANCH_ID_OFFSET + position)
+              ^ (long) LONGS.get(branchId, position);
     }
-  }
-
-  /** Returns the offset of the branch's record, or 0 if it is absent or withdrawn. */
-  int findRecord(int hash, byte[] branchId) {
-    for (int slot = hash & (slotCount - 1); ; slot = (slot + 1) & (slotCount - 1)) {
-      int offset = bytes.getInt(slot * 8 + 4);
-      if (offset == 0
-          || (bytes.getInt(slot * 8) == hash
-              && bytes.getInt(offset + 4) != 0
-              && hasBytes(offset + BRANCH_ID_OFFSET, branchId))) {
-        return offset;
-      }
-    }
-  }
-
-  int[] readHoldSlots(int offset) {
-    int[] holdSlots = new int[bytes.getInt(offset + 4)];
-    for (int index = 0; index < holdSlots.length; index++) {
-      holdSlots[index] = bytes.getChar(offset + HEADER_BYTES + Character.BYTES * index);
-    }
-    return holdSlots;
+    return difference == 0;
   }
 
   byte[] readPart(int offset) {
-    int slotByteCount = Character.BYTES * bytes.getInt(offset + 4);
-    byte[] part = new byte[bytes.getInt(offset) - slotByteCount];
-    bytes.get(offset + HEADER_BYTES + slotByteCount, part);
+    int partOffset = HEADER_BYTES + Character.BYTES * bytes.getInt(offset + ENTRY_COUNT_OFFSET);
+    byte[] part = new byte[getRecordLength(offset) - partOffset];
+    bytes.get(offset + partOffset, part);
     return part;
   }
 
-  /** Marks a record as withdrawn and returns its entry count. */
-  int withdrawRecord(int offset) {
-    int partEntryCount = bytes.getInt(offset + 4);
-    bytes.putInt(offset + 4, 0);
-    entryCount -= partEntryCount;
-    withdrawnByteCount += HEADER_BYTES + bytes.getInt(offset);
-    return partEntryCount;
-  }
-
-  /** Adds the record that was just written at {@code endOffset}. */
-  private void indexRecord(int hash) {
-    int slot = hash & (slotCount - 1);
-    while (bytes.getInt(slot * 8 + 4) != 0) {
-      slot = (slot + 1) & (slotCount - 1);
-    }
-    bytes.putInt(slot * 8, hash).putInt(slot * 8 + 4, endOffset);
+  private int allocateRecord(int length) {
+    int offset = endOffset;
+    liveRecords.set(offset / ALIGNMENT);
+    endOffset += alignLength(length);
+    liveByteCount += alignLength(length);
     recordCount++;
-    entryCount += bytes.getInt(endOffset + 4);
-    endOffset += HEADER_BYTES + bytes.getInt(endOffset);
+    return offset;
   }
 
-  private boolean hasBytes(int offset, byte[] expected) {
-    byte[] actual = new byte[expected.length];
-    bytes.get(offset, actual);
-    return Arrays.equals(actual, expected);
+  private static int alignLength(int length) {
+    return (length + ALIGNMENT - 1) & -ALIGNMENT;
   }
 }

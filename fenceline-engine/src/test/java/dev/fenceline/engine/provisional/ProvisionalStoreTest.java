@@ -5,14 +5,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.HotResource;
+import dev.fenceline.protocol.wire.Launch;
+import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class ProvisionalStoreTest {
@@ -39,7 +45,7 @@ class ProvisionalStoreTest {
     assertThat(findPart(0, 0, 1)).isEqualTo(createPart(1));
     assertThat(findPart(1, 0, 1)).isNull();
     assertThat(findPart(0, 1, 1)).isNull();
-    assertThat(store.findPart(0, 0, createBranchId(1), createBranchId(2))).isNull();
+    assertThat(findPart(0, 0, 1, createBranchId(2))).isNull();
   }
 
   @Test
@@ -83,9 +89,9 @@ class ProvisionalStoreTest {
     storeBranch(0, 1);
     assertThat(storeBranch(0, 1)).isZero();
     assertThat(storeBranch(1, 2)).isEqualTo(1);
-    store.withdrawBranch(1, createBranchId(1));
+    withdrawBranch(1, 1);
     assertThat(store.getEntryCount()).isEqualTo(2);
-    store.withdrawBranch(0, createBranchId(1));
+    withdrawBranch(0, 1);
     assertThat(findPart(0, 0, 1)).isNull();
     assertThat(storeBranch(1, 2)).isZero();
   }
@@ -117,7 +123,7 @@ class ProvisionalStoreTest {
       store.checkQuota(0);
       storeBranch(0, branch);
       if (branch >= liveCount && (branch - liveCount) % 100 != 0) {
-        store.withdrawBranch(0, createBranchId(branch - liveCount));
+        withdrawBranch(0, branch - liveCount);
       }
     }
     assertThat(store.getEntryCount()).isEqualTo(branchCount / 100 + liveCount);
@@ -131,17 +137,77 @@ class ProvisionalStoreTest {
     assertThat(storeBranch(1, -1)).isEqualTo(branchCount / 200 + liveCount);
   }
 
+  @Test
+  void storesRepeatedBranchOfOneLaunchOnce() {
+    store.storeLaunch(0, createLaunch(1, 2, 1));
+    assertThat(store.getEntryCount()).isEqualTo(2);
+    withdrawBranch(0, 1);
+    assertThat(findPart(0, 0, 1)).isNull();
+    assertThat(findPart(0, 0, 2)).isEqualTo(createPart(2));
+  }
+
+  @Test
+  void listsNoHotResourceWithAnInvalidName() {
+    for (int branch = 0; branch < 20; branch++) {
+      String part =
+          new String(createPart(branch), StandardCharsets.ISO_8859_1).replace("berth", "\rerth");
+      Launch.Builder launch = Launch.newBuilder();
+      launch
+          .addPartsBuilder()
+          .setBranchId(createBranchId(branch))
+          .setPart(ByteString.copyFrom(part, StandardCharsets.ISO_8859_1));
+      store.storeLaunch(0, new ParsedLaunch(launch.build()));
+    }
+    assertThat(store.listHotResources(5)).isEmpty();
+  }
+
+  @Test
+  void matchesReferenceSetUnderRandomOperations() {
+    Random random = new Random(1);
+    Set<Integer> expected = new HashSet<>();
+    for (int step = 0; step < 300_000; step++) {
+      store.reclaim(step * SECOND / 100_000);
+      int branch = random.nextInt(20_000);
+      assertThat(findPart(0, 0, branch) != null).isEqualTo(expected.contains(branch));
+      // The share of stores alternates, so that the index both grows and shrinks.
+      if (random.nextInt(100) < (step / 75_000 % 2 == 0 ? 70 : 2)) {
+        expected.add(branch);
+        assertThat(storeBranch(0, branch)).isEqualTo(expected.size() - 1);
+      } else {
+        expected.remove(branch);
+        withdrawBranch(0, branch);
+      }
+    }
+    assertThat(store.getEntryCount()).isEqualTo(expected.size());
+  }
+
   private int storeBranch(int coordinator, int branch) {
-    return store
-        .storeLaunch(coordinator, List.of(createBranchId(branch)), List.of(createPart(branch)))[0];
+    return store.storeLaunch(coordinator, createLaunch(branch))[0];
+  }
+
+  private void withdrawBranch(int coordinator, int branch) {
+    store.withdrawBranches(coordinator, List.of(createBranchId(branch)));
   }
 
   private byte[] findPart(long epoch, int coordinator, int branch) {
-    return store.findPart(
-        epoch,
-        coordinator,
-        createBranchId(branch),
-        Digests.computeDigest(Digests.Domain.PART, createPart(branch)));
+    return findPart(
+        epoch, coordinator, branch, Digests.computeDigest(Digests.Domain.PART, createPart(branch)));
+  }
+
+  private byte[] findPart(long epoch, int coordinator, int branch, ByteString digest) {
+    var required = new ParsedBatch.RequiredPart(createBranchId(branch), digest);
+    return store.findParts(epoch, coordinator, List.of(required))[0];
+  }
+
+  private static ParsedLaunch createLaunch(int... branches) {
+    Launch.Builder launch = Launch.newBuilder();
+    for (int branch : branches) {
+      launch
+          .addPartsBuilder()
+          .setBranchId(createBranchId(branch))
+          .setPart(ByteString.copyFrom(createPart(branch)));
+    }
+    return new ParsedLaunch(launch.build());
   }
 
   private static ByteString createBranchId(int branch) {

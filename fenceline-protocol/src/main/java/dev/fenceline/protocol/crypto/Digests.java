@@ -59,7 +59,7 @@ public final class Digests {
 
   public static ByteString computeDigest(Domain domain, ByteString content) {
     MessageDigest digest = startDigest(domain);
-    digest.update(content.asReadOnlyByteBuffer());
+    digest.update(ByteStrings.getBuffer(content));
     return UnsafeByteOperations.unsafeWrap(digest.digest());
   }
 

@@ -6,6 +6,7 @@ import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.config.GroupConfigs;
+import dev.fenceline.protocol.crypto.ByteStrings;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.Block;
@@ -69,8 +70,7 @@ final class BlockValidator {
     List<byte[]> parts = new ArrayList<>();
     long byteCount = 0;
     for (ParsedBatch batch : batches) {
-      for (ParsedBatch.RequiredPart required : batch.listRequiredParts(group, block.getEpoch())) {
-        byte[] part = pool.findPart(batch, required, block.getEpoch());
+      for (byte[] part : pool.findParts(batch, block.getEpoch())) {
         if (part == null) {
           return null;
         }
@@ -91,7 +91,9 @@ final class BlockValidator {
     for (ParsedBatch batch : batches) {
       for (ParsedBatch.RequiredPart required : batch.listRequiredParts(group, block.getEpoch())) {
         byte[] part =
-            parts.size() < attachments.size() ? attachments.get(parts.size()).toByteArray() : null;
+            parts.size() < attachments.size()
+                ? ByteStrings.getArray(attachments.get(parts.size()))
+                : null;
         if (part == null
             || !Digests.computeDigest(Digests.Domain.PART, part).equals(required.digest())) {
           throw new IllegalArgumentException(

@@ -10,6 +10,7 @@ import dev.fenceline.protocol.wire.BlockPayload;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupConfig;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -90,15 +91,9 @@ final class RequestPool {
 
   /** Gathers the parts that the batch needs in the current epoch. */
   void attachParts(PendingBatch pending) throws RefusalException {
-    List<byte[]> parts = new ArrayList<>();
+    byte[][] parts = findParts(pending.batch, pending.suppliedParts, epoch);
     int partByteCount = 0;
-    for (ParsedBatch.RequiredPart required : pending.batch.listRequiredParts(group, epoch)) {
-      byte[] part = pending.suppliedParts.get(required.digest());
-      if (part == null) {
-        part =
-            provisional.findPart(
-                epoch, pending.batch.sender().index(), required.branchId(), required.digest());
-      }
+    for (byte[] part : parts) {
       if (part == null) {
         throw new RefusalException(
             ErrorCode.MISSING_PARTS, "a part is not in the provisional store of epoch=" + epoch);
@@ -109,9 +104,8 @@ final class RequestPool {
             ErrorCode.INVALID_ARGUMENT,
             "the batch's parts exceed " + Limits.MAX_BATCH_PART_BYTES + " bytes");
       }
-      parts.add(part);
     }
-    pending.parts = parts;
+    pending.parts = Arrays.asList(parts);
     pending.blockByteCount =
         BATCH_OVERHEAD_BYTES + pending.batch.signed().getSerializedSize() + partByteCount;
     pending.byteCount = pending.blockByteCount;
@@ -178,14 +172,25 @@ final class RequestPool {
     }
   }
 
-  /** Returns a part that a block of {@code blockEpoch} needs for {@code batch}, if it is local. */
-  byte @Nullable [] findPart(
-      ParsedBatch batch, ParsedBatch.RequiredPart required, long blockEpoch) {
-    byte[] part =
-        provisional.findPart(
-            blockEpoch, batch.sender().index(), required.branchId(), required.digest());
-    PendingBatch pending = part == null ? batchesByDigest.get(batch.digest()) : null;
-    return pending == null ? part : pending.suppliedParts.get(required.digest());
+  /**
+   * Returns the parts that a block of {@code blockEpoch} needs for {@code batch}, with null for
+   * those that are not local.
+   */
+  byte[][] findParts(ParsedBatch batch, long blockEpoch) {
+    PendingBatch pending = batchesByDigest.get(batch.digest());
+    return findParts(batch, pending == null ? Map.of() : pending.suppliedParts, blockEpoch);
+  }
+
+  private byte[][] findParts(
+      ParsedBatch batch, Map<ByteString, byte[]> suppliedParts, long blockEpoch) {
+    List<ParsedBatch.RequiredPart> required = batch.listRequiredParts(group, blockEpoch);
+    byte[][] parts = provisional.findParts(blockEpoch, batch.sender().index(), required);
+    for (int index = 0; index < parts.length; index++) {
+      if (parts[index] == null) {
+        parts[index] = suppliedParts.get(required.get(index).digest());
+      }
+    }
+    return parts;
   }
 
   /** Takes the batches of the next block. They stay findable until they commit. */

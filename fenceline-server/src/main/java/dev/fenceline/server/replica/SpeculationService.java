@@ -1,17 +1,15 @@
 package dev.fenceline.server.replica;
 
-import com.google.protobuf.ByteString;
 import dev.fenceline.consensus.Consensus;
 import dev.fenceline.engine.StateMachine;
+import dev.fenceline.engine.provisional.ParsedLaunch;
 import dev.fenceline.engine.provisional.ProvisionalStore;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.config.Setting;
-import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
-import dev.fenceline.protocol.wire.BranchPart;
 import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Frame;
@@ -61,6 +59,9 @@ final class SpeculationService {
   private final ProvisionalStore provisional;
   private final LaunchThrottle throttle;
 
+  /** Launches that are stored and have not run. */
+  private final SliceQueue queue;
+
   /** Buffers with unsent answers. */
   private final Set<ReplyBuffer> filledBuffers = new LinkedHashSet<>();
 
@@ -77,6 +78,7 @@ final class SpeculationService {
     this.chain = chain;
     this.readBarrier = readBarrier;
     this.provisional = provisional;
+    this.queue = new SliceQueue(environment.scheduler(), this::sendReplies);
     this.throttle =
         new LaunchThrottle(
             (int) environment.config().getSetting(Setting.LAUNCH_RATE_FLOOR),
@@ -91,9 +93,7 @@ final class SpeculationService {
   void onLaunchBatch(Connection connection, LaunchBatch batch) {
     Principal coordinator = connection.getPeer();
     if (coordinator.role() == Principal.Role.COORDINATOR) {
-      batch
-          .getWithdrawnBranchIdsList()
-          .forEach(branchId -> provisional.withdrawBranch(coordinator.index(), branchId));
+      provisional.withdrawBranches(coordinator.index(), batch.getWithdrawnBranchIdsList());
     }
     // An answer takes far more memory than an empty launch, so excess launches get none.
     List<Launch> launches =
@@ -112,16 +112,9 @@ final class SpeculationService {
                   + " exceeds "
                   + Limits.MAX_LAUNCHES_PER_BATCH);
         }
-        runLaunch(coordinator, launch, buffer);
+        admitLaunch(coordinator, launch, buffer);
       } catch (RefusalException exception) {
-        refusalCount++;
-        buffer.unansweredCount--;
-        addAnswer(
-            buffer,
-            LaunchAnswer.newBuilder()
-                .setLaunchId(launch.getLaunchId())
-                .setRefusal(exception.getRefusal())
-                .build());
+        refuseLaunch(buffer, launch.getLaunchId(), exception);
       }
     }
     sendReplies();
@@ -130,6 +123,7 @@ final class SpeculationService {
   /** Fences the provisional store, and drops the launches that are not yet answered. */
   void enterEpoch(long epoch) {
     provisional.enterEpoch(epoch);
+    queue.clear();
     readBarrier.dropWaiters(WaitingLaunch.class::isInstance);
     filledBuffers.clear();
   }
@@ -166,43 +160,42 @@ final class SpeculationService {
     return refusalCount;
   }
 
-  private void runLaunch(Principal coordinator, Launch launch, ReplyBuffer buffer)
+  /** Stores a launch at once, so that a proposal finds its parts, and queues its run. */
+  private void admitLaunch(Principal coordinator, Launch launch, ReplyBuffer buffer)
       throws RefusalException {
     if (coordinator.role() != Principal.Role.COORDINATOR) {
       throw new RefusalException(
           ErrorCode.PERMISSION_DENIED, coordinator + " is not a coordinator");
     }
+    checkActive();
+    readBarrier.checkCapacity(coordinator);
+    throttle.admitLaunch(coordinator.index());
+    ParsedLaunch parsed;
+    try {
+      parsed = new ParsedLaunch(launch);
+    } catch (IllegalArgumentException exception) {
+      throw new RefusalException(exception);
+    }
+    WaitingLaunch waiter = new WaitingLaunch(launch.getLaunchId(), parsed, buffer);
+    if (launch.getPartsCount() > 0) {
+      provisional.checkQuota(coordinator.index());
+      waiter.rivalHoldCounts = provisional.storeLaunch(coordinator.index(), parsed);
+    }
+    queue.addJob(coordinator.index(), waiter);
+  }
+
+  private void checkActive() throws RefusalException {
     if (!consensus.isActive()) {
       throw new RefusalException(ErrorCode.UNAVAILABLE, "the replica is recovering");
     }
-    if (launch.getPartsCount() > Limits.MAX_BRANCHES) {
-      throw new RefusalException(
-          ErrorCode.INVALID_ARGUMENT,
-          "part count=%d exceeds %d".formatted(launch.getPartsCount(), Limits.MAX_BRANCHES));
-    }
-    readBarrier.checkCapacity(coordinator);
-    throttle.admitLaunch(coordinator.index());
-    List<ByteString> branchIds = new ArrayList<>(launch.getPartsCount());
-    List<byte[]> parts = new ArrayList<>(launch.getPartsCount());
-    int byteCount = BYTES_PER_LAUNCH;
-    for (BranchPart part : launch.getPartsList()) {
-      int size = part.getPart().size();
-      if (part.getBranchId().size() != Digests.SIZE || size == 0 || size > Limits.MAX_PART_BYTES) {
-        throw new RefusalException(
-            ErrorCode.INVALID_ARGUMENT,
-            "expected a 32-byte branch id and a part of 1 to " + Limits.MAX_PART_BYTES + " bytes");
-      }
-      branchIds.add(part.getBranchId());
-      parts.add(part.getPart().toByteArray());
-      byteCount += size;
-    }
-    WaitingLaunch waiter = new WaitingLaunch(launch.getLaunchId(), parts, buffer);
-    if (!parts.isEmpty()) {
-      provisional.checkQuota(coordinator.index());
-      waiter.runParts(chain.getEngine());
-      waiter.rivalHoldCounts = provisional.storeLaunch(coordinator.index(), branchIds, parts);
-    }
-    readBarrier.addWaiter(waiter, byteCount);
+  }
+
+  private void refuseLaunch(ReplyBuffer buffer, long launchId, RefusalException exception) {
+    refusalCount++;
+    buffer.unansweredCount--;
+    addAnswer(
+        buffer,
+        LaunchAnswer.newBuilder().setLaunchId(launchId).setRefusal(exception.getRefusal()).build());
   }
 
   private void addAnswer(ReplyBuffer buffer, LaunchAnswer answer) {
@@ -212,8 +205,9 @@ final class SpeculationService {
     buffer.answers.add(answer);
   }
 
-  private final class WaitingLaunch extends ReadBarrier.Waiter {
+  private final class WaitingLaunch extends ReadBarrier.Waiter implements SliceQueue.Job {
     private final long launchId;
+    private final ParsedLaunch launch;
     private final List<byte[]> parts;
     private final ReplyBuffer buffer;
     private final StateMachine.Speculation[] speculations;
@@ -229,15 +223,33 @@ final class SpeculationService {
     /** Set if a grant was revoked while the launch waited. */
     private @Nullable Refusal refusal;
 
-    WaitingLaunch(long launchId, List<byte[]> parts, ReplyBuffer buffer) {
+    WaitingLaunch(long launchId, ParsedLaunch launch, ReplyBuffer buffer) {
       super(buffer.connection);
       this.launchId = launchId;
-      this.parts = parts;
+      this.launch = launch;
+      this.parts = launch.getParts();
       this.buffer = buffer;
       this.speculations = new StateMachine.Speculation[parts.size()];
     }
 
-    void runParts(StateMachine engine) throws RefusalException {
+    @Override
+    public int getByteCount() {
+      return BYTES_PER_LAUNCH + launch.getPartByteCount();
+    }
+
+    @Override
+    public void runJob() {
+      try {
+        checkActive();
+        runParts(chain.getEngine());
+        readBarrier.addWaiter(this, getByteCount());
+      } catch (RefusalException exception) {
+        provisional.withdrawLaunch(connection.getPeer().index(), launch);
+        refuseLaunch(buffer, launchId, exception);
+      }
+    }
+
+    private void runParts(StateMachine engine) throws RefusalException {
       for (int index = 0; index < speculations.length; index++) {
         speculations[index] = engine.speculate(connection.getPeer(), parts.get(index));
         delayedMask |= speculations[index].barrier().isCleared() ? 0 : 1 << index;
@@ -274,7 +286,7 @@ final class SpeculationService {
       return true;
     }
 
-    /** Runs a part that {@link #onLaunchBatch} has already found valid. */
+    /** Runs a part that {@link #runJob} has already found valid. */
     private void runPart(StateMachine engine, int index) {
       try {
         speculations[index] = engine.speculate(connection.getPeer(), parts.get(index));

@@ -7,6 +7,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.crypto.ByteStrings;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
@@ -198,7 +199,7 @@ final class SubmitService {
         throw new RefusalException(
             ErrorCode.INVALID_ARGUMENT, "a part exceeds " + Limits.MAX_PART_BYTES + " bytes");
       }
-      byte[] part = bytes.toByteArray();
+      byte[] part = ByteStrings.getArray(bytes);
       parts.put(Digests.computeDigest(Digests.Domain.PART, part), part);
     }
     return parts;

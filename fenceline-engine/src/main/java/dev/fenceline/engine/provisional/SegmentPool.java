@@ -1,0 +1,82 @@
+package dev.fenceline.engine.provisional;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Allocates segments, and reuses or gradually frees the released ones. */
+final class SegmentPool {
+  private static final int MAX_SPARE_COUNT = 16;
+
+  /** Lists of released segments, so that a fence releases any number in constant time. */
+  private final Deque<List<Segment>> releasedLists = new ArrayDeque<>();
+
+  /** Segments that compaction has emptied, oldest first. A busy store soon needs them again. */
+  private final List<Segment> spareSegments = new ArrayList<>();
+
+  private long allocatedByteCount;
+
+  /** Returns the size of all segments that are not yet freed. */
+  long getAllocatedByteCount() {
+    return allocatedByteCount;
+  }
+
+  /** Returns an empty segment. It first frees as many released bytes as it allocates. */
+  Segment allocateSegment(int capacity) {
+    for (int index = spareSegments.size() - 1; index >= 0; index--) {
+      if (spareSegments.get(index).getCapacity() == capacity) {
+        spareSegments.get(index).clear();
+        return spareSegments.remove(index);
+      }
+    }
+    Segment released;
+    for (long freedBytes = 0; freedBytes < capacity && (released = pollSegment()) != null; ) {
+      if (released.getCapacity() == capacity) {
+        released.clear();
+        return released;
+      }
+      freedBytes += freeSegment(released);
+    }
+    allocatedByteCount += capacity;
+    return new Segment(capacity);
+  }
+
+  void releaseSegment(Segment segment) {
+    spareSegments.add(segment);
+    if (spareSegments.size() > MAX_SPARE_COUNT) {
+      freeSegment(spareSegments.removeFirst());
+    }
+  }
+
+  /** Takes ownership of {@code segments}. */
+  void releaseSegments(List<Segment> segments) {
+    releasedLists.add(segments);
+  }
+
+  /** Frees up to {@code byteLimit} of released segments, and the oldest spare one. */
+  void freeSegments(long byteLimit) {
+    Segment released;
+    for (long freedBytes = 0; freedBytes < byteLimit && (released = pollSegment()) != null; ) {
+      freedBytes += freeSegment(released);
+    }
+    if (!spareSegments.isEmpty()) {
+      freeSegment(spareSegments.removeFirst());
+    }
+  }
+
+  private int freeSegment(Segment segment) {
+    int capacity = segment.getCapacity();
+    segment.free();
+    allocatedByteCount -= capacity;
+    return capacity;
+  }
+
+  private @Nullable Segment pollSegment() {
+    while (!releasedLists.isEmpty() && releasedLists.getFirst().isEmpty()) {
+      releasedLists.removeFirst();
+    }
+    return releasedLists.isEmpty() ? null : releasedLists.getFirst().removeLast();
+  }
+}

@@ -1,0 +1,85 @@
+package dev.fenceline.server.replica;
+
+import dev.fenceline.protocol.runtime.Scheduler;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Runs each source's jobs in order and the sources in turn, in slices between which the scheduler
+ * handles other events. So a long frame delays neither agreement nor the other sources.
+ */
+final class SliceQueue {
+  /** Launches of this total size take about 0.2 ms. */
+  private static final int SLICE_BYTES = 24 << 10;
+
+  /** Above this size a source's jobs run at once, which stops the reads from its socket. */
+  private static final int MAX_SOURCE_BYTES = 2 << 20;
+
+  /** Work whose duration and memory are proportional to {@link #getByteCount}. */
+  interface Job {
+    int getByteCount();
+
+    void runJob();
+  }
+
+  private static final class SourceQueue {
+    final ArrayDeque<Job> jobs = new ArrayDeque<>();
+    int byteCount;
+
+    /** Runs jobs until at most {@code remainingBytes} are queued. */
+    void runJobs(int remainingBytes) {
+      while (byteCount > remainingBytes && !jobs.isEmpty()) {
+        Job job = jobs.remove();
+        byteCount -= job.getByteCount();
+        job.runJob();
+      }
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final Runnable onSliceFinished;
+
+  /** In the order in which they are served. */
+  private final LinkedHashMap<Integer, SourceQueue> queues = new LinkedHashMap<>();
+
+  private boolean isSliceScheduled;
+
+  SliceQueue(Scheduler scheduler, Runnable onSliceFinished) {
+    this.scheduler = scheduler;
+    this.onSliceFinished = onSliceFinished;
+  }
+
+  void addJob(int source, Job job) {
+    SourceQueue queue = queues.computeIfAbsent(source, _ -> new SourceQueue());
+    queue.jobs.add(job);
+    queue.byteCount += job.getByteCount();
+    queue.runJobs(MAX_SOURCE_BYTES);
+    scheduleSlice();
+  }
+
+  void clear() {
+    queues.clear();
+  }
+
+  private void scheduleSlice() {
+    if (!isSliceScheduled && !queues.isEmpty()) {
+      isSliceScheduled = true;
+      scheduler.execute(this::runSlice);
+    }
+  }
+
+  private void runSlice() {
+    isSliceScheduled = false;
+    Map.Entry<Integer, SourceQueue> next = queues.pollFirstEntry();
+    if (next != null) {
+      SourceQueue queue = next.getValue();
+      queue.runJobs(queue.byteCount - SLICE_BYTES);
+      if (!queue.jobs.isEmpty()) {
+        queues.put(next.getKey(), queue);
+      }
+      onSliceFinished.run();
+      scheduleSlice();
+    }
+  }
+}
