@@ -75,7 +75,7 @@ them, in both designs, because about 120 stranded reservations cover the termina
 launch barrier waits for those reservations even where they do not conflict. With the barrier removed, which
 breaks P4, no unrelated decision was delayed in either design or role (seed 1, on the earlier base below). The
 barrier, more than the commit protocol, decides how far an outage spreads. The study has one terminal, so it
-does not show the spread to other terminals.
+does not show the spread to other terminals. [Timestamp windows](outage-spread.md) have since removed most of it.
 
 ## Real processes
 

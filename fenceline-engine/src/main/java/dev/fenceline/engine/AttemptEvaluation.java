@@ -93,6 +93,13 @@ final class AttemptEvaluation {
         && part.touchesReservedResource()
         && !state.quotas.hasRoom(coordinator, Quotas.computeCost(part))) {
       setRelease(verdict, state.quotas.createRelease(coordinator));
+    } else if (state.clock.getNextCommitTimestamp() > findTimestampLimit(index)) {
+      setRelease(
+          verdict,
+          Release.newBuilder()
+              .setReason(ReleaseReason.TIMESTAMP_WINDOW_EXCEEDED)
+              .setTimestamp(state.clock.getTimestamp())
+              .build());
     } else {
       verdict.setOutcome(commitCandidate(index, part));
     }
@@ -135,6 +142,18 @@ final class AttemptEvaluation {
           "the candidate at index " + index + " lacks the vote of group=" + missingGroup);
     }
     return null;
+  }
+
+  /** Returns the highest commit timestamp that the votes of a candidate's groups allow. */
+  private long findTimestampLimit(int index) {
+    long limit = Long.MAX_VALUE;
+    for (PartReference reference : listParts(index)) {
+      Vote vote = votes.get(reference.getGroup());
+      if (vote != null) {
+        limit = Math.min(limit, attempt.computeTimestampLimit(vote.getProposedTimestamp()));
+      }
+    }
+    return limit;
   }
 
   private DecisionOutcome commitCandidate(int index, @Nullable ResolvedPart part) {

@@ -8,19 +8,23 @@ final class Barriers {
   private Barriers() {}
 
   /**
-   * Waits until the reservations on a part's resources are settled. The clock has then passed their
-   * commit timestamps, so the part is ordered after them even if they are still queued.
+   * Waits until each reservation on a part's resources is settled, or the clock has reached its
+   * timestamp limit. Either way the clock has passed its commit timestamp, so the part is ordered
+   * after it.
    */
-  static StateMachine.Barrier createLaunchBarrier(ResolvedPart part, long timestamp) {
+  static StateMachine.Barrier createLaunchBarrier(ResolvedPart part, GroupClock clock) {
+    long timestamp = clock.getTimestamp();
     List<Contention> awaited = null;
     for (ResolvedEffect effect : part.effects) {
       Contention contention = effect.resource.contention;
-      if (contention != null && !contention.holds.isEmpty()) {
+      if (contention != null && contention.hasHoldAbove(timestamp, timestamp)) {
         awaited = awaited == null ? new ArrayList<>() : awaited;
         awaited.add(contention);
       }
     }
-    return awaited == null ? StateMachine.Barrier.CLEARED : new LaunchBarrier(awaited, timestamp);
+    return awaited == null
+        ? StateMachine.Barrier.CLEARED
+        : new LaunchBarrier(awaited, timestamp, clock);
   }
 
   /** Waits until the entries on a resource are released or visible. */
@@ -30,11 +34,12 @@ final class Barriers {
         : new ReadBarrier(resource.contention, timestamp);
   }
 
-  private record LaunchBarrier(List<Contention> awaited, long timestamp)
+  private record LaunchBarrier(List<Contention> awaited, long timestamp, GroupClock clock)
       implements StateMachine.Barrier {
     @Override
     public boolean isCleared() {
-      while (!awaited.isEmpty() && awaited.getLast().getLowestProposal() > timestamp) {
+      while (!awaited.isEmpty()
+          && !awaited.getLast().hasHoldAbove(timestamp, clock.getTimestamp())) {
         awaited.removeLast();
       }
       return awaited.isEmpty();

@@ -111,6 +111,8 @@ final class BlockExecutor {
       case FINALIZE -> participant.finalizeVerdict(request.getFinalize().getVerdict());
       case ACKNOWLEDGE -> recordAcknowledgement(sender, request.getAcknowledge().getSequence());
       case REPORT_WATERMARK -> recordWatermark(request.getReportWatermark().getWatermark());
+      case ADVANCE_CLOCK ->
+          Authorizer.checkRole(sender.isReplicaOf(state.group), sender, "advance the clock");
       case RESUME_PRUNING -> resumePruning(sender, request.getResumePruning());
       default ->
           throw new RefusalException(ErrorCode.INVALID_ARGUMENT, "the request has no known kind");

@@ -8,7 +8,11 @@ import org.jspecify.annotations.Nullable;
 /** The unsettled entries and the claims on one resource. */
 final class Contention {
   /** A reserved candidate's effects on the resource. */
-  record Hold(ReservedDecision decision, long proposedTimestamp, Footprint footprint) {}
+  record Hold(
+      ReservedDecision decision,
+      long proposedTimestamp,
+      long timestampLimit,
+      Footprint footprint) {}
 
   /** A commit's effects on the resource, which wait for a hold with a lower proposal. */
   record QueuedChain(Commit commit, ResolvedEffect chain) implements Comparable<QueuedChain> {
@@ -32,6 +36,22 @@ final class Contention {
 
   long getLowestProposal() {
     return holds.isEmpty() ? Long.MAX_VALUE : holds.getFirst().proposedTimestamp();
+  }
+
+  /**
+   * Returns whether a hold that existed at {@code arrivalTimestamp} may still commit with a
+   * timestamp above {@code currentTimestamp}.
+   */
+  boolean hasHoldAbove(long arrivalTimestamp, long currentTimestamp) {
+    for (Hold hold : holds) {
+      if (hold.proposedTimestamp() > arrivalTimestamp) {
+        return false;
+      }
+      if (hold.timestampLimit() > currentTimestamp) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the timestamp at which the oldest reservation or queued commit was admitted. */

@@ -89,7 +89,7 @@ public final class Engine implements StateMachine {
     Feasibility.Failure failure = Feasibility.findFailure(resolved);
     return new Speculation(
         failure == null ? null : failure.toMessage(state.group),
-        Barriers.createLaunchBarrier(resolved, state.clock.getTimestamp()));
+        Barriers.createLaunchBarrier(resolved, state.clock));
   }
 
   @Override
@@ -116,6 +116,12 @@ public final class Engine implements StateMachine {
   @Override
   public int getReservationCount() {
     return state.reservations.listAttempts().size();
+  }
+
+  @Override
+  public boolean isClockAdvanceDue(long wallClockMs) {
+    return state.reservations.findElapsedTimestampLimit(getGroupClockMs(wallClockMs))
+        > state.clock.getTimestamp();
   }
 
   @Override

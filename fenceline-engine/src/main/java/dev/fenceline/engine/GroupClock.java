@@ -69,8 +69,12 @@ final class GroupClock {
 
   /** Issues a timestamp that is congruent to the group, and so unique in the cluster. */
   long issueCommitTimestamp() {
-    timestamp += 1 + Math.floorMod(group - (timestamp + 1), groupCount);
+    timestamp = getNextCommitTimestamp();
     return timestamp;
+  }
+
+  long getNextCommitTimestamp() {
+    return timestamp + 1 + Math.floorMod(group - (timestamp + 1), groupCount);
   }
 
   ClockState captureState() {

@@ -105,6 +105,7 @@ final class GroupState {
     staleEpochCount = 0;
     long timeMs = GroupClock.clampTimeMs(block.timeMs());
     clock.advanceTime(timeMs);
+    clock.observeTimestamp(reservations.findElapsedTimestampLimit(clock.getNowMs()));
     retention.advanceTime(sequence, timeMs);
     claims.removeExpired();
     recentRecords.removeExpired(clock.getNowMs());

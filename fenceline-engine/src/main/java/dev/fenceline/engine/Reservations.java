@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The attempts that this group has reserved as a participant, and their holds on resources. */
 final class Reservations {
+  /** A shorter timestamp window counts as this long, so that a block scans few reservations. */
+  private static final long MIN_ELAPSED_WINDOW_MS = 50;
+
   private final Quotas quotas;
   private final ResidentRows rows = new ResidentRows(KeySpace.RESERVATION);
   private final Map<RowKey, ReservedDecision> decisions = new HashMap<>();
@@ -71,6 +74,25 @@ final class Reservations {
     return attempts.values();
   }
 
+  /**
+   * Returns the highest timestamp limit of the reservations that are older than their window, or 0.
+   * The hybrid clock may jump to it, since it then runs no faster than the group clock.
+   */
+  long findElapsedTimestampLimit(long nowMs) {
+    long limit = 0;
+    for (ReservedAttempt reserved : attempts.values()) {
+      long ageMs = nowMs - reserved.reservedAtMs();
+      if (ageMs < MIN_ELAPSED_WINDOW_MS) {
+        break;
+      }
+      int windowMs = reserved.attempt().attempt().getTimestampWindowMs();
+      if (windowMs != 0 && ageMs >= windowMs) {
+        limit = Math.max(limit, reserved.getTimestampLimit());
+      }
+    }
+    return limit;
+  }
+
   /** Requires a proposed timestamp above that of every other reservation. */
   void addReservation(ReservedAttempt reserved) {
     insertReservation(reserved);
@@ -115,7 +137,8 @@ final class Reservations {
         for (Footprint footprint : Footprint.listFootprints(part)) {
           Contention contention = footprint.chain.resource.getOrCreateContention();
           contention.holds.add(
-              new Contention.Hold(decision, reserved.proposedTimestamp(), footprint));
+              new Contention.Hold(
+                  decision, reserved.proposedTimestamp(), reserved.getTimestampLimit(), footprint));
         }
       }
     }

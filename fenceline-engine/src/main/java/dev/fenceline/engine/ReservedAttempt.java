@@ -33,6 +33,11 @@ record ReservedAttempt(
     return cost;
   }
 
+  /** Returns the highest timestamp with which the attempt can commit a reserved part. */
+  long getTimestampLimit() {
+    return attempt.computeTimestampLimit(proposedTimestamp);
+  }
+
   /** Lists each resource once for every reserved candidate that uses it. */
   List<Resource> listResources() {
     List<Resource> resources = new ArrayList<>();

@@ -104,6 +104,9 @@ public interface StateMachine {
 
   int getReservationCount();
 
+  /** Returns whether a block made now would let launches pass a reservation that is in doubt. */
+  boolean isClockAdvanceDue(long wallClockMs);
+
   /** Returns up to {@code limit} reservations of at least {@code minimumAgeMs}, oldest first. */
   List<Reservation> listReservations(long wallClockMs, long minimumAgeMs, int limit);
 

@@ -6,6 +6,7 @@ public final class Limits {
   public static final int MAX_EFFECTS_PER_BRANCH = 256;
   public static final int MAX_PART_BYTES = 64 << 10;
   public static final int MAX_GROUPS_PER_ATTEMPT = 32;
+  public static final int MAX_TIMESTAMP_WINDOW_MS = 60_000;
   public static final int MAX_NAME_BYTES = 128;
   public static final int MAX_TEXT_BYTES = 1024;
   public static final int MAX_PAGE_SIZE = 1000;

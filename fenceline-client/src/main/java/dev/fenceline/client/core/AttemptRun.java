@@ -54,6 +54,7 @@ final class AttemptRun {
   private final ByteString bytes;
   private final ByteString id;
   private final @Nullable Certificate ageProof;
+  private final long startNanos;
   private final long expiryNanos;
   private @Nullable Owner owner;
   private @Nullable Submission homeRequest;
@@ -75,7 +76,8 @@ final class AttemptRun {
     this.candidates = selection.getCandidates();
     this.ageProof = ageProof;
     long lifetimeMs = computeLifetimeMs(context.config, liveDecision.expiredAttemptCount);
-    this.expiryNanos = context.getNowNanos() + ClientContext.toNanos(lifetimeMs);
+    this.startNanos = context.getNowNanos();
+    this.expiryNanos = startNanos + ClientContext.toNanos(lifetimeMs);
     Attempt.Builder attempt =
         Attempt.newBuilder()
             .setDecision(decision)
@@ -95,6 +97,10 @@ final class AttemptRun {
       if (group != home.group) {
         participants.add(link);
       }
+    }
+    if (!participants.isEmpty()) {
+      attempt.setTimestampWindowMs(
+          home.timestampWindow.computeWindowMs(liveDecision.exceededWindowCount));
     }
     this.bytes = attempt.build().toByteString();
     this.id = Digests.computeDigest(Digests.Domain.ATTEMPT, bytes);
@@ -246,6 +252,9 @@ final class AttemptRun {
 
   private void onVerdict(Result result, Certificate certificate) {
     Verdict verdict = result.getVerdict();
+    if (!participants.isEmpty()) {
+      home.timestampWindow.recordAttempt(context.getNowNanos() - startNanos);
+    }
     for (GroupLink participant : participants) {
       participant.submitter.submitFinalize(certificate, /* isUrgent= */ ageProof != null);
     }

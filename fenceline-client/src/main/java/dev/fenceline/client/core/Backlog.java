@@ -27,6 +27,12 @@ final class Backlog {
   /** Throttling lasts this long after the last refusal at which the group was slow. */
   private static final long THROTTLE_NANOS = ClientContext.toNanos(2000);
 
+  /** A group is stalled once it has left requests unanswered, and answered none, for this time. */
+  private static final long STALL_NANOS = ClientContext.toNanos(150);
+
+  private boolean isStalled;
+  private boolean hasNewAnswer;
+  private long lastAnswerNanos;
   private long remainingThrottleNanos;
   private double recentAnswerCount;
   private long lastCheckNanos;
@@ -35,6 +41,12 @@ final class Backlog {
 
   void recordAnswers(int count) {
     recentAnswerCount += count;
+    hasNewAnswer = true;
+    isStalled = false;
+  }
+
+  boolean isStalled() {
+    return isStalled;
   }
 
   /** Counts unanswered requests toward the next {@link #computeAllowance}. */
@@ -59,6 +71,9 @@ final class Backlog {
         isOverloaded ? THROTTLE_NANOS : Math.max(0, remainingThrottleNanos - elapsedNanos);
     int window = MIN_WINDOW + (int) (recentAnswerCount * WINDOW_NANOS / TARGET_NANOS);
     int allowance = remainingThrottleNanos == 0 ? UNLIMITED : Math.max(0, window - requestCount);
+    lastAnswerNanos = hasNewAnswer ? nowNanos : lastAnswerNanos;
+    hasNewAnswer = false;
+    isStalled = Math.min(oldestAgeNanos, nowNanos - lastAnswerNanos) > STALL_NANOS;
     lastCheckNanos = nowNanos;
     requestCount = 0;
     oldestAgeNanos = 0;

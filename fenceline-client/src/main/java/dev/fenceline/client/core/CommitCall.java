@@ -54,6 +54,7 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
   private long backoffNanos;
   private int attemptCount;
   private int invalidAttemptCount;
+  private boolean areStalledGroupsProbed;
 
   CommitCall(
       ClientContext context, LiveDecision decision, List<EncodedBranch> ranking, Duration timeout) {
@@ -119,7 +120,10 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
       awaitLaunch(decision.getHomeLaunch());
     } else if (!selection.selectCandidates(ranking.subList(firstOpenIndex, ranking.size()))) {
       awaitLaunch(selection.getMissingLaunch());
+    } else if (probeStalledGroups(selection)) {
+      startAttemptIfReady();
     } else {
+      areStalledGroupsProbed = false;
       boolean isLast = firstOpenIndex + selection.getCandidates().size() == ranking.size();
       missingLaunch = null;
       attemptCount++;
@@ -154,6 +158,7 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
     switch (release.getReason()) {
       case CANDIDATES_EXHAUSTED -> backoffNanos = 0;
       case CONTENDED -> ageProof = ageProof == null ? certificate : ageProof;
+      case TIMESTAMP_WINDOW_EXCEEDED -> decision.exceededWindowCount++;
       case EXPIRED -> {
         decision.expiredAttemptCount++;
         renewLaunches(ended);
@@ -206,6 +211,28 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
           .get(firstOpenIndex++)
           .locateFailure(failure.getGroup(), failure)
           .ifPresent(failures::add);
+    }
+  }
+
+  /**
+   * Renews the launches in groups that seem to have no quorum, once for each attempt, and returns
+   * whether it did. The attempt would otherwise strand reservations in its other groups.
+   */
+  private boolean probeStalledGroups(CandidateSelector selection) {
+    if (areStalledGroupsProbed || selection.getGroups().cardinality() == 1) {
+      return false;
+    }
+    probeIfStalled(decision.getHomeLaunch());
+    for (EncodedBranch candidate : selection.getCandidates()) {
+      candidate.parts.forEach(part -> probeIfStalled(part.getLaunch()));
+    }
+    return areStalledGroupsProbed;
+  }
+
+  private void probeIfStalled(PartLaunch launch) {
+    if (launch.link.isQuorumInDoubt()) {
+      launch.renew();
+      areStalledGroupsProbed = true;
     }
   }
 

@@ -27,6 +27,7 @@ final class GroupLink {
 
   final int group;
   final Backlog backlog = new Backlog();
+  final TimestampWindow timestampWindow = new TimestampWindow();
   final Launcher launcher;
   final Submitter submitter;
   final Relay relay;
@@ -77,6 +78,15 @@ final class GroupLink {
 
   boolean isActive(int replicaIndex) {
     return (activeMask & 1 << replicaIndex) != 0;
+  }
+
+  /** Returns whether the group has stopped answering, or too few replicas are connected. */
+  boolean isQuorumInDoubt() {
+    int connectedCount = 0;
+    for (Connection connection : connections) {
+      connectedCount += connection.isConnected() ? 1 : 0;
+    }
+    return connectedCount < Quorums.QUORUM || backlog.isStalled();
   }
 
   boolean isConnected(int replicaIndex) {

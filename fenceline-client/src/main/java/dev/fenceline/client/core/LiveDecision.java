@@ -14,6 +14,7 @@ final class LiveDecision {
   final DecisionKey key;
   final int homeGroup;
   int expiredAttemptCount;
+  int exceededWindowCount;
 
   private final ClientContext context;
   private final DecisionListener listener;

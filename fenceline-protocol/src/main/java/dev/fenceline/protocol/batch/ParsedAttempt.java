@@ -39,6 +39,11 @@ public record ParsedAttempt(
     int homeGroup = checkDecision(config, attempt.getDecision());
     checkCount("candidate", attempt.getCandidatesCount(), Limits.MAX_BRANCHES);
     checkCount("fence", attempt.getFencesCount(), Limits.MAX_GROUPS_PER_ATTEMPT);
+    long windowMs = Integer.toUnsignedLong(attempt.getTimestampWindowMs());
+    if (windowMs > Limits.MAX_TIMESTAMP_WINDOW_MS) {
+      throw new IllegalArgumentException(
+          "timestamp_window_ms=" + windowMs + " exceeds " + Limits.MAX_TIMESTAMP_WINDOW_MS);
+    }
     int previousGroup = -1;
     for (GroupFence fence : attempt.getFencesList()) {
       if (fence.getGroup() <= previousGroup || fence.getGroup() >= config.groupCount()) {
@@ -74,6 +79,12 @@ public record ParsedAttempt(
       throw new IllegalArgumentException("the decision key has an unknown field");
     }
     return config.getGroup(decision.getHome());
+  }
+
+  /** Returns the highest commit timestamp that a vote with {@code proposedTimestamp} allows. */
+  public long computeTimestampLimit(long proposedTimestamp) {
+    int windowMs = attempt.getTimestampWindowMs();
+    return windowMs == 0 ? Long.MAX_VALUE : proposedTimestamp + windowMs * 1000L;
   }
 
   public @Nullable GroupFence findFence(int group) {

@@ -12,6 +12,7 @@ import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.AdvanceClockRequest;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.FinalizeRequest;
 import dev.fenceline.protocol.wire.Frame;
@@ -45,6 +46,8 @@ final class Resolver {
   private static final int IDLE_ROUNDS_BEFORE_CLOSE = 240;
   private static final int MAX_LISTED_RESERVATIONS = 2048;
   private static final int MAX_BODY_BYTES = Limits.MAX_BATCH_BYTES / 2;
+  private static final Request ADVANCE_CLOCK =
+      Request.newBuilder().setAdvanceClock(AdvanceClockRequest.getDefaultInstance()).build();
 
   /** The replica of another group that is asked at present. */
   private static final class Remote {
@@ -87,6 +90,10 @@ final class Resolver {
   }
 
   void onTick(long nowNanos) {
+    if (consensus.isLeader()
+        && chain.getEngine().isClockAdvanceDue(environment.scheduler().getWallClockMillis())) {
+      submitService.submitOwnRequests(List.of(ADVANCE_CLOCK));
+    }
     if (nowNanos - lastRoundNanos < INTERVAL_NANOS || !consensus.isActive()) {
       return;
     }

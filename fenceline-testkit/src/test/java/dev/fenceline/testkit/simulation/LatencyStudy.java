@@ -72,7 +72,7 @@ final class LatencyStudy {
     }
   }
 
-  private static Map<Setting, Long> readSettings() {
+  static Map<Setting, Long> readSettings() {
     Map<Setting, Long> settings = new EnumMap<>(Setting.class);
     for (Setting setting : Setting.values()) {
       Optional.ofNullable(Long.getLong(setting.getKey()))
