@@ -8,28 +8,37 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.effect.Effect;
-import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.effect.PartWriter;
 import dev.fenceline.protocol.wire.DecisionKey;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Routes names to groups, checks grants and encodes branches, on the caller's thread. */
 final class BranchEncoder {
-  private static final int MAX_CACHED_ZONES = 1 << 16;
 
-  private record Route(String resource, int group) {}
+  private static final class ZoneRoute {
+    final byte[] zone;
+    final int group;
 
-  /** A direct-mapped cache. Its entries are immutable, so threads share it without a lock. */
-  private final @Nullable Route[] recentRoutes = new Route[1 << 14];
+    ZoneRoute(byte[] zone, int group) {
+      this.zone = zone;
+      this.group = group;
+    }
+  }
+
+  private static final ThreadLocal<PartSplitter> SPLITTER =
+      ThreadLocal.withInitial(PartSplitter::new);
+
+  /**
+   * A direct-mapped cache of the zones with a grant. Its entries are immutable, so threads share it
+   * without a lock.
+   */
+  private final @Nullable ZoneRoute[] recentZones = new ZoneRoute[1 << 12];
 
   private final ClusterConfig config;
   private final Principal principal;
-
-  /** Holds only zones for which the principal has a grant. */
-  private final Map<String, Integer> groupsByZone = new ConcurrentHashMap<>();
 
   BranchEncoder(ClusterConfig config, Principal principal) {
     this.config = config;
@@ -39,7 +48,8 @@ final class BranchEncoder {
   /** Validates the key of a decision that the principal acts on, and returns its home group. */
   int routeDecision(DecisionKey decision) {
     ParsedAttempt.checkDecision(config, decision);
-    return routeZone(decision.getHome());
+    byte[] home = decision.getHome().getBytes(StandardCharsets.UTF_8);
+    return routeZone(home, home.length);
   }
 
   /** Returns the group of a zone or resource that the principal reads. */
@@ -52,68 +62,52 @@ final class BranchEncoder {
   }
 
   EncodedBranch encodeBranch(DecisionKey decision, int homeGroup, Branch branch) {
-    List<Effect> effects = List.copyOf(branch.effects());
-    int[] groups = routeEffects(effects);
-    List<EncodedBranch.Part> parts = new ArrayList<>(3);
-    byte[] partIndexes = new byte[groups.length];
-    List<Effect> partEffects = new ArrayList<>(groups.length);
-    int groupCount = 1;
-    for (int group = findNextGroup(groups, -1); group >= 0; group = findNextGroup(groups, group)) {
-      partEffects.clear();
-      for (int index = 0; index < groups.length; index++) {
-        if (groups[index] == group) {
-          partIndexes[index] = (byte) parts.size();
-          partEffects.add(effects.get(index));
-        }
+    PartSplitter splitter = SPLITTER.get();
+    splitter.clear();
+    byte[] partIndexes = new byte[branch.effects().size()];
+    int effectIndex = 0;
+    for (Effect effect : branch.effects()) {
+      byte[] resource = effect.resource().getBytes(StandardCharsets.UTF_8);
+      int zoneLength = PartWriter.findZoneLength(resource);
+      int writerIndex =
+          splitter.appendEffect(routeZone(resource, zoneLength), effect, resource, zoneLength);
+      if (writerIndex < 0) {
+        throw createSpanException(homeGroup, branch);
       }
-      parts.add(new EncodedBranch.Part(group, PartCodec.encodePart(partEffects)));
-      groupCount += group == homeGroup ? 0 : 1;
+      partIndexes[effectIndex++] = (byte) writerIndex;
     }
-    if (groupCount > Limits.MAX_GROUPS_PER_ATTEMPT) {
-      throw new IllegalArgumentException(
-          "the branch and its home span %d groups; the limit is %d"
-              .formatted(groupCount, Limits.MAX_GROUPS_PER_ATTEMPT));
+    var encoded = new EncodedBranch(decision, splitter.createParts(partIndexes), partIndexes);
+    if (encoded.parts.size() == Limits.MAX_GROUPS_PER_ATTEMPT
+        && encoded.findPart(homeGroup) == null) {
+      throw createSpanException(homeGroup, branch);
     }
-    return new EncodedBranch(decision, parts, partIndexes);
+    return encoded;
   }
 
-  private int[] routeEffects(List<Effect> effects) {
-    int[] groups = new int[effects.size()];
-    for (int index = 0; index < groups.length; index++) {
-      String resource = effects.get(index).resource();
-      int slot = resource.hashCode() & (recentRoutes.length - 1);
-      Route route = recentRoutes[slot];
-      if (route == null || !route.resource().equals(resource)) {
-        route = new Route(resource, routeZone(resource.substring(0, resource.lastIndexOf('/'))));
-        recentRoutes[slot] = route;
-      }
-      groups[index] = route.group();
-    }
-    return groups;
+  private IllegalArgumentException createSpanException(int homeGroup, Branch branch) {
+    BitSet groups = new BitSet();
+    groups.set(homeGroup);
+    branch.effects().forEach(effect -> groups.set(config.getGroup(effect.resource())));
+    return new IllegalArgumentException(
+        "the branch and its home span %d groups; the limit is %d"
+            .formatted(groups.cardinality(), Limits.MAX_GROUPS_PER_ATTEMPT));
   }
 
-  /** Returns the lowest element of {@code groups} above {@code previous}, or -1. */
-  private static int findNextGroup(int[] groups, int previous) {
-    int next = -1;
-    for (int group : groups) {
-      if (group > previous && (next < 0 || group < next)) {
-        next = group;
-      }
+  /** Returns the group of the zone in the first {@code length} elements of {@code name}. */
+  private int routeZone(byte[] name, int length) {
+    int hash = 0;
+    for (int index = 0; index < length; index++) {
+      hash = hash * 31 + name[index];
     }
-    return next;
-  }
-
-  private int routeZone(String zone) {
-    Integer group = groupsByZone.get(zone);
-    if (group == null) {
-      group = config.getGroup(zone);
+    int slot = hash & (recentZones.length - 1);
+    ZoneRoute route = recentZones[slot];
+    if (route == null || !Arrays.equals(route.zone, 0, route.zone.length, name, 0, length)) {
+      String zone = new String(name, 0, length, StandardCharsets.UTF_8);
+      route = new ZoneRoute(Arrays.copyOf(name, length), config.getGroup(zone));
       checkGrant(zone);
-      if (groupsByZone.size() >= MAX_CACHED_ZONES) {
-        groupsByZone.clear();
-      }
-      groupsByZone.put(zone, group);
+      recentZones[slot] = route;
     }
-    return group;
+    return route.group;
   }
 
   private void checkGrant(String zoneOrResource) {

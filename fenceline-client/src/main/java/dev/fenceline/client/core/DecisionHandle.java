@@ -51,7 +51,9 @@ final class DecisionHandle implements Decision {
   @Override
   public synchronized List<BranchId> getBranchIds() {
     List<BranchId> ids = new ArrayList<>(branches.size());
-    branches.forEach(branch -> ids.add(branch.id));
+    for (EncodedBranch branch : branches) {
+      ids.add(branch.id);
+    }
     return Collections.unmodifiableList(ids);
   }
 
@@ -128,7 +130,14 @@ final class DecisionHandle implements Decision {
     isClosed = true;
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private EncodedBranch findBranch(BranchId branchId) {
+    // The caller usually passes an id from getBranchIds, which needs no comparison of the bytes.
+    for (EncodedBranch branch : branches) {
+      if (branch.id == branchId) {
+        return branch;
+      }
+    }
     for (EncodedBranch branch : branches) {
       if (branch.id.equals(branchId)) {
         return branch;

@@ -56,6 +56,10 @@ final class EncodedBranch {
       return bytes.length;
     }
 
+    private long getEpoch() {
+      return launch == null ? GroupLink.UNKNOWN_EPOCH : launch.getEpoch();
+    }
+
     PartLaunch getLaunch() {
       return Objects.requireNonNull(launch);
     }
@@ -141,14 +145,9 @@ final class EncodedBranch {
   }
 
   Speculation createSpeculation() {
-    Map<Integer, Long> epochs = new TreeMap<>();
     Optional<Infeasibility> first = Optional.empty();
     boolean isDetermined = true;
     for (Part part : parts) {
-      long epoch = part.launch == null ? GroupLink.UNKNOWN_EPOCH : part.launch.getEpoch();
-      if (epoch != GroupLink.UNKNOWN_EPOCH) {
-        epochs.put(part.group, epoch);
-      }
       if (!part.hasHint) {
         isDetermined = false;
       } else if (part.hintedFailure != null) {
@@ -165,7 +164,19 @@ final class EncodedBranch {
             : isDetermined
                 ? Speculation.Feasibility.FEASIBLE
                 : Speculation.Feasibility.UNDETERMINED;
-    return new Speculation(
-        id, Collections.unmodifiableMap(epochs), feasibility, first, countRivalHolds());
+    return new Speculation(id, collectEpochs(), feasibility, first, countRivalHolds());
+  }
+
+  private Map<Integer, Long> collectEpochs() {
+    if (parts.size() == 1 && parts.get(0).getEpoch() != GroupLink.UNKNOWN_EPOCH) {
+      return Map.of(parts.get(0).group, parts.get(0).getEpoch());
+    }
+    Map<Integer, Long> epochs = new TreeMap<>();
+    for (Part part : parts) {
+      if (part.getEpoch() != GroupLink.UNKNOWN_EPOCH) {
+        epochs.put(part.group, part.getEpoch());
+      }
+    }
+    return Collections.unmodifiableMap(epochs);
   }
 }

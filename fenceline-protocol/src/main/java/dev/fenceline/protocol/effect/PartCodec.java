@@ -1,5 +1,6 @@
 package dev.fenceline.protocol.effect;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,11 +10,12 @@ public final class PartCodec {
 
   /** Throws {@link IllegalArgumentException} if the part exceeds its size limit. */
   public static byte[] encodePart(List<? extends Effect> effects) {
-    PartWriter writer = new PartWriter(effects.size());
+    PartWriter writer = new PartWriter();
     for (Effect effect : effects) {
-      writer.appendEffect(effect);
+      byte[] resource = effect.resource().getBytes(StandardCharsets.UTF_8);
+      writer.appendEffect(effect, resource, PartWriter.findZoneLength(resource));
     }
-    return writer.finishPart();
+    return writer.createPart();
   }
 
   /** Throws {@link IllegalArgumentException} if {@code part} is malformed. */

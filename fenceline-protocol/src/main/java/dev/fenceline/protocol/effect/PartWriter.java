@@ -1,118 +1,166 @@
 package dev.fenceline.protocol.effect;
 
 import dev.fenceline.protocol.Limits;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** Encodes one part. Its table has each distinct zone and text once, in order of first use. */
-final class PartWriter {
+/**
+ * Encodes parts, one after another, and reuses its buffers. A part's table has each distinct zone
+ * and text once, in order of first use. Not thread-safe.
+ */
+public final class PartWriter {
   /** The header, the longest name, and two operands, each of which is stored as a whole word. */
   private static final int MAX_EFFECT_BYTES =
       EffectCursor.HEADER_BYTES + Limits.MAX_NAME_BYTES + 2 * Long.BYTES;
 
-  private ByteBuffer effects;
-  private ByteBuffer table = createBuffer(128);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle CHARS =
+      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
 
-  /** The table's entries: each is a prefix of a string, with its length in UTF-16 units. */
-  private final String[] strings;
+  private byte[] effects = new byte[512];
+  private int effectsLength = Character.BYTES;
+  private byte[] table = new byte[128];
+  private int tableLength;
 
-  private final int[] stringLengths;
-  private final int[] stringOffsets;
-  private int stringCount;
+  /** For each entry of the table: its offset, and above that its length and its last byte. */
+  private long[] entries = new long[16];
+
+  private int entryCount;
   private int expandedByteCount;
 
-  PartWriter(int effectCount) {
-    effects = createBuffer(effectCount * 28 + MAX_EFFECT_BYTES).position(Character.BYTES);
-    strings = new String[2 * effectCount];
-    stringLengths = new int[strings.length];
-    stringOffsets = new int[strings.length];
+  /** The latest holder and its table offset. A branch's leases mostly have one holder. */
+  private @Nullable String holder;
+
+  private int holderOffset;
+
+  /** Returns the length of {@code terminal/zone} in the UTF-8 bytes of a valid resource name. */
+  public static int findZoneLength(byte[] resource) {
+    int index = resource.length - 1;
+    while (resource[index] != '/') {
+      index--;
+    }
+    return index;
   }
 
-  void appendEffect(Effect effect) {
+  /** {@code resource} is the effect's resource in UTF-8. */
+  public void appendEffect(Effect effect, byte[] resource, int zoneLength) {
+    int zoneOffset = findOrAddString(resource, zoneLength);
+    int operation;
+    int textOffset;
+    long first = 0;
+    long second = 0;
+    int secondWidth = 0;
     if (effect instanceof Effect.AcquireLease lease) {
-      long duration = lease.end() - lease.start();
-      appendFields(
-          EffectCursor.ACQUIRE_LEASE,
-          effect,
-          lease.start(),
-          duration,
-          computeWidth(duration),
-          lease.holder());
+      operation = EffectCursor.ACQUIRE_LEASE;
+      textOffset = findOrAddHolder(lease.holder());
+      first = lease.start();
+      second = lease.end() - lease.start();
+      secondWidth = computeWidth(second);
     } else if (effect instanceof Effect.ReleaseLease lease) {
-      appendFields(EffectCursor.RELEASE_LEASE, effect, lease.start(), 0, 0, lease.holder());
+      operation = EffectCursor.RELEASE_LEASE;
+      textOffset = findOrAddHolder(lease.holder());
+      first = lease.start();
     } else if (effect instanceof Effect.PostLedgerLine line) {
-      long minimum = line.minBalance();
-      int width =
-          minimum == Effect.PostLedgerLine.NO_MINIMUM ? 0 : Math.max(1, computeWidth(minimum));
-      appendFields(
-          EffectCursor.POST_LEDGER_LINE, effect, line.amount(), minimum, width, line.memo());
+      operation = EffectCursor.POST_LEDGER_LINE;
+      textOffset = findOrAddText(line.memo());
+      first = line.amount();
+      second = line.minBalance();
+      secondWidth =
+          second == Effect.PostLedgerLine.NO_MINIMUM ? 0 : Math.max(1, computeWidth(second));
     } else if (effect instanceof Effect.ExternalCommand command) {
-      appendFields(EffectCursor.EXTERNAL_COMMAND, effect, 0, 0, 0, command.command());
+      operation = EffectCursor.EXTERNAL_COMMAND;
+      textOffset = findOrAddText(command.command());
     } else {
-      appendFields(
-          EffectCursor.EXPECT_VERSION, effect, ((Effect.ExpectVersion) effect).version(), 0, 0, "");
+      operation = EffectCursor.EXPECT_VERSION;
+      textOffset = findOrAddText("");
+      first = ((Effect.ExpectVersion) effect).version();
     }
+    expandedByteCount +=
+        EffectCursor.FIXED_BYTES + resource.length + (char) CHARS.get(table, textOffset);
+    int firstWidth = computeWidth(first);
+    long header =
+        operation
+            | (long) (firstWidth | secondWidth << 4) << 8
+            | (long) (char) zoneOffset << 16
+            | (long) (char) textOffset << 32;
+    appendHeaderAndName(header, resource, zoneLength + 1);
+    LONGS.set(effects, effectsLength, first);
+    LONGS.set(effects, effectsLength + firstWidth, second);
+    effectsLength += firstWidth + secondWidth;
   }
 
   /** Throws {@link IllegalArgumentException} if the part exceeds its size limit. */
-  byte[] finishPart() {
-    int tableOffset = effects.position();
+  public byte[] createPart() {
     if (expandedByteCount > Limits.MAX_PART_BYTES) {
       throw new IllegalArgumentException(
           "a branch's effects in one group take %d bytes; the limit is %d"
               .formatted(expandedByteCount, Limits.MAX_PART_BYTES));
     }
-    if (stringCount == 0) {
+    if (entryCount == 0) {
       return new byte[0];
     }
-    byte[] part = new byte[tableOffset + table.position()];
-    effects.putChar(0, (char) tableOffset).get(0, part, 0, tableOffset);
-    table.get(0, part, tableOffset, table.position());
+    byte[] part = new byte[effectsLength + tableLength];
+    CHARS.set(effects, 0, (char) effectsLength);
+    System.arraycopy(effects, 0, part, 0, effectsLength);
+    System.arraycopy(table, 0, part, effectsLength, tableLength);
     return part;
   }
 
-  private void appendFields(
-      int operation, Effect effect, long first, long second, int secondWidth, String text) {
-    String resource = effect.resource();
-    byte[] resourceBytes = resource.getBytes(StandardCharsets.UTF_8);
-    int zoneOffset = findOrAddString(resource, resource.lastIndexOf('/'));
-    int textOffset = findOrAddString(text, text.length());
-    int nameOffset = table.getChar(zoneOffset) + 1;
-    int firstWidth = computeWidth(first);
-    expandedByteCount +=
-        EffectCursor.FIXED_BYTES + resourceBytes.length + table.getChar(textOffset);
-    effects = ensureRemaining(effects, MAX_EFFECT_BYTES);
-    effects
-        .put((byte) operation)
-        .put((byte) (firstWidth | secondWidth << 4))
-        .putChar((char) zoneOffset)
-        .putChar((char) textOffset)
-        .put((byte) (resourceBytes.length - nameOffset))
-        .put(resourceBytes, nameOffset, resourceBytes.length - nameOffset);
-    int operandOffset = effects.position();
-    effects
-        .putLong(operandOffset, first)
-        .putLong(operandOffset + firstWidth, second)
-        .position(operandOffset + firstWidth + secondWidth);
+  /** Discards the effects, to start another part. */
+  public void clear() {
+    effectsLength = Character.BYTES;
+    tableLength = 0;
+    entryCount = 0;
+    expandedByteCount = 0;
+    holder = null;
   }
 
-  /** Returns the table offset of the first {@code length} characters of {@code string}. */
-  private int findOrAddString(String string, int length) {
-    for (int index = 0; index < stringCount; index++) {
-      if (stringLengths[index] == length && string.regionMatches(0, strings[index], 0, length)) {
-        return stringOffsets[index];
+  private void appendHeaderAndName(long header, byte[] resource, int nameOffset) {
+    int nameLength = resource.length - nameOffset;
+    effects = ensureCapacity(effects, effectsLength + MAX_EFFECT_BYTES);
+    LONGS.set(effects, effectsLength, header | (long) nameLength << 48);
+    effectsLength += EffectCursor.HEADER_BYTES;
+    System.arraycopy(resource, nameOffset, effects, effectsLength, nameLength);
+    effectsLength += nameLength;
+  }
+
+  private int findOrAddHolder(String newHolder) {
+    if (!newHolder.equals(holder)) {
+      holder = newHolder;
+      holderOffset = findOrAddText(newHolder);
+    }
+    return holderOffset;
+  }
+
+  private int findOrAddText(String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    return findOrAddString(bytes, bytes.length);
+  }
+
+  /** Returns the table offset of the first {@code length} elements of {@code bytes}. */
+  private int findOrAddString(byte[] bytes, int length) {
+    long fingerprint = length == 0 ? 0 : length << 8 | (bytes[length - 1] & 0xff);
+    for (int index = 0; index < entryCount; index++) {
+      int offset = (int) entries[index] + Character.BYTES;
+      if (entries[index] >>> 32 == fingerprint
+          && Arrays.equals(table, offset, offset + length, bytes, 0, length)) {
+        return (int) entries[index];
       }
     }
-    byte[] bytes = string.substring(0, length).getBytes(StandardCharsets.UTF_8);
-    int offset = table.position();
-    table =
-        ensureRemaining(table, Character.BYTES + bytes.length)
-            .putChar((char) bytes.length)
-            .put(bytes);
-    strings[stringCount] = string;
-    stringLengths[stringCount] = length;
-    stringOffsets[stringCount++] = offset;
+    int offset = tableLength;
+    tableLength += Character.BYTES + length;
+    table = ensureCapacity(table, tableLength);
+    CHARS.set(table, offset, (char) length);
+    System.arraycopy(bytes, 0, table, offset + Character.BYTES, length);
+    if (entryCount == entries.length) {
+      entries = Arrays.copyOf(entries, 2 * entryCount);
+    }
+    entries[entryCount++] = fingerprint << 32 | offset;
     return offset;
   }
 
@@ -123,13 +171,7 @@ final class PartWriter {
         : (Long.SIZE - Long.numberOfLeadingZeros(value ^ value >> 63)) / Byte.SIZE + 1;
   }
 
-  private static ByteBuffer ensureRemaining(ByteBuffer buffer, int byteCount) {
-    return buffer.remaining() >= byteCount
-        ? buffer
-        : createBuffer(buffer.capacity() * 2 + byteCount).put(buffer.flip());
-  }
-
-  private static ByteBuffer createBuffer(int capacity) {
-    return ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN);
+  private static byte[] ensureCapacity(byte[] buffer, int byteCount) {
+    return buffer.length >= byteCount ? buffer : Arrays.copyOf(buffer, 2 * byteCount);
   }
 }

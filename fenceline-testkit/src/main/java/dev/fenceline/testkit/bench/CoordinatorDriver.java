@@ -4,6 +4,7 @@ import dev.fenceline.client.FencelineClient;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.testkit.workload.DecisionSource;
 import dev.fenceline.testkit.workload.PlannedDecision;
+import java.util.ArrayDeque;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,12 @@ final class CoordinatorDriver {
 
   /** A launch may wait this long, so that it shares a wake-up with a choice or another launch. */
   private static final long MAX_LAUNCH_DELAY_NANOS = 4_000_000;
+
+  /** Each wake-up costs CPU time, so a choice may wait this long. The wait counts as latency. */
+  private static final long MIN_TURN_INTERVAL_NANOS = 1_000_000;
+
+  /** Decisions are generated in bursts, during which the generator stays in the CPU's caches. */
+  private static final int READ_AHEAD_COUNT = 8;
 
   private record Thinking(long choiceNanos, DecisionDriver driver, boolean isReadAfterwards)
       implements Comparable<Thinking> {
@@ -35,7 +42,8 @@ final class CoordinatorDriver {
   private final ReadDriver reads;
   private final PriorityQueue<Thinking> thinking = new PriorityQueue<>();
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
-  private @Nullable PlannedDecision next;
+  private final ArrayDeque<PlannedDecision> upcoming = new ArrayDeque<>();
+  private boolean isSourceEnded;
   private long launchCount;
 
   /** The calls in flight, plus 1 until the last choice is made. */
@@ -53,7 +61,7 @@ final class CoordinatorDriver {
     this.source = source;
     this.isSpeculationEnabled = isSpeculationEnabled;
     reads = new ReadDriver(client, run);
-    next = source.readDecision();
+    readAhead();
   }
 
   /** Returns a future that completes once every call has ended. */
@@ -63,26 +71,42 @@ final class CoordinatorDriver {
   }
 
   private void runDueEvents() {
+    long turnStartNanos = run.clock().getNanos();
     for (int count = 0; count < MAX_EVENTS_PER_TURN; count++) {
       long nowNanos = run.clock().getNanos();
       long choiceNanos = thinking.isEmpty() ? Long.MAX_VALUE : thinking.element().choiceNanos();
-      PlannedDecision plan = next;
+      PlannedDecision plan = upcoming.peek();
       if (choiceNanos <= nowNanos) {
         makeChoice(thinking.remove());
       } else if (plan != null && plan.launchNanos() <= nowNanos) {
-        launchDecision(plan);
-        next = source.readDecision();
+        launchDecision(upcoming.remove());
+        readAhead();
       } else if (plan == null && thinking.isEmpty()) {
         endCall(null);
         return;
       } else {
         long wakeNanos = Math.min(choiceNanos, plan == null ? Long.MAX_VALUE : getDeadline(plan));
-        scheduler.schedule(wakeNanos - nowNanos, this::runDueEvents);
+        scheduler.schedule(
+            Math.max(wakeNanos, turnStartNanos + MIN_TURN_INTERVAL_NANOS) - nowNanos,
+            this::runDueEvents);
         return;
       }
     }
     // A timer, unlike execute, lets the event loop read its sockets first.
     scheduler.schedule(1, this::runDueEvents);
+  }
+
+  private void readAhead() {
+    if (!upcoming.isEmpty()) {
+      return;
+    }
+    while (!isSourceEnded && upcoming.size() < READ_AHEAD_COUNT) {
+      PlannedDecision plan = source.readDecision();
+      isSourceEnded = plan == null;
+      if (plan != null) {
+        upcoming.add(plan);
+      }
+    }
   }
 
   private void launchDecision(PlannedDecision plan) {

@@ -1,5 +1,6 @@
 package dev.fenceline.testkit.bench;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.BranchId;
 import dev.fenceline.client.Decision;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one planned decision through the client, and records each call. */
@@ -121,7 +123,8 @@ final class DecisionDriver implements DecisionListener {
     }
     run.writeCall(
         () ->
-            new Call.Launch(span, id.toKey(), convertBranches(false), Calls.formatError(failure)));
+            new Call.Launch(
+                span, id.toKey(), convertBranches(_ -> false), Calls.formatError(failure)));
     return span;
   }
 
@@ -145,7 +148,13 @@ final class DecisionDriver implements DecisionListener {
     if (plan.action() == Action.COMMIT) {
       recordCommitCall(outcome, span.endNanos());
       run.writeCall(
-          () -> new Call.Commit(span, id.toKey(), launchStartNanos, convertBranches(true), result));
+          () ->
+              new Call.Commit(
+                  span,
+                  id.toKey(),
+                  launchStartNanos,
+                  convertBranches(result::canHaveCommitted),
+                  result));
     } else {
       run.writeCall(() -> new Call.Abort(span, id.toKey(), result));
     }
@@ -187,8 +196,8 @@ final class DecisionDriver implements DecisionListener {
         : decision.getBranch(decision.getBranchIds().get(winnerIndex)).effects();
   }
 
-  /** {@code isChosen} is false for a launch, of which a compact history records only the ids. */
-  private List<Call.Branch> convertBranches(boolean isChosen) {
+  /** A compact history has the effects only of the branches that match {@code canCommit}. */
+  private List<Call.Branch> convertBranches(Predicate<ByteString> canCommit) {
     Decision launched = decision;
     if (launched == null) {
       return List.of();
@@ -198,7 +207,7 @@ final class DecisionDriver implements DecisionListener {
       List<Effect> effects = List.of();
       if (!plan.branches().isEmpty()) {
         effects = plan.branches().get(converted.size()).effects();
-      } else if (isChosen) {
+      } else if (canCommit.test(branchId.bytes())) {
         effects = launched.getBranch(branchId).effects();
       }
       converted.add(new Call.Branch(branchId.bytes(), effects));

@@ -50,6 +50,10 @@ public sealed interface Call {
       long commitTimestamp,
       @Nullable Certificate certificate,
       String error) {
+    public boolean canHaveCommitted(ByteString candidateId) {
+      return status == Status.UNKNOWN || candidateId.equals(branchId);
+    }
+
     public static Outcome createFailure(Status status, String error) {
       return new Outcome(status, ByteString.EMPTY, 0, null, error);
     }
@@ -73,7 +77,7 @@ public sealed interface Call {
       implements Call {
     /** Returns whether a compact history keeps the effects of {@code branch}. */
     boolean canHaveCommitted(Branch branch) {
-      return outcome.status() == Status.UNKNOWN || branch.id().equals(outcome.branchId());
+      return outcome.canHaveCommitted(branch.id());
     }
   }
 

@@ -10,6 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -44,6 +47,7 @@ public final class HistoryWriter implements Closeable {
   private final boolean isBinary;
   private final boolean isCompact;
   private final Semaphore batchPermits = new Semaphore(MAX_PENDING_BATCH_COUNT);
+  private final Queue<ByteArrayOutputStream> idleBuffers = new ArrayBlockingQueue<>(16);
   private final ExecutorService encoders =
       Executors.newFixedThreadPool(
           Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8),
@@ -110,7 +114,8 @@ public final class HistoryWriter implements Closeable {
   }
 
   private ByteArrayOutputStream encodeContent(Content content) {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream(1 << 17);
+    ByteArrayOutputStream bytes =
+        Objects.requireNonNullElseGet(idleBuffers.poll(), ByteArrayOutputStream::new);
     try (CallWriter writer = openWriter(bytes)) {
       content.writeTo(writer);
     } catch (IOException exception) {
@@ -130,6 +135,8 @@ public final class HistoryWriter implements Closeable {
   private void appendBytes(ByteArrayOutputStream bytes) {
     try {
       bytes.writeTo(output);
+      bytes.reset();
+      idleBuffers.offer(bytes);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

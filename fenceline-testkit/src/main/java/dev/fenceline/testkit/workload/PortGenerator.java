@@ -80,7 +80,7 @@ final class PortGenerator extends Generator {
         context.topology().getTerminalCount() > 1 && random.nextDouble() < TWO_TERMINAL_SHARE;
     Branch[] branches = new Branch[sampleBranchCount()];
     for (int rank = 0; rank < branches.length; rank++) {
-      List<Effect.AcquireLease> acquired = new ArrayList<>();
+      List<Effect.AcquireLease> acquired = new ArrayList<>(16);
       if (revised != null && rank < RELEASING_BRANCH_COUNT) {
         branches[rank] = createBranch(name, revised.zones, revised, acquired);
         continue;
