@@ -3,6 +3,7 @@ package dev.fenceline.transport;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.wire.Frame;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Connection} that is carried by at most one established session at a time. */
@@ -50,8 +51,12 @@ abstract class AbstractConnection implements Connection, Session.Owner {
 
   @Override
   public void onFrame(Session source, Frame frame) {
+    runFrameAction(source, connection -> context.getEndpoint().onFrame(connection, frame));
+  }
+
+  void runFrameAction(Session source, Consumer<Connection> action) {
     try {
-      context.getEndpoint().onFrame(this, frame);
+      action.accept(this);
     } catch (Throwable failure) {
       source.close();
       context.loop.reportFailure(failure);
@@ -64,6 +69,9 @@ abstract class AbstractConnection implements Connection, Session.Owner {
 
   void attachSession(Session newSession) {
     session = newSession;
+    if (context.worker != null) {
+      newSession.setInputQueue(new InputQueue(this, newSession, context.worker));
+    }
     context.loop.runCallback(() -> context.getEndpoint().onConnected(this));
   }
 

@@ -63,10 +63,10 @@ final class FrameCodec {
   }
 
   /**
-   * Returns the next frame, or null if it is incomplete. Throws {@link CorruptedFrameException} if
-   * it is malformed or longer than {@code maxFrameBytes}.
+   * Returns a view of the next serialized frame, or null if it is incomplete. Throws {@link
+   * CorruptedFrameException} if it is longer than {@code maxFrameBytes}.
    */
-  static @Nullable Frame readFrame(ByteBuf input, int maxFrameBytes) {
+  static @Nullable ByteBuffer readContent(ByteBuf input, int maxFrameBytes) {
     while (input.readableBytes() >= HEADER_BYTES) {
       int length = input.getInt(input.readerIndex());
       if (length < 0 || length > maxFrameBytes) {
@@ -83,13 +83,14 @@ final class FrameCodec {
       if (length != 0) {
         ByteBuffer content = input.nioBuffer(input.readerIndex(), length);
         input.skipBytes(length);
-        return parseFrame(content);
+        return content;
       }
     }
     return null;
   }
 
-  private static Frame parseFrame(ByteBuffer content) {
+  /** Throws {@link CorruptedFrameException} if {@code content} is malformed. */
+  static Frame parseFrame(ByteBuffer content) {
     try {
       return PARSER.parseFrom(content);
     } catch (InvalidProtocolBufferException exception) {

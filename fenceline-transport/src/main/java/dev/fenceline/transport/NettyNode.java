@@ -7,6 +7,7 @@ import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.FramePreparer;
 import dev.fenceline.protocol.runtime.Network;
 import dev.fenceline.protocol.runtime.Scheduler;
 import io.netty.bootstrap.ServerBootstrap;
@@ -36,7 +37,8 @@ import java.util.function.Function;
 
 /**
  * The {@link Scheduler} and {@link Network} of one principal, on one epoll thread. That thread
- * reads the sockets, runs the {@link Endpoint} and writes its output, with no hand-off in between.
+ * reads the sockets, runs the {@link Endpoint} and writes its output, with no hand-off in between,
+ * except after {@link #enableWorker}.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class NettyNode implements Scheduler, Network, AutoCloseable {
@@ -95,6 +97,14 @@ public final class NettyNode implements Scheduler, Network, AutoCloseable {
             throw exception;
           }
         });
+  }
+
+  /**
+   * Parses and prepares the large frames of later connections on a second thread, which needs a
+   * second core. Call it in the factory of {@link #start}.
+   */
+  public void enableWorker(FramePreparer preparer) {
+    context.enableWorker(preparer);
   }
 
   /** Accepts connections on this principal's port. Call it after {@link #start}, off the loop. */

@@ -3,6 +3,7 @@ package dev.fenceline.transport;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.runtime.Endpoint;
+import dev.fenceline.protocol.runtime.FramePreparer;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
@@ -45,6 +46,7 @@ final class NodeContext {
 
   final Principal principal;
   final NodeLoop loop;
+  InputQueue.@Nullable Worker worker;
   private final EventLoop eventLoop;
   private final TlsContext tls;
   private final Membership membership;
@@ -63,6 +65,10 @@ final class NodeContext {
   void start(Endpoint newEndpoint) {
     endpoint = newEndpoint;
     loop.schedule(Session.TICK_NANOS, this::onTick);
+  }
+
+  void enableWorker(FramePreparer preparer) {
+    worker = new InputQueue.Worker(createExecutor("frame-worker", 1), preparer);
   }
 
   void stop() {

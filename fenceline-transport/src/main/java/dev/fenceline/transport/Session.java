@@ -10,6 +10,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -56,6 +57,7 @@ final class Session extends ByteToMessageDecoder {
   private @Nullable ByteBuf output;
   private @Nullable Throwable failure;
   private @Nullable BufferBudget budget;
+  private @Nullable InputQueue inputQueue;
   private long queuedBytes;
   private long incompleteInputBytes;
   private long chargedBytes;
@@ -79,6 +81,10 @@ final class Session extends ByteToMessageDecoder {
 
   void setOwner(Owner newOwner) {
     owner = newOwner;
+  }
+
+  void setInputQueue(InputQueue queue) {
+    inputQueue = queue;
   }
 
   /** Applies the limits for a client of a listener. */
@@ -212,9 +218,10 @@ final class Session extends ByteToMessageDecoder {
     }
   }
 
-  private void updateCharge() {
+  void updateCharge() {
     if (budget != null) {
-      long change = (isClosed ? 0 : queuedBytes + incompleteInputBytes) - chargedBytes;
+      long inputBytes = incompleteInputBytes + (inputQueue == null ? 0 : inputQueue.getByteCount());
+      long change = (isClosed ? 0 : queuedBytes + inputBytes) - chargedBytes;
       chargedBytes += change;
       budget.addBytes(change);
     }
@@ -247,14 +254,16 @@ final class Session extends ByteToMessageDecoder {
     }
     ticksSinceRead = 0;
     while (!isClosed) {
-      Frame frame = FrameCodec.readFrame(input, maxFrameBytes);
-      if (frame == null) {
+      ByteBuffer content = FrameCodec.readContent(input, maxFrameBytes);
+      if (content == null) {
         incompleteInputBytes = input.readableBytes();
         updateCharge();
         return;
       }
-      owner.onFrame(this, frame);
-      loop.flushOverdueOutput();
+      if (inputQueue == null || !inputQueue.offerContent(content)) {
+        owner.onFrame(this, FrameCodec.parseFrame(content));
+        loop.flushOverdueOutput();
+      }
     }
     input.skipBytes(input.readableBytes());
   }
@@ -283,6 +292,9 @@ final class Session extends ByteToMessageDecoder {
   /** Follows both a failed connect and the end of an established connection. */
   @Override
   public void channelUnregistered(ChannelHandlerContext context) {
+    if (inputQueue != null) {
+      inputQueue.deliverAllEntries();
+    }
     isClosed = true;
     updateCharge();
     flush();

@@ -124,10 +124,9 @@ class FrameCodecFuzzTest {
     try {
       while (input.writerIndex() < stream.length) {
         input.writerIndex(Math.min(stream.length, input.writerIndex() + fragmentSize.getAsInt()));
-        for (Frame frame = FrameCodec.readFrame(input, MAX_FRAME_BYTES);
-            frame != null;
-            frame = FrameCodec.readFrame(input, MAX_FRAME_BYTES)) {
-          frames.add(frame);
+        ByteBuffer content;
+        while ((content = FrameCodec.readContent(input, MAX_FRAME_BYTES)) != null) {
+          frames.add(FrameCodec.parseFrame(content));
         }
       }
       return new Decoded(frames, false);
@@ -146,8 +145,7 @@ class FrameCodecFuzzTest {
             .build();
     Frame.Builder frame = Frame.newBuilder();
     frame.getSubmitReplyBuilder().setProof(proof.toBuilder().setUnknownFields(padding));
-    Frame parsed =
-        FrameCodec.readFrame(Unpooled.wrappedBuffer(FrameCodec.encodeFrame(frame.build())), 1024);
+    Frame parsed = FrameCodec.parseFrame(ByteBuffer.wrap(frame.build().toByteArray()));
     assertThat(parsed.getSubmitReply().getProof()).isEqualTo(proof);
   }
 }

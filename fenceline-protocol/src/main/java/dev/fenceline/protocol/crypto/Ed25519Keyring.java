@@ -41,6 +41,8 @@ public final class Ed25519Keyring implements Keyring {
   /** Initialized instances, so that each key is converted to its native form once. */
   private final Map<Principal, Signature> verifiers = new ConcurrentHashMap<>();
 
+  private final SignatureCache validSignatures = new SignatureCache();
+
   /** A null {@code privateKey} gives a keyring that only verifies. */
   public Ed25519Keyring(
       ClusterConfig config, Principal principal, @Nullable PrivateKey privateKey) {
@@ -107,11 +109,19 @@ public final class Ed25519Keyring implements Keyring {
       verifier = verifiers.computeIfAbsent(signer, this::createMemberVerifier);
     }
     byte[] content = buildSignedContent(domain, message);
+    byte[] signatureBytes = signature.toByteArray();
+    if (validSignatures.containsSignature(signer, content, signatureBytes)) {
+      return true;
+    }
     try {
       synchronized (verifier) {
         verifier.update(content);
-        return verifier.verify(signature.toByteArray());
+        if (!verifier.verify(signatureBytes)) {
+          return false;
+        }
       }
+      validSignatures.addSignature(signer, content, signatureBytes);
+      return true;
     } catch (SignatureException exception) {
       // The state of the instance is unspecified after an exception.
       verifiers.remove(signer);

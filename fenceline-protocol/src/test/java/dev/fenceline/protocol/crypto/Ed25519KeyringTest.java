@@ -63,6 +63,8 @@ class Ed25519KeyringTest {
 
   @Test
   void bindsTheSignerDomainAndMessage() {
+    // The first call caches the signature, which must not affect the others.
+    assertThat(verifier.verify(SIGNER, Domain.COMMIT, MESSAGE, signature)).isTrue();
     assertThat(verifier.verify(Principal.ofReplica(0, 3), Domain.COMMIT, MESSAGE, signature))
         .isFalse();
     assertThat(verifier.verify(Principal.ofReplica(9, 3), Domain.COMMIT, MESSAGE, signature))

@@ -7,6 +7,7 @@ import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.FramePreparer;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.server.replica.Replica;
@@ -99,6 +100,10 @@ public final class ReplicaProcess {
         environment -> {
           Node node = factory.createNode(environment, storage.log(), storage.store(), evidence);
 
+          if (node.endpoint instanceof FramePreparer preparer
+              && Runtime.getRuntime().availableProcessors() > 1) {
+            network.enableWorker(preparer);
+          }
           node.start.run();
           savedEvidence.forEach(node.replica::addEvidence);
           started.complete(node.replica);

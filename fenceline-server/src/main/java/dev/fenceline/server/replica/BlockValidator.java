@@ -22,13 +22,16 @@ final class BlockValidator {
   static final int MAX_REQUESTS_PER_BLOCK = 1024;
 
   private final Environment environment;
+  private final InputParser parser;
   private final int group;
   private final RequestPool pool;
   private final GroupConfig fileConfig;
 
-  BlockValidator(Environment environment, RequestPool pool, GroupConfig fileConfig) {
+  BlockValidator(
+      Environment environment, InputParser parser, RequestPool pool, GroupConfig fileConfig) {
     this.fileConfig = fileConfig;
     this.environment = environment;
+    this.parser = parser;
     this.group = environment.keyring().getPrincipal().group();
     this.pool = pool;
   }
@@ -36,7 +39,8 @@ final class BlockValidator {
   Application.Validation validateBlock(
       Block block, @Nullable List<ByteString> attachments, boolean isTrusted) {
     try {
-      BlockPayload payload = BlockContent.parsePayload(block.getPayload());
+      InputParser.ParsedPayload parsed = parser.parsePayload(block.getPayload());
+      BlockPayload payload = parsed.message();
       GroupConfig config = payload.hasConfig() ? payload.getConfig() : null;
       if (config != null && isTrusted) {
         GroupConfigs.checkFixedEntries(fileConfig, config);
@@ -44,7 +48,7 @@ final class BlockValidator {
         return new Application.Validation.Invalid(
             "the leader's cluster file differs from this replica's");
       }
-      List<ParsedBatch> batches = BlockContent.parseBatches(environment.config(), group, payload);
+      List<ParsedBatch> batches = parsed.batches();
       List<byte[]> parts =
           attachments == null
               ? findLocalParts(block, batches)

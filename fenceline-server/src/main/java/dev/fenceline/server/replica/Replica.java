@@ -17,6 +17,7 @@ import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.FramePreparer;
 import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.EpochNotice;
@@ -32,15 +33,16 @@ import dev.fenceline.server.storage.StateStore;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One member of a group: it connects agreement, the state machine and the services that clients
- * call. It is deterministic, and runs entirely on its scheduler's thread.
+ * call. It is deterministic, and runs on its scheduler's thread, except for {@link #prepareFrame}.
  */
-public final class Replica implements Endpoint {
+public final class Replica implements Endpoint, FramePreparer {
   static final long TICK_NANOS = 100_000_000;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
@@ -57,6 +59,8 @@ public final class Replica implements Endpoint {
   private final SnapshotTransfer snapshots;
   private final ExecutionChain chain;
   private final GroupConfig fileConfig;
+  private final InputParser parser;
+  private final InputPreparer preparer;
   private final RequestPool pool;
   private final BlockValidator validator;
   private final Consensus consensus;
@@ -89,12 +93,14 @@ public final class Replica implements Endpoint {
     chain = new ExecutionChain(environment, verifier, store, snapshots::onCheckpointStored);
     pool = new RequestPool(self.group(), provisional);
     fileConfig = GroupConfigs.createConfig(environment.config(), self.group());
-    validator = new BlockValidator(environment, pool, fileConfig);
+    parser = new InputParser(environment);
+    preparer = new InputPreparer(environment);
+    validator = new BlockValidator(environment, parser, pool, fileConfig);
     consensus = new ConsensusNode(environment, log, new ConsensusListener());
     readBarrier = new ReadBarrier(environment, chain);
-    submitService = new SubmitService(environment, consensus, pool, chain, store);
+    submitService = new SubmitService(environment, parser, consensus, pool, chain, store);
     speculationService =
-        new SpeculationService(environment, consensus, chain, readBarrier, provisional);
+        new SpeculationService(environment, parser, consensus, chain, readBarrier, provisional);
     readService = new ReadService(consensus, chain, readBarrier);
     streamService = new StreamService(environment, chain, store);
     resolver = new Resolver(environment, consensus, chain, submitService, verifier, forkDetector);
@@ -180,6 +186,12 @@ public final class Replica implements Endpoint {
     if (isOtherMember(connection.getPeer())) {
       consensus.onPeerDisconnected(connection.getPeer().index());
     }
+  }
+
+  @Override
+  public Consumer<Connection> prepareFrame(Principal peer, Frame frame) {
+    InputParser.Prepared prepared = preparer.prepareFrame(peer, frame);
+    return connection -> parser.runWithPrepared(prepared, () -> onFrame(connection, frame));
   }
 
   @Override

@@ -53,6 +53,7 @@ final class SpeculationService {
   }
 
   private final Environment environment;
+  private final InputParser parser;
   private final Consensus consensus;
   private final ExecutionChain chain;
   private final ReadBarrier readBarrier;
@@ -69,11 +70,13 @@ final class SpeculationService {
 
   SpeculationService(
       Environment environment,
+      InputParser parser,
       Consensus consensus,
       ExecutionChain chain,
       ReadBarrier readBarrier,
       ProvisionalStore provisional) {
     this.environment = environment;
+    this.parser = parser;
     this.consensus = consensus;
     this.chain = chain;
     this.readBarrier = readBarrier;
@@ -172,7 +175,7 @@ final class SpeculationService {
     throttle.admitLaunch(coordinator.index());
     ParsedLaunch parsed;
     try {
-      parsed = new ParsedLaunch(launch);
+      parsed = parser.parseLaunch(launch);
     } catch (IllegalArgumentException exception) {
       throw new RefusalException(exception);
     }

@@ -29,6 +29,7 @@ final class SubmitService {
   private static final int LATENCY_SAMPLE_COUNT = 1024;
 
   private final Environment environment;
+  private final InputParser parser;
   private final Principal self;
   private final Consensus consensus;
   private final RequestPool pool;
@@ -42,11 +43,13 @@ final class SubmitService {
 
   SubmitService(
       Environment environment,
+      InputParser parser,
       Consensus consensus,
       RequestPool pool,
       ExecutionChain chain,
       StateStore store) {
     this.environment = environment;
+    this.parser = parser;
     this.self = environment.keyring().getPrincipal();
     this.consensus = consensus;
     this.pool = pool;
@@ -56,8 +59,24 @@ final class SubmitService {
   }
 
   void onSubmit(Connection connection, Submit submit) {
-    ByteString digest = Digests.computeDigest(Digests.Domain.BATCH, submit.getBatch().getBody());
     boolean isForwarded = connection.getPeer().isReplicaOf(self.group());
+    ParsedBatch batch;
+    try {
+      batch = parser.parseBatch(submit.getBatch());
+    } catch (IllegalArgumentException exception) {
+      if (!isForwarded) {
+        ByteString digest =
+            Digests.computeDigest(Digests.Domain.BATCH, submit.getBatch().getBody());
+        sendRefusal(connection, digest, new RefusalException(exception));
+      }
+      return;
+    }
+    handleBatch(connection, batch, submit, isForwarded);
+  }
+
+  private void handleBatch(
+      Connection connection, ParsedBatch batch, Submit submit, boolean isForwarded) {
+    ByteString digest = batch.digest();
     ExecutionChain.CommittedBatch committed = chain.findRecentBatch(digest);
     if (committed != null) {
       // A follower that has passed the batch's block has forgotten it, and times a new copy.
@@ -71,7 +90,7 @@ final class SubmitService {
     try {
       PendingBatch pending = pool.findBatch(digest);
       if (pending == null) {
-        pending = admitBatch(connection.getPeer(), submit, isForwarded);
+        pending = admitBatch(connection.getPeer(), batch, submit, isForwarded);
       } else if (isForwarded && consensus.isLeader()) {
         pool.addSource(pending, connection.getPeer());
       }
@@ -95,9 +114,9 @@ final class SubmitService {
     Batches.Signed signed = Batches.signBatch(environment.keyring(), self.group(), requests);
     try {
       if (pool.findBatch(signed.digest()) == null) {
-        admitBatch(self, Submit.newBuilder().setBatch(signed.batch()).build(), false);
+        admitBatch(self, parser.parseBatch(signed.batch()), Submit.getDefaultInstance(), false);
       }
-    } catch (RefusalException _) {
+    } catch (RefusalException | IllegalArgumentException _) {
       refusalCount++;
     }
   }
@@ -152,17 +171,13 @@ final class SubmitService {
     }
   }
 
-  private PendingBatch admitBatch(Principal source, Submit submit, boolean isForwarded)
+  private PendingBatch admitBatch(
+      Principal source, ParsedBatch batch, Submit submit, boolean isForwarded)
       throws RefusalException {
     if (!consensus.isActive()) {
       throw new RefusalException(ErrorCode.UNAVAILABLE, self + " is recovering");
     }
-    ParsedBatch batch;
-    try {
-      batch = ParsedBatch.parseBatch(environment.config(), self.group(), submit.getBatch());
-    } catch (IllegalArgumentException exception) {
-      throw new RefusalException(exception);
-    }
+
     if (!isForwarded && !batch.sender().equals(source)) {
       throw new RefusalException(
           ErrorCode.PERMISSION_DENIED, source + " submitted a batch of " + batch.sender());

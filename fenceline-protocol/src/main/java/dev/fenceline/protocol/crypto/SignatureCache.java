@@ -1,0 +1,38 @@
+package dev.fenceline.protocol.crypto;
+
+import dev.fenceline.protocol.Principal;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+
+/**
+ * Recent valid signatures, so that one thread can verify for another. A hit requires equality of
+ * all inputs of the verification, so it never changes a result. Thread-safe.
+ */
+final class SignatureCache {
+  private static final int SLOT_COUNT = 2048;
+  private static final int MAX_CONTENT_BYTES = 320;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Entry(Principal signer, byte[] content, byte[] signature) {}
+
+  private final AtomicReferenceArray<Entry> entries = new AtomicReferenceArray<>(SLOT_COUNT);
+
+  boolean containsSignature(Principal signer, byte[] content, byte[] signature) {
+    Entry entry = entries.get(getSlot(signature));
+    return entry != null
+        && Arrays.equals(entry.signature, signature)
+        && entry.signer.equals(signer)
+        && Arrays.equals(entry.content, content);
+  }
+
+  /** Retains both arrays. */
+  void addSignature(Principal signer, byte[] content, byte[] signature) {
+    if (content.length <= MAX_CONTENT_BYTES) {
+      entries.set(getSlot(signature), new Entry(signer, content, signature));
+    }
+  }
+
+  private static int getSlot(byte[] signature) {
+    return ((signature[0] << 8) | (signature[1] & 0xff)) & (SLOT_COUNT - 1);
+  }
+}

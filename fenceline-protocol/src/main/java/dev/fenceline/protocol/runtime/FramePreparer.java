@@ -1,0 +1,15 @@
+package dev.fenceline.protocol.runtime;
+
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.wire.Frame;
+import java.util.function.Consumer;
+
+/** The part of an {@link Endpoint}'s work on a frame that may run early, on a second thread. */
+public interface FramePreparer {
+  /**
+   * Returns an action for the node's thread that is equivalent to {@link Endpoint#onFrame} with
+   * {@code frame}. The node may discard it and call that method instead. Calls come from one
+   * thread, and must not access the node's state.
+   */
+  Consumer<Connection> prepareFrame(Principal peer, Frame frame);
+}

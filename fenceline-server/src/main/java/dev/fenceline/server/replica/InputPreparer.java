@@ -1,0 +1,126 @@
+package dev.fenceline.server.replica;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.consensus.ConsensusEncoding;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.Block;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.ConsensusMessage;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.Launch;
+import dev.fenceline.protocol.wire.LaunchBatch;
+import dev.fenceline.protocol.wire.PrepareCertificate;
+import dev.fenceline.protocol.wire.ReplicaSignature;
+import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.Submit;
+import java.util.List;
+
+/**
+ * Does the work on a frame that needs no state: it parses, hashes and verifies signatures, which
+ * the keyring then has in its cache. It decides nothing. The replica repeats every check, and
+ * rejects the invalid input that this class skips.
+ */
+final class InputPreparer {
+  private final Keyring keyring;
+  private final Principal self;
+  private final InputParser parser;
+  private final CertificateVerifier verifier;
+
+  InputPreparer(Environment environment) {
+    keyring = environment.keyring();
+    self = keyring.getPrincipal();
+    parser = new InputParser(environment);
+    verifier = new CertificateVerifier(environment.config(), keyring);
+  }
+
+  InputParser.Prepared prepareFrame(Principal peer, Frame frame) {
+    InputParser.Prepared prepared = new InputParser.Prepared();
+    try {
+      if (frame.hasLaunch()) {
+        prepareLaunches(frame.getLaunch(), prepared);
+      } else if (frame.hasSubmit()) {
+        prepareSubmit(frame.getSubmit(), prepared);
+      } else if (frame.getConsensus().hasProposal() && peer.isReplicaOf(self.group())) {
+        prepareProposal(frame.getConsensus(), prepared);
+      }
+    } catch (IllegalArgumentException
+        | InvalidProtocolBufferException
+        | InvalidCertificateException _) {
+      // The replica finds the same error.
+    }
+    return prepared;
+  }
+
+  private void prepareLaunches(LaunchBatch batch, InputParser.Prepared prepared) {
+    if (batch.getLaunchesCount() <= Limits.MAX_LAUNCHES_PER_BATCH) {
+      for (Launch launch : batch.getLaunchesList()) {
+        prepared.launches.put(launch, parser.parseLaunch(launch));
+      }
+    }
+  }
+
+  private void prepareSubmit(Submit submit, InputParser.Prepared prepared)
+      throws InvalidCertificateException {
+    prepared.batch = parser.parseBatch(submit.getBatch());
+    verifyBatch(prepared.batch);
+  }
+
+  private void prepareProposal(ConsensusMessage message, InputParser.Prepared prepared)
+      throws InvalidProtocolBufferException, InvalidCertificateException {
+    PrepareCertificate certificate = message.getPrepareCertificate();
+    verifyVotes(
+        Keyring.Domain.PREPARE,
+        ConsensusEncoding.encodePrepareVote(self.group(), certificate.getBlock()),
+        certificate.getSignaturesList());
+    CommitProof proof = message.getCommitProof();
+    if (proof.getReceiptsCount() == 1) {
+      verifyVotes(Keyring.Domain.COMMIT, proof.getReceipts(0), proof.getSignaturesList());
+    }
+    prepared.payload =
+        parser.parsePayload(
+            Block.parseFrom(message.getProposal().getData().getBlock()).getPayload());
+    for (ParsedBatch batch : prepared.payload.batches()) {
+      verifyBatch(batch);
+    }
+  }
+
+  /** Skips the own vote, which consensus recognizes without a verification. */
+  private void verifyVotes(
+      Keyring.Domain domain, ByteString statement, List<ReplicaSignature> votes) {
+    for (int position = 0; position < Math.min(votes.size(), Quorums.QUORUM); position++) {
+      ReplicaSignature vote = votes.get(position);
+      if (vote.getReplicaIndex() != self.index()) {
+        keyring.verify(
+            Principal.ofReplica(self.group(), vote.getReplicaIndex()),
+            domain,
+            statement,
+            vote.getSignature());
+      }
+    }
+  }
+
+  /** Verifies the batch's signature, and the proofs that its requests carry from other groups. */
+  private void verifyBatch(ParsedBatch batch) throws InvalidCertificateException {
+    if (!batch.hasValidSignature(keyring)) {
+      throw new IllegalArgumentException("the batch lacks a valid signature of " + batch.sender());
+    }
+    for (ParsedBatch.ParsedRequest parsed : batch.requests()) {
+      Request request = parsed.request();
+      if (request.hasFinalize()) {
+        verifier.verifyProof(request.getFinalize().getVerdict().getProof());
+      }
+      for (Certificate vote : request.getCommit().getVotesList()) {
+        verifier.verifyProof(vote.getProof());
+      }
+    }
+  }
+}

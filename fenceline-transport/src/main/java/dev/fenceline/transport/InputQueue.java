@@ -1,0 +1,142 @@
+package dev.fenceline.transport;
+
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.FramePreparer;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers one session's frames in order, after a worker thread has parsed and prepared the large
+ * ones. The event loop never waits for the worker: it handles an overdue frame by itself.
+ */
+final class InputQueue {
+  /** A smaller frame costs less than two thread wake-ups, so a sparse load stays on one thread. */
+  static final int MIN_PREPARED_BYTES = 4 << 10;
+
+  static final int MAX_QUEUED_BYTES = 1 << 20;
+  private static final int ENTRY_OVERHEAD_BYTES = 128;
+  private static final long WORKER_TIMEOUT_NANOS = 10_000_000;
+
+  /** The thread that all sessions of a node share, and its job. */
+  record Worker(Executor executor, FramePreparer preparer) {}
+
+  private static final class Entry {
+    final long deadlineNanos = System.nanoTime() + WORKER_TIMEOUT_NANOS;
+
+    /** Null once the entry has left the queue, so that the worker's backlog retains no content. */
+    volatile byte @Nullable [] content;
+
+    volatile @Nullable Consumer<Connection> action;
+  }
+
+  private final AbstractConnection connection;
+  private final Session session;
+  private final NodeLoop loop;
+  private final Worker worker;
+  private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+  private long byteCount;
+  private boolean isTimerSet;
+
+  InputQueue(AbstractConnection connection, Session session, Worker worker) {
+    this.connection = connection;
+    this.session = session;
+    this.loop = connection.context.loop;
+    this.worker = worker;
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  /** Copies a serialized frame into the queue, or returns false if the caller must deliver it. */
+  boolean offerContent(ByteBuffer content) {
+    if (entries.isEmpty() && content.remaining() < MIN_PREPARED_BYTES) {
+      return false;
+    }
+    byte[] bytes = new byte[content.remaining()];
+    content.get(bytes);
+    Entry entry = new Entry();
+    entry.content = bytes;
+    entries.add(entry);
+    byteCount += ENTRY_OVERHEAD_BYTES + bytes.length;
+    if (bytes.length >= MIN_PREPARED_BYTES) {
+      worker.executor.execute(() -> prepareEntry(entry));
+    }
+    deliverReadyEntries();
+    return true;
+  }
+
+  /** Delivers every frame, because the peer has closed the socket. */
+  void deliverAllEntries() {
+    while (!entries.isEmpty()) {
+      deliverFirstEntry();
+    }
+  }
+
+  /** Runs on the worker. */
+  private void prepareEntry(Entry entry) {
+    byte[] content = entry.content;
+    if (content == null) {
+      return;
+    }
+    try {
+      entry.action =
+          worker.preparer.prepareFrame(
+              connection.peer, FrameCodec.parseFrame(ByteBuffer.wrap(content)));
+    } catch (CorruptedFrameException exception) {
+      entry.action = unused -> session.closeWithFailure(exception);
+    } catch (Throwable failure) {
+      loop.reportFailure(failure);
+    }
+    loop.execute(this::deliverReadyEntries);
+  }
+
+  private void deliverReadyEntries() {
+    while (!entries.isEmpty() && isReady(entries.element())) {
+      deliverFirstEntry();
+    }
+    session.updateCharge();
+    if (!entries.isEmpty() && !isTimerSet) {
+      isTimerSet = true;
+      loop.schedule(
+          entries.element().deadlineNanos - System.nanoTime(),
+          () -> {
+            isTimerSet = false;
+            deliverReadyEntries();
+          });
+    }
+  }
+
+  private boolean isReady(Entry entry) {
+    return entry.action != null
+        || Objects.requireNonNull(entry.content).length < MIN_PREPARED_BYTES
+        || (byteCount > MAX_QUEUED_BYTES && entries.size() > 1)
+        || System.nanoTime() - entry.deadlineNanos >= 0;
+  }
+
+  private void deliverFirstEntry() {
+    Entry entry = entries.remove();
+    byte[] content = Objects.requireNonNull(entry.content);
+    entry.content = null;
+    byteCount -= ENTRY_OVERHEAD_BYTES + content.length;
+    if (!session.isOpen()) {
+      return;
+    }
+    Consumer<Connection> action = entry.action;
+    try {
+      if (action == null) {
+        connection.onFrame(session, FrameCodec.parseFrame(ByteBuffer.wrap(content)));
+      } else {
+        connection.runFrameAction(session, action);
+      }
+    } catch (CorruptedFrameException exception) {
+      session.closeWithFailure(exception);
+    }
+    loop.flushOverdueOutput();
+  }
+}
