@@ -126,8 +126,10 @@ public record ClusterLayout(
     return terminals;
   }
 
+  /** Shares differ by at most one group, and the first is among the larger ones. */
   private static List<Integer> getShare(int index, int shareCount, int groupCount) {
-    return IntStream.range(index * groupCount / shareCount, (index + 1) * groupCount / shareCount)
+    int roundedUp = index * groupCount + shareCount - 1;
+    return IntStream.range(roundedUp / shareCount, (roundedUp + groupCount) / shareCount)
         .boxed()
         .toList();
   }

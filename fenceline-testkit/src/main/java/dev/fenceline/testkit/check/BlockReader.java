@@ -21,7 +21,8 @@ import java.util.function.Consumer;
 
 /** Reads streams with blocking calls, one at a time. Verification runs on its own thread. */
 final class BlockReader implements AutoCloseable {
-  private static final int MAX_QUEUED_PAGES = 8;
+  /** Each young collection copies the queued pages. */
+  private static final int MAX_QUEUED_PAGES = 2;
 
   private sealed interface Event {}
 

@@ -18,6 +18,9 @@ public final class Checker {
   /** Each streaming thread has its own connections, and a replica limits those of a principal. */
   private static final int MAX_STREAM_THREADS = 8;
 
+  /** Even on one core, a group is replayed while others wait for their pages and reads. */
+  private static final int MIN_STREAM_THREADS = 4;
+
   private Checker() {}
 
   /**
@@ -103,7 +106,7 @@ public final class Checker {
   }
 
   static int getStreamThreadCount(CheckOptions options) {
-    return Math.min(MAX_STREAM_THREADS, options.threadCount());
+    return Math.clamp(options.threadCount(), MIN_STREAM_THREADS, MAX_STREAM_THREADS);
   }
 
   private static void loadHistories(CheckContext context, List<Path> files)

@@ -82,7 +82,9 @@ final class GroupParts {
   }
 
   private static boolean containsAll(BitSet set, BitSet subset) {
-    return subset.stream().allMatch(set::get);
+    BitSet excess = (BitSet) subset.clone();
+    excess.andNot(set);
+    return excess.isEmpty();
   }
 
   private static BitSet listChanges(byte[] part) {

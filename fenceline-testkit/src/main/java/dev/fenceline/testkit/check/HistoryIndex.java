@@ -59,7 +59,12 @@ final class HistoryIndex {
   /** Returns whether a decision's name marks it as part of a run that the histories record. */
   boolean isOfRun(DecisionKey key) {
     String name = key.getName();
-    return runIds.stream()
-        .anyMatch(runId -> name.startsWith(runId + "-") || name.startsWith(runId + "#"));
+    for (String runId : runIds) {
+      if (name.startsWith(runId)
+          && (name.startsWith("-", runId.length()) || name.startsWith("#", runId.length()))) {
+        return true;
+      }
+    }
+    return false;
   }
 }
