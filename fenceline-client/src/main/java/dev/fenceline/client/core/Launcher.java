@@ -86,6 +86,12 @@ final class Launcher {
   /** Runs a launch, unless it is running. An urgent one does not wait for the linger. */
   void run(PartLaunch launch, boolean isUrgent) {
     if (launch.state == PartLaunch.State.SENT || launch.state == PartLaunch.State.ENDED) {
+      if (isUrgent
+          && launch.state == PartLaunch.State.SENT
+          && launch.isRelayed
+          && context.getNowNanos() - launch.sentAtNanos > AWAITED_RELAY_TIMEOUT_NANOS) {
+        bypassRelay(List.of(launch));
+      }
       return;
     }
     if (launch.state != PartLaunch.State.QUEUED) {

@@ -1,6 +1,7 @@
 package dev.fenceline.server.replica;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.consensus.Consensus;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.crypto.RelayAuthenticator;
@@ -69,12 +70,15 @@ final class RelayService {
 
   private final Environment environment;
   private final Principal self;
+  private final Consensus consensus;
   private final BiConsumer<Connection, Frame> requestHandler;
   private final Map<SessionId, Session> sessionsById = new HashMap<>();
   private final Map<Connection, Session> sessionsByClient = new LinkedHashMap<>();
   private int requestByteCount;
 
-  RelayService(Environment environment, BiConsumer<Connection, Frame> requestHandler) {
+  RelayService(
+      Environment environment, Consensus consensus, BiConsumer<Connection, Frame> requestHandler) {
+    this.consensus = consensus;
     this.environment = environment;
     this.self = environment.keyring().getPrincipal();
     this.requestHandler = requestHandler;
@@ -112,7 +116,10 @@ final class RelayService {
       return;
     }
     if (connection.getPeer().isReplicaOf(self.group())) {
-      acceptRequest(connection.getPeer().index(), request);
+      // A faulty follower could otherwise overtake the leader's copy, and drop the replies.
+      if (connection.getPeer().index() == Quorums.getLeaderIndex(consensus.getEpoch())) {
+        acceptRequest(connection.getPeer().index(), request);
+      }
       return;
     }
     Session session = sessionsByClient.get(connection);

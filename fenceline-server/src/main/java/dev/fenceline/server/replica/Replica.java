@@ -104,7 +104,7 @@ public final class Replica implements Endpoint, FramePreparer {
     readService = new ReadService(consensus, chain, readBarrier);
     streamService = new StreamService(environment, chain, store);
     resolver = new Resolver(environment, consensus, chain, submitService, verifier, forkDetector);
-    relayService = new RelayService(environment, this::onFrame);
+    relayService = new RelayService(environment, consensus, this::onFrame);
   }
 
   /** Replays the log and starts recovery. */

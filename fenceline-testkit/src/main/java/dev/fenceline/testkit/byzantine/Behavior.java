@@ -30,6 +30,12 @@ public enum Behavior {
   REFUSE_CLIENTS,
   /** Delays agreement by less than the leader timeout. */
   SLOW,
+  /** Drops, delays, reorders, repeats and corrupts the frames that it relays. */
+  TAMPER_RELAYED,
+  /** Delays relayed requests by less than the client's timeout for the relay. */
+  DELAY_RELAYED,
+  /** Answers relayed reads in the name of the other replicas. */
+  FORGE_RELAYED,
   /** Sends nothing. */
   SILENT,
   /** Sends nothing to a changing subset of peers and clients. */

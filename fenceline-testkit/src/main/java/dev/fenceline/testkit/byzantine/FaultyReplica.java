@@ -26,6 +26,7 @@ public final class FaultyReplica implements Endpoint {
   private final Environment environment;
   private final FaultyBehavior behavior;
   private final List<Interceptor> interceptors = new ArrayList<>();
+  private final RelayTerminator relayTerminator;
   private final Replica primary;
   private final @Nullable Replica twin;
 
@@ -38,6 +39,11 @@ public final class FaultyReplica implements Endpoint {
       FaultyBehavior behavior) {
     this.environment = environment;
     this.behavior = behavior;
+    relayTerminator =
+        new RelayTerminator(
+            environment.keyring().getPrincipal().index(),
+            (connection, frame) ->
+                interceptors.forEach(interceptor -> interceptor.onFrame(connection, frame)));
     boolean hasTwin = behavior.behaviors().contains(Behavior.TWINS);
     PeerSubset twinPeers = new PeerSubset(environment);
     PeerSubset sharedPeers = new PeerSubset(environment);
@@ -103,6 +109,9 @@ public final class FaultyReplica implements Endpoint {
       case CENSOR -> new LeaderLies.Censorship();
       case REFUSE_CLIENTS -> new LeaderLies.FalseOverload();
       case SLOW -> new LeaderLies.Slowness(environment);
+      case TAMPER_RELAYED -> new RelayLies.Tampering(environment);
+      case DELAY_RELAYED -> new RelayLies.Delay(environment.scheduler());
+      case FORGE_RELAYED -> new RelayLies.Impersonation();
       case SILENT -> new DeliveryLies.Silence();
       case SELECTIVE -> new DeliveryLies.SelectiveSilence(environment);
       case FLOOD -> new Flood(environment, behavior.floodVotesPerSecond());
@@ -119,11 +128,12 @@ public final class FaultyReplica implements Endpoint {
 
   @Override
   public void onFrame(Connection connection, Frame frame) {
-    interceptors.forEach(interceptor -> interceptor.onFrame(connection, frame));
+    relayTerminator.onFrame(connection, frame);
   }
 
   @Override
   public void onDisconnected(Connection connection) {
+    relayTerminator.onDisconnected(connection);
     interceptors.forEach(interceptor -> interceptor.onDisconnected(connection));
   }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Stands between a node and its network, and applies {@link Lie}s in both directions. */
@@ -86,11 +87,20 @@ final class Interceptor implements Endpoint, Network {
 
     @Override
     public boolean send(Frame frame) {
+      return sendRewritten(frame, connection::send);
+    }
+
+    @Override
+    public boolean sendDeferred(Frame frame) {
+      return sendRewritten(frame, connection::sendDeferred);
+    }
+
+    private boolean sendRewritten(Frame frame, Predicate<Frame> sender) {
       Frame rewritten = frame;
       for (int index = 0; index < lies.size() && rewritten != null; index++) {
         rewritten = lies.get(index).rewriteOutbound(connection, rewritten);
       }
-      return rewritten == null ? connection.isConnected() : connection.send(rewritten);
+      return rewritten == null ? connection.isConnected() : sender.test(rewritten);
     }
 
     @Override

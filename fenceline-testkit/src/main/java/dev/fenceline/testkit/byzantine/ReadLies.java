@@ -19,6 +19,7 @@ import dev.fenceline.protocol.wire.IncludedResult;
 import dev.fenceline.protocol.wire.OutcomeAnswer;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.ReadReply;
+import dev.fenceline.protocol.wire.ReadRequest;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.Result;
@@ -33,6 +34,25 @@ import org.jspecify.annotations.Nullable;
 final class ReadLies {
   private ReadLies() {}
 
+  /** Returns a reply that shows the initial state. */
+  static Frame createStaleReply(ReadRequest request) {
+    Answer.Builder answer = Answer.newBuilder();
+    switch (request.getQuery().getKindCase()) {
+      case RESOURCE -> answer.setResource(ResourceAnswer.getDefaultInstance());
+      case HISTORY -> answer.setHistory(HistoryAnswer.getDefaultInstance());
+      case OUTCOME -> answer.setOutcome(OutcomeAnswer.getDefaultInstance());
+      default -> answer.setAppliedEffects(AppliedEffectsAnswer.getDefaultInstance());
+    }
+    ByteString bytes = answer.build().toByteString();
+    return Frame.newBuilder()
+        .setReadReply(
+            ReadReply.newBuilder()
+                .setRequestId(request.getRequestId())
+                .setAnswer(bytes)
+                .setAnswerDigest(Digests.computeDigest(Digests.Domain.ANSWER, bytes)))
+        .build();
+  }
+
   /** Answers every read at once with the initial state, so that two liars always match. */
   static final class StaleReads implements Lie {
     @Override
@@ -40,22 +60,7 @@ final class ReadLies {
       if (!frame.hasRead()) {
         return frame;
       }
-      Answer.Builder answer = Answer.newBuilder();
-      switch (frame.getRead().getQuery().getKindCase()) {
-        case RESOURCE -> answer.setResource(ResourceAnswer.getDefaultInstance());
-        case HISTORY -> answer.setHistory(HistoryAnswer.getDefaultInstance());
-        case OUTCOME -> answer.setOutcome(OutcomeAnswer.getDefaultInstance());
-        default -> answer.setAppliedEffects(AppliedEffectsAnswer.getDefaultInstance());
-      }
-      ByteString bytes = answer.build().toByteString();
-      connection.send(
-          Frame.newBuilder()
-              .setReadReply(
-                  ReadReply.newBuilder()
-                      .setRequestId(frame.getRead().getRequestId())
-                      .setAnswer(bytes)
-                      .setAnswerDigest(Digests.computeDigest(Digests.Domain.ANSWER, bytes)))
-              .build());
+      connection.send(createStaleReply(frame.getRead()));
       return null;
     }
   }

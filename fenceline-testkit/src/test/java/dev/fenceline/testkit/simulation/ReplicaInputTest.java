@@ -33,6 +33,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -247,7 +248,10 @@ class ReplicaInputTest {
             0,
             "large",
             new Branch(
-                Collections.nCopies(60, new Effect.ExternalCommand(resource, "x".repeat(1000))))));
+                IntStream.range(0, 60)
+                    .<Effect>mapToObj(
+                        index -> new Effect.ExternalCommand(resource, "%01000d".formatted(index)))
+                    .toList())));
     Runnable restoreNetwork =
         scenario.dropFrames((_, _, frame) -> frame.getConsensus().getCommitVotesCount() > 0);
     CompletableFuture<Outcome> pending = scenario.startCommand(0);

@@ -1,0 +1,119 @@
+package dev.fenceline.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.client.Decision;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.testkit.byzantine.Behavior;
+import dev.fenceline.testkit.byzantine.FaultyBehavior;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Launches and reads through the leader, replica 0. */
+final class RelayScenarioTest {
+  private static final Principal LEADER = Principal.ofReplica(0, 0);
+
+  private final List<Scenario.HeldFrame> frames = new ArrayList<>();
+  private Scenario scenario;
+
+  /** Starts a cluster, and sends the keys with a first launch. */
+  private void startCluster(Map<Principal, FaultyBehavior> liars) {
+    ClusterPlan plan =
+        ClusterPlan.createDefault(1).withSetting(Setting.RELAY_THRESHOLD_DECISIONS, 0);
+    for (var liar : liars.entrySet()) {
+      plan = plan.withLiar(liar.getKey(), liar.getValue());
+    }
+    scenario = new Scenario(plan);
+    scenario.awaitCommit(scenario.startCommit(0, "lease", Scenario.createLease("a", 0)));
+    scenario.awaitResult(launchDecision("keys").awaitSpeculations());
+  }
+
+  private Decision launchDecision(String name) {
+    return scenario
+        .cluster
+        .getCoordinator(0)
+        .getClient()
+        .launch(Scenario.createId(name), List.of(Scenario.createLease(name, 0)));
+  }
+
+  private void recordFrames(Predicate<Frame> condition) {
+    scenario.dropFrames(
+        (sender, receiver, frame) ->
+            condition.test(frame) && !frames.add(new Scenario.HeldFrame(sender, receiver, frame)));
+  }
+
+  private Duration measureCall(Supplier<CompletableFuture<?>> call) {
+    long startNanos = scenario.cluster.getQueue().getNowNanos();
+    scenario.awaitResult(call.get());
+    return Duration.ofNanos(scenario.cluster.getQueue().getNowNanos() - startNanos);
+  }
+
+  @Test
+  void sendsNoDirectLaunchOrReadWhileTheLeaderRelays() {
+    startCluster(Map.of());
+    recordFrames(frame -> frame.hasLaunch() || frame.hasRead() || frame.hasLaunchReply());
+    scenario.awaitResult(launchDecision("relayed").awaitSpeculations());
+    assertThat(scenario.readHolders(0, 0)).containsExactly("a");
+    assertThat(frames).isEmpty();
+  }
+
+  @Test
+  void bypassesLeaderThatDropsRequestsAndThenSuspendsTheRelay() {
+    startCluster(Map.of());
+    scenario.dropFrames((sender, _, frame) -> sender.equals(LEADER) && frame.hasRelayRequest());
+    assertThat(measureCall(() -> launchDecision("first").awaitSpeculations()))
+        .isBetween(Duration.ofMillis(300), Duration.ofMillis(400));
+    assertThat(measureCall(() -> launchDecision("second").awaitSpeculations()))
+        .isLessThan(Duration.ofMillis(20));
+  }
+
+  @Test
+  void ignoresRequestThatAFollowerForwards() {
+    startCluster(Map.of());
+    List<Scenario.HeldFrame> held = new ArrayList<>();
+    Runnable release =
+        scenario.holdFrames(
+            held, (sender, _, frame) -> sender.equals(LEADER) && frame.hasRelayRequest());
+    CompletableFuture<?> launch = launchDecision("raced").awaitSpeculations();
+    scenario.cluster.runUntil(Scenario.TIMEOUT, "the leader forwards", () -> !held.isEmpty());
+    release.run();
+    List<ReplicaNode> replicas = scenario.cluster.listReplicas(0);
+    scenario.dropFrames(
+        (_, receiver, frame) ->
+            receiver.equals(replicas.get(1).getPrincipal()) && frame.hasRelayReply());
+    scenario.sendFrame(replicas.get(1), replicas.subList(2, 7), held.getFirst().frame());
+    scenario.cluster.runFor(Duration.ofMillis(10));
+    scenario.sendFrame(replicas.get(0), replicas.subList(2, 7), held.getFirst().frame());
+    assertThat(measureCall(() -> launch)).isLessThan(Duration.ofMillis(20));
+  }
+
+  @Test
+  void addsOneRoundTripToAChoiceBehindASlowRelay() {
+    startCluster(Map.of(LEADER, FaultyBehavior.of(Behavior.DELAY_RELAYED)));
+    for (int thinkMs = 60; thinkMs < 80; thinkMs += 3) {
+      Decision decision = launchDecision("slow-" + thinkMs);
+      scenario.cluster.runFor(Duration.ofMillis(thinkMs));
+      assertThat(measureCall(decision::commit)).isLessThan(scenario.measureCommit(1).plusMillis(2));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TAMPER_RELAYED", "DELAY_RELAYED", "FORGE_RELAYED", "STALE_READS"})
+  void readsTheLatestCommitThroughLyingRelay(Behavior behavior) {
+    FaultyBehavior liar = FaultyBehavior.of(behavior);
+    startCluster(Map.of(LEADER, liar, Principal.ofReplica(0, 1), liar));
+    for (int count = 0; count < 20; count++) {
+      assertThat(scenario.readHolders(0, 0)).containsExactly("a");
+    }
+  }
+}
