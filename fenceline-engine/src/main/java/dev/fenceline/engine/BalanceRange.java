@@ -53,7 +53,7 @@ final class BalanceRange {
     return high < minimumBalance ? FailureReason.BELOW_MINIMUM_BALANCE : null;
   }
 
-  private static boolean overflows(long balance, long amount) {
+  static boolean overflows(long balance, long amount) {
     long sum = balance + amount;
     return ((balance ^ sum) & (amount ^ sum)) < 0;
   }

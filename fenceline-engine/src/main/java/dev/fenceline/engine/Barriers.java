@@ -12,10 +12,10 @@ final class Barriers {
    * timestamp limit. Either way the clock has passed its commit timestamp, so the part is ordered
    * after it.
    */
-  static StateMachine.Barrier createLaunchBarrier(ResolvedPart part, GroupClock clock) {
+  static StateMachine.Barrier createLaunchBarrier(List<ResolvedEffect> effects, GroupClock clock) {
     long timestamp = clock.getTimestamp();
     List<Contention> awaited = null;
-    for (ResolvedEffect effect : part.effects) {
+    for (ResolvedEffect effect : effects) {
       Contention contention = effect.resource.contention;
       if (contention != null && contention.hasHoldAbove(timestamp, timestamp)) {
         awaited = awaited == null ? new ArrayList<>() : awaited;

@@ -26,6 +26,9 @@ final class BlockExecutor {
   /** Further ordered reads in a block are refused, so that its results fit in a frame. */
   private static final int MAX_READ_RESULT_BYTES = 1 << 20;
 
+  /** The requests whose parts are resolved together, so that their cache misses overlap. */
+  private static final int PREPARED_REQUEST_COUNT = 8;
+
   private record DeferredRead(ParsedBatch batch, int requestIndex, int resultIndex) {}
 
   private final GroupState state;
@@ -43,25 +46,52 @@ final class BlockExecutor {
   List<ByteString> executeRequests(StateMachine.BlockInput block) {
     List<ByteString> results = new ArrayList<>();
     List<DeferredRead> reads = new ArrayList<>();
-    Iterator<byte[]> parts = block.parts().iterator();
+    List<byte[][]> parts = listRequestParts(block);
     for (ParsedBatch batch : block.batches()) {
       for (int index = 0; index < batch.requests().size(); index++) {
         ParsedBatch.ParsedRequest request = batch.requests().get(index);
         if (request.request().hasRead()) {
           reads.add(new DeferredRead(batch, index, results.size()));
         }
+        if (results.size() % PREPARED_REQUEST_COUNT == 0) {
+          prepareFirstParts(parts, results.size());
+        }
         try {
-          results.add(executeRequest(batch, index, takeParts(request, parts)));
+          results.add(executeRequest(batch, index, parts.get(results.size())));
         } catch (RefusalException exception) {
           results.add(Results.encodeRefusal(batch.digest(), index, exception.getRefusal()));
         }
       }
     }
+    state.resources.prepareParts(List.of());
     state.commitOrder.appendApplied(state.sequence, state.retention.getPrunedSequence(), results);
     if (!reads.isEmpty()) {
       answerReads(reads, results);
     }
     return results;
+  }
+
+  private List<byte[][]> listRequestParts(StateMachine.BlockInput block) {
+    List<byte[][]> parts = new ArrayList<>();
+    Iterator<byte[]> blockParts = block.parts().iterator();
+    for (ParsedBatch batch : block.batches()) {
+      for (ParsedBatch.ParsedRequest request : batch.requests()) {
+        parts.add(takeParts(request, blockParts));
+      }
+    }
+    return parts;
+  }
+
+  /** Most requests commit their first candidate. */
+  private void prepareFirstParts(List<byte[][]> parts, int fromIndex) {
+    List<byte[]> firstParts = new ArrayList<>(PREPARED_REQUEST_COUNT);
+    for (byte[][] candidates :
+        parts.subList(fromIndex, Math.min(fromIndex + PREPARED_REQUEST_COUNT, parts.size()))) {
+      if (candidates.length > 0 && candidates[0] != null) {
+        firstParts.add(candidates[0]);
+      }
+    }
+    state.resources.prepareParts(firstParts);
   }
 
   /** Returns the request's part for each candidate; null where the block supplies none. */

@@ -69,7 +69,7 @@ final class CommitOrder {
    */
   void addCommit(Commit commit) {
     addedCommits.add(commit);
-    commit.part.effects.forEach(resources::commitEffect);
+    resources.commitPart(commit.part);
     for (ResolvedEffect effect : commit.part.effects) {
       if (effect.isChainStart() && effect.hasWriteInChain()) {
         Contention contention = effect.resource.contention;

@@ -11,11 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers most lookups of new decisions without reading the store. It has Bloom filters for the
- * latest dates, provided that the store had no decision of that date when this instance first saw
- * it.
+ * latest dates, provided that the store had no decision of that date when this instance first wrote
+ * one.
  */
 final class DecisionFilter {
-  private static final int MAX_DATE_COUNT = 3;
+  /** Above the number of days that a group accepts by default, so no request displaces today. */
+  private static final int MAX_DATE_COUNT = 32;
+
+  private static final int MAX_TOTAL_WORD_COUNT = 6 << 20;
 
   /** The filters of one date grow eightfold, from 4 KiB to 16 MiB. The last one then saturates. */
   private static final int FIRST_WORD_COUNT = 1 << 9;
@@ -41,8 +44,8 @@ final class DecisionFilter {
 
   /** Returns false only if the decision has no row. */
   boolean mayContain(long date, RowKey decisionId) {
-    DateFilter filter = findFilter(date);
-    if (filter == null) {
+    DateFilter filter = filters.get(date);
+    if (filter == null || filter.levels.isEmpty()) {
       return true;
     }
     long hash = computeHash(decisionId);
@@ -56,7 +59,7 @@ final class DecisionFilter {
 
   /** Must precede every write of the decision's row. */
   void addDecision(long date, RowKey decisionId) {
-    DateFilter filter = findFilter(date);
+    DateFilter filter = findOrCreateFilter(date);
     if (filter == null) {
       return;
     }
@@ -66,21 +69,33 @@ final class DecisionFilter {
       words = new long[words.length * GROWTH_FACTOR];
       filter.levels.add(words);
       filter.lastLevelKeyCount = 1;
+      evictFilters();
     }
     long hash = computeHash(decisionId);
     words[(int) hash & (words.length - 1)] |= computeMask(hash);
   }
 
-  private @Nullable DateFilter findFilter(long date) {
+  private @Nullable DateFilter findOrCreateFilter(long date) {
     DateFilter filter = filters.get(date);
     if (filter == null && date >= lowestDate) {
       filter = createFilter(date);
       filters.put(date, filter);
-      if (filters.size() > MAX_DATE_COUNT) {
-        lowestDate = filters.pollFirstEntry().getKey() + 1;
-      }
+      evictFilters();
     }
     return filter == null || filter.levels.isEmpty() ? null : filter;
+  }
+
+  private void evictFilters() {
+    while (filters.size() > MAX_DATE_COUNT || countWords() > MAX_TOTAL_WORD_COUNT) {
+      lowestDate = filters.pollFirstEntry().getKey() + 1;
+    }
+  }
+
+  private long countWords() {
+    return filters.values().stream()
+        .flatMap(filter -> filter.levels.stream())
+        .mapToLong(words -> words.length)
+        .sum();
   }
 
   private DateFilter createFilter(long date) {

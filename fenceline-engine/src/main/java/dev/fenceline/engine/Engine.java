@@ -83,13 +83,35 @@ public final class Engine implements StateMachine {
   }
 
   @Override
-  public Speculation speculate(Principal coordinator, byte[] part) throws RefusalException {
+  public Speculation[] speculateParts(Principal coordinator, List<byte[]> parts)
+      throws RefusalException {
     state.cache.evictAfterGrowth();
-    ResolvedPart resolved = state.resources.resolvePart(coordinator, part);
-    Feasibility.Failure failure = Feasibility.findFailure(resolved);
-    return new Speculation(
-        failure == null ? null : failure.toMessage(state.group),
-        Barriers.createLaunchBarrier(resolved, state.clock));
+    ResolvedPart[] resolved = state.resources.resolveTransientParts(coordinator, parts, true);
+    Speculation[] speculations = new Speculation[resolved.length];
+    for (int index = 0; index < resolved.length; index++) {
+      ResolvedPart part = resolved[index];
+      Feasibility.Failure failure = Feasibility.findFailure(part);
+      speculations[index] =
+          new Speculation(
+              failure == null ? null : failure.toMessage(state.group),
+              Barriers.createLaunchBarrier(part.effects, state.clock),
+              part.listResourceHashes());
+    }
+    return speculations;
+  }
+
+  @Override
+  public Barrier createLaunchBarrier(Principal coordinator, List<byte[]> parts)
+      throws RefusalException {
+    if (getReservationCount() == 0) {
+      return Barrier.CLEARED;
+    }
+    state.cache.evictAfterGrowth();
+    List<ResolvedEffect> effects = new ArrayList<>();
+    for (ResolvedPart part : state.resources.resolveTransientParts(coordinator, parts, false)) {
+      effects.addAll(part.effects);
+    }
+    return Barriers.createLaunchBarrier(effects, state.clock);
   }
 
   @Override

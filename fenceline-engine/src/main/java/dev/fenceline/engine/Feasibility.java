@@ -58,7 +58,7 @@ final class Feasibility {
       if (first != null && first.effectIndex() < effect.index) {
         break;
       }
-      if (effect.isChainStart()) {
+      if (effect.isChainStart() && !isKnownFeasible(effect)) {
         Contention contention = includesHolds ? effect.resource.contention : null;
         Failure failure = checkChain(effect, contention == null ? null : contention.listHolds(own));
         if (failure != null && (first == null || failure.effectIndex() < first.effectIndex())) {
@@ -67,6 +67,20 @@ final class Feasibility {
       }
     }
     return first;
+  }
+
+  /** Returns true only if the chain is one effect, which succeeds on the committed state. */
+  private static boolean isKnownFeasible(ResolvedEffect chain) {
+    if (chain.next != null) {
+      return false;
+    }
+    Resource resource = chain.resource;
+    if (chain.isAcquire()) {
+      return resource.calendar == null || chain.isWindowKnownFree(resource.calendar);
+    }
+    return chain.operation == EffectCursor.POST_LEDGER_LINE
+        && !BalanceRange.overflows(resource.balance, chain.first)
+        && resource.balance + chain.first >= chain.second;
   }
 
   private static @Nullable Failure checkChain(
@@ -106,8 +120,12 @@ final class Feasibility {
       }
     }
     Calendar calendar = effect.resource.calendar;
+    if (calendar == null || effect.isWindowKnownFree(calendar)) {
+      return true;
+    }
+    calendar.suggestPage(effect.pageIndex);
     long time = effect.first;
-    while (calendar != null && calendar.seekLease(time) && calendar.getStart() < effect.second) {
+    while (calendar.seekLease(time) && calendar.getStart() < effect.second) {
       long start = calendar.getStart();
       if (!isReleasedBefore(effect, start) && !hasHold(holds, held -> held.releasesLease(start))) {
         return false;

@@ -4,6 +4,7 @@ import dev.fenceline.engine.calendar.Calendar;
 import dev.fenceline.protocol.effect.EffectCursor;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,21 +12,29 @@ import org.jspecify.annotations.Nullable;
  * resource form a chain, which its first effect stands for.
  */
 final class ResolvedEffect {
+  private static final byte[] NO_PART = {};
 
-  final int index;
-  final int operation;
-  final long first;
-  final long second;
-  final byte[] part;
-  final int textOffset;
-  final int textLength;
-  final long nameHash;
-  private final int zoneOffset;
-  private final int zoneLength;
-  private final int nameOffset;
-  private final int nameLength;
+  int index;
+  int operation;
+  long first;
+  long second;
+  byte[] part = NO_PART;
+  int textOffset;
+  int textLength;
+  int nameHash;
 
-  /** Set by {@link ResourceTable} before the effect is used. */
+  /** The cached page of the resource's calendar that most likely covers the first operand. */
+  int pageIndex;
+
+  private char zoneOffset;
+  private char zoneLength;
+  private char nameOffset;
+  private char nameLength;
+
+  /** The calendar's insertion count at which no lease overlapped the window, or -1. */
+  private long freeAtInsertionCount;
+
+  /** Set by {@link PartResolver} before the effect is used. */
   @SuppressWarnings("NullAway.Init")
   Resource resource;
 
@@ -33,24 +42,30 @@ final class ResolvedEffect {
   @Nullable ResolvedEffect next;
 
   /** For an acquire, the index of the effect of the same part that releases it, once checked. */
-  int releasedAtIndex = Integer.MAX_VALUE;
+  int releasedAtIndex;
 
   /** Set when a release commits. */
   long releasedLeaseEnd;
 
-  ResolvedEffect(EffectCursor cursor) {
-    this.index = cursor.getIndex();
-    this.operation = cursor.getOperation();
-    this.first = cursor.getFirstOperand();
-    this.second = cursor.getSecondOperand();
-    this.part = cursor.getPart();
-    this.textOffset = cursor.getTextOffset();
-    this.textLength = cursor.getTextLength();
-    this.nameHash = cursor.getResourceHash();
-    this.zoneOffset = cursor.getZoneOffset();
-    this.zoneLength = cursor.getZoneLength();
-    this.nameOffset = cursor.getNameOffset();
-    this.nameLength = cursor.getNameLength();
+  /** Overwrites this object with the effect at the cursor, which is not yet bound. */
+  void readEffect(EffectCursor cursor) {
+    index = cursor.getIndex();
+    operation = cursor.getOperation();
+    first = cursor.getFirstOperand();
+    second = cursor.getSecondOperand();
+    part = cursor.getPart();
+    textOffset = cursor.getTextOffset();
+    textLength = cursor.getTextLength();
+    nameHash = (int) cursor.getResourceHash();
+    zoneOffset = (char) cursor.getZoneOffset();
+    zoneLength = (char) cursor.getZoneLength();
+    nameOffset = (char) cursor.getNameOffset();
+    nameLength = (char) cursor.getNameLength();
+    pageIndex = 0;
+    freeAtInsertionCount = -1;
+    releasedAtIndex = Integer.MAX_VALUE;
+    previous = null;
+    next = null;
   }
 
   String getZone() {
@@ -59,6 +74,42 @@ final class ResolvedEffect {
 
   String getResourceName() {
     return getZone() + "/" + new String(part, nameOffset, nameLength, StandardCharsets.UTF_8);
+  }
+
+  /** Stores the words of the name in the resource, so that a lookup need not read its array. */
+  void indexName(Resource named) {
+    named.nameHash = nameHash;
+    named.segmentLengths = getSegmentLengths();
+    named.zoneHead = EffectCursor.readHeadWord(part, zoneOffset, zoneLength);
+    named.zoneTail = EffectCursor.readTailWord(part, zoneOffset, zoneLength);
+    named.nameHead = EffectCursor.readHeadWord(part, nameOffset, nameLength);
+    named.nameTail = EffectCursor.readTailWord(part, nameOffset, nameLength);
+  }
+
+  /** Like {@link #namesResource}, for a resource that has passed {@link #indexName}. */
+  boolean namesIndexedResource(Resource candidate) {
+    long difference =
+        (candidate.segmentLengths ^ getSegmentLengths())
+            | (candidate.zoneHead ^ EffectCursor.readHeadWord(part, zoneOffset, zoneLength))
+            | (candidate.zoneTail ^ EffectCursor.readTailWord(part, zoneOffset, zoneLength))
+            | (candidate.nameHead ^ EffectCursor.readHeadWord(part, nameOffset, nameLength))
+            | (candidate.nameTail ^ EffectCursor.readTailWord(part, nameOffset, nameLength));
+    return difference == 0
+        && (Math.max(zoneLength, nameLength) <= EffectCursor.MAX_INLINE_BYTES
+            || namesResource(candidate));
+  }
+
+  private int getSegmentLengths() {
+    return zoneLength << Character.SIZE | nameLength;
+  }
+
+  void markWindowFree() {
+    freeAtInsertionCount = Objects.requireNonNull(resource.calendar).getInsertionCount();
+  }
+
+  /** Returns true only if no lease of the resource's {@code calendar} overlaps the window. */
+  boolean isWindowKnownFree(Calendar calendar) {
+    return freeAtInsertionCount == calendar.getInsertionCount();
   }
 
   boolean namesResource(Resource candidate) {
@@ -117,6 +168,7 @@ final class ResolvedEffect {
 
   /** Moves the cursor to the lease that this release names, and returns whether it exists. */
   boolean seekReleasedLease(Calendar calendar) {
+    calendar.suggestPage(pageIndex);
     return calendar.seekLease(first)
         && calendar.getStart() == first
         && calendar.hasHolder(part, textOffset, textLength);

@@ -17,7 +17,16 @@ final class Resource extends RowCache.Entry {
   final byte[] name;
   final int terminalIndex;
   final ResourceHistory history;
-  long nameHash;
+
+  /** Set by {@link ResolvedEffect#indexName}. */
+  int nameHash;
+
+  int segmentLengths;
+  long zoneHead;
+  long zoneTail;
+  long nameHead;
+  long nameTail;
+
   long version;
   long balance;
 
@@ -27,7 +36,7 @@ final class Resource extends RowCache.Entry {
   /** Null if the resource has no unsettled entry and no claim. */
   @Nullable Contention contention;
 
-  /** The last part that {@link ResourceTable} saw this resource in, and the effect's index. */
+  /** The last part that {@link PartResolver} saw this resource in, and the effect's position. */
   long lastPartNumber;
 
   int lastEffectIndex;

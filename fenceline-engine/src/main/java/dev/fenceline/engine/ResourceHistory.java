@@ -7,6 +7,7 @@ import dev.fenceline.engine.state.WriteBuffer;
 import dev.fenceline.protocol.wire.HistoryChunk;
 import dev.fenceline.protocol.wire.ResourceRow;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
 
@@ -19,7 +20,11 @@ final class ResourceHistory {
 
   private final byte[] resourceName;
   private final WriteBuffer rows;
-  private final LongArrayList tail;
+
+  /** Only appended to, and replaced when it is full, so that a flush can share it. */
+  private long[] tail;
+
+  private int tailLength;
   private long chunkCount;
   private long firstChunkIndex;
 
@@ -29,26 +34,40 @@ final class ResourceHistory {
   ResourceHistory(byte[] resourceName, WriteBuffer rows, ResourceRow row) {
     this.resourceName = resourceName;
     this.rows = rows;
-    this.tail = decodeChunk(row.getHistoryTail());
+    this.tail = decodeChunk(row.getHistoryTail()).toLongArray();
+    this.tailLength = tail.length;
     this.chunkCount = row.getVersion() / CHUNK_SIZE;
     this.firstChunkIndex = row.getFirstChunkIndex();
   }
 
   void appendLocation(long location, long prunedSequence) {
-    tail.add(location);
-    if (tail.size() == CHUNK_SIZE) {
-      rows.putRow(createChunkKey(chunkCount++), encodeChunk(tail.toLongArray()).toByteArray());
-      tail.clear();
+    if (tailLength == tail.length) {
+      tail = Arrays.copyOf(tail, Math.min(tailLength * 2 + 4, CHUNK_SIZE));
+    }
+    tail[tailLength++] = location;
+    if (tailLength == CHUNK_SIZE) {
+      rows.putRow(createChunkKey(chunkCount++), encodeChunk(tail, CHUNK_SIZE).toByteArray());
+      tail = new long[CHUNK_SIZE];
+      tailLength = 0;
       // Deleting two chunks for each new one bounds the work and lets a backlog shrink.
       pruneFirstChunk(prunedSequence);
       pruneFirstChunk(prunedSequence);
     }
   }
 
+  int getTailLength() {
+    return tailLength;
+  }
+
+  /** Reads the memory that {@link #appendLocation} changes, and returns a value from it. */
+  long prefetchTail() {
+    return tailLength < tail.length ? tail[tailLength] : 0;
+  }
+
   /** Returns the first version after {@code prunedSequence}, or the last version plus 1. */
   long findFirstVersion(long prunedSequence) {
     long low = firstChunkIndex * CHUNK_SIZE + 1;
-    long high = prunedSequence == 0 ? low : chunkCount * CHUNK_SIZE + tail.size() + 1;
+    long high = prunedSequence == 0 ? low : chunkCount * CHUNK_SIZE + tailLength + 1;
     while (low < high) {
       long middle = (low + high) >>> 1;
       if (Outbox.getSequence(listLocations(middle, 1).getLong(0)) <= prunedSequence) {
@@ -75,9 +94,12 @@ final class ResourceHistory {
 
   /** Returns a function that adds the current state to a row, and may run on another thread. */
   Consumer<ResourceRow.Builder> captureState() {
-    long[] capturedTail = tail.toLongArray();
+    long[] capturedTail = tail;
+    int capturedLength = tailLength;
     long capturedIndex = firstChunkIndex;
-    return row -> row.setFirstChunkIndex(capturedIndex).setHistoryTail(encodeChunk(capturedTail));
+    return row ->
+        row.setFirstChunkIndex(capturedIndex)
+            .setHistoryTail(encodeChunk(capturedTail, capturedLength));
   }
 
   private void pruneFirstChunk(long prunedSequence) {
@@ -91,7 +113,7 @@ final class ResourceHistory {
 
   private LongArrayList readChunk(long index) {
     if (index == chunkCount) {
-      return tail;
+      return LongArrayList.wrap(tail, tailLength);
     }
     byte[] row = Objects.requireNonNull(rows.getRow(createChunkKey(index)), "history chunk");
     return decodeChunk(KeySpace.parseRow(HistoryChunk.parser(), row));
@@ -101,12 +123,12 @@ final class ResourceHistory {
     return new RowKey(KeySpace.HISTORY.createKey(resourceName, index));
   }
 
-  private static HistoryChunk encodeChunk(long[] locations) {
+  private static HistoryChunk encodeChunk(long[] locations, int count) {
     HistoryChunk.Builder chunk = HistoryChunk.newBuilder();
     long previous = 0;
-    for (long location : locations) {
-      chunk.addLocationDeltas(location - previous);
-      previous = location;
+    for (int index = 0; index < count; index++) {
+      chunk.addLocationDeltas(locations[index] - previous);
+      previous = locations[index];
     }
     return chunk.build();
   }

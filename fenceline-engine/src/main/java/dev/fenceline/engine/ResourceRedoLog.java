@@ -127,7 +127,7 @@ final class ResourceRedoLog {
               ? resources.resolveTrustedPart(queuedParts.next().toByteArray())
               : appliedParts.get(commit - 1);
       partByteCount += part.bytes.length;
-      part.effects.forEach(resources::commitEffect);
+      resources.commitPart(part);
     }
   }
 }

@@ -1,21 +1,19 @@
 package dev.fenceline.engine;
 
 import dev.fenceline.engine.calendar.Calendar;
-import dev.fenceline.engine.calendar.LeasePrefetcher;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.RowCache;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.engine.state.WriteBuffer;
-import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.effect.EffectCursor;
-import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.ResourceRow;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,11 +35,11 @@ final class ResourceTable {
   private final RowCache cache;
   private final Map<String, Resource> resources = new HashMap<>();
   private final List<Resource> dirtyResources = new ArrayList<>();
-  private final LeasePrefetcher prefetcher = new LeasePrefetcher();
+  private final PartResolver resolver;
+  private final List<ResolvedPart> preparedParts = new ArrayList<>();
   private @Nullable Resource[] slots = new Resource[256];
-  private long partNumber;
 
-  /** Keeps the compiler from removing the reads of {@link #prefetchResources}. */
+  /** Keeps the compiler from removing the prefetching reads. */
   @SuppressWarnings("unused")
   private long checksum;
 
@@ -50,49 +48,51 @@ final class ResourceTable {
     this.reader = reader;
     this.historyRows = new WriteBuffer(reader);
     this.cache = cache;
+    this.resolver = new PartResolver(this);
   }
 
   /** Validates a part, binds its effects to their resources and checks the coordinator's grants. */
   ResolvedPart resolvePart(Principal coordinator, byte[] bytes) throws RefusalException {
-    if (bytes.length == 0 || bytes.length > Limits.MAX_PART_BYTES) {
-      throw new RefusalException(
-          ErrorCode.INVALID_ARGUMENT,
-          "the part has %s bytes; expected 1 to %s".formatted(bytes.length, Limits.MAX_PART_BYTES));
-    }
-    try {
-      ResolvedPart part = resolveTrustedPart(bytes);
+    ResolvedPart part = takePreparedPart(bytes);
+    if (part == null) {
+      part = bindParts(coordinator, List.of(bytes), false)[0];
+      resolver.searchCalendars(false);
+    } else {
       authorizer.checkPartGrants(coordinator, part);
-      return part;
-    } catch (IllegalArgumentException exception) {
-      throw new RefusalException(exception);
     }
+    return part;
+  }
+
+  /** Like {@link #resolvePart}, but the next call overwrites the effects of the result. */
+  ResolvedPart[] resolveTransientParts(
+      Principal coordinator, List<byte[]> parts, boolean searchesCalendars)
+      throws RefusalException {
+    ResolvedPart[] resolved = bindParts(coordinator, parts, true);
+    if (searchesCalendars) {
+      resolver.searchCalendars(false);
+    }
+    return resolved;
   }
 
   /** Binds the effects of a part that {@link #resolvePart} has accepted before. */
   ResolvedPart resolveTrustedPart(byte[] bytes) {
-    partNumber++;
-    List<ResolvedEffect> effects = new ArrayList<>(20);
-    for (EffectCursor cursor = new EffectCursor(bytes); cursor.advance(); ) {
-      effects.add(new ResolvedEffect(cursor));
+    ResolvedPart part = resolver.bindParts(List.of(bytes), false)[0];
+    resolver.searchCalendars(true);
+    return part;
+  }
+
+  /**
+   * Resolves together the parts that {@link #resolvePart} will most likely get next, in place of
+   * those of the last call. No resource may be evicted while any is prepared.
+   */
+  void prepareParts(List<byte[]> parts) {
+    preparedParts.clear();
+    try {
+      Collections.addAll(preparedParts, resolver.bindParts(parts, false));
+      resolver.searchCalendars(true);
+    } catch (IllegalArgumentException _) {
+      // resolvePart reports the invalid part to its own request.
     }
-    prefetchResources(effects);
-    for (ResolvedEffect effect : effects) {
-      effect.resource = findResource(effect);
-    }
-    for (ResolvedEffect effect : effects) {
-      Resource resource = effect.resource;
-      if (resource.lastPartNumber == partNumber) {
-        effect.previous = effects.get(resource.lastEffectIndex);
-        effect.previous.next = effect;
-      }
-      resource.lastPartNumber = partNumber;
-      resource.lastEffectIndex = effect.index;
-      if (resource.calendar != null) {
-        prefetcher.addLookup(resource.calendar, effect.first);
-      }
-    }
-    prefetcher.prefetchLookups();
-    return new ResolvedPart(bytes, effects);
   }
 
   /** Throws {@link IllegalArgumentException} if {@code name} is not a resource of this group. */
@@ -110,14 +110,21 @@ final class ResourceTable {
     return resource;
   }
 
-  /** Runs an admitted effect on the resource's committed state. */
-  void commitEffect(ResolvedEffect effect) {
+  /** Runs an admitted part on the committed state. */
+  void commitPart(ResolvedPart part) {
+    for (ResolvedEffect effect : part.effects) {
+      commitEffect(effect);
+    }
+  }
+
+  private void commitEffect(ResolvedEffect effect) {
     Resource resource = effect.resource;
     switch (effect.operation) {
       case EffectCursor.ACQUIRE_LEASE -> {
         if (resource.calendar == null) {
           resource.calendar = Calendar.createEmpty(resource.name, reader, cache);
         }
+        resource.calendar.suggestPage(effect.pageIndex);
         resource.calendar.insertLease(
             effect.first, effect.second, effect.part, effect.textOffset, effect.textLength);
       }
@@ -172,6 +179,29 @@ final class ResourceTable {
     }
   }
 
+  private ResolvedPart[] bindParts(Principal coordinator, List<byte[]> parts, boolean isTransient)
+      throws RefusalException {
+    try {
+      ResolvedPart[] resolved = resolver.bindParts(parts, isTransient);
+      for (ResolvedPart part : resolved) {
+        authorizer.checkPartGrants(coordinator, part);
+      }
+      return resolved;
+    } catch (IllegalArgumentException exception) {
+      throw new RefusalException(exception);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private @Nullable ResolvedPart takePreparedPart(byte[] bytes) {
+    for (int index = 0; index < preparedParts.size(); index++) {
+      if (preparedParts.get(index).bytes == bytes) {
+        return preparedParts.remove(index);
+      }
+    }
+    return null;
+  }
+
   private void markDirty(Resource resource) {
     if (!cache.isDirty(resource)) {
       cache.markDirty(resource);
@@ -179,23 +209,42 @@ final class ResourceTable {
     }
   }
 
-  /** Reads each effect's most likely resource in a short loop, so that the cache misses overlap. */
-  private void prefetchResources(List<ResolvedEffect> effects) {
-    for (ResolvedEffect effect : effects) {
-      Resource resource = slots[getSlot(effect.nameHash, 0)];
+  /** Reads the most likely resource of each hash in short loops, so that the misses overlap. */
+  void prefetchResources(int[] nameHashes, int count) {
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += slots[getSlot(nameHashes[index], 0)] == null ? 1 : 0;
+    }
+    for (int index = 0; index < count; index++) {
+      Resource resource = slots[getSlot(nameHashes[index], 0)];
       if (resource != null) {
-        checksum +=
-            resource.name.length
-                + (resource.calendar == null ? 0 : resource.calendar.getCachedPageCount());
+        // These fields are in the first, middle and last cache line of the object.
+        sum +=
+            (resource.isReferenced() ? 1 : 0)
+                + resource.nameHead
+                + (resource.calendar == null ? 0 : 1);
       }
     }
+    checksum += sum;
   }
 
-  private Resource findResource(ResolvedEffect effect) {
-    long hash = effect.nameHash;
+  /** Reads the memory that a new version of each effect's resource changes. */
+  void prefetchHistories(ResolvedEffect[] effects, int count) {
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += effects[index].resource.history.getTailLength();
+    }
+    for (int index = 0; index < count; index++) {
+      sum += effects[index].resource.history.prefetchTail();
+    }
+    checksum += sum;
+  }
+
+  Resource findResource(ResolvedEffect effect) {
+    int hash = effect.nameHash;
     for (int probe = 0; probe < PROBE_LENGTH; probe++) {
       Resource resource = slots[getSlot(hash, probe)];
-      if (resource != null && resource.nameHash == hash && effect.namesResource(resource)) {
+      if (resource != null && effect.namesIndexedResource(resource)) {
         resource.markReferenced();
         return resource;
       }
@@ -203,7 +252,7 @@ final class ResourceTable {
     return indexResource(effect, hash);
   }
 
-  private Resource indexResource(ResolvedEffect effect, long hash) {
+  private Resource indexResource(ResolvedEffect effect, int hash) {
     Resource resource = getResource(effect.getResourceName());
     // Decoding replaces malformed bytes, which would give one resource several encodings.
     if (!effect.namesResource(resource)) {
@@ -214,7 +263,7 @@ final class ResourceTable {
       throw new IllegalArgumentException(
           "effect at index " + effect.index + " has a zone that is not terminal/zone");
     }
-    resource.nameHash = hash;
+    effect.indexName(resource);
     int probe = 0;
     while (probe < PROBE_LENGTH - 1 && slots[getSlot(hash, probe)] != null) {
       probe++;
@@ -223,8 +272,8 @@ final class ResourceTable {
     return resource;
   }
 
-  private int getSlot(long hash, int probe) {
-    return ((int) hash + probe) & (slots.length - 1);
+  private int getSlot(int hash, int probe) {
+    return (hash + probe) & (slots.length - 1);
   }
 
   private Resource loadResource(String name) {

@@ -72,8 +72,14 @@ public interface StateMachine {
     boolean isCleared();
   }
 
-  /** The result of running a part early; {@code failure} is null if it is feasible. */
-  record Speculation(@Nullable EffectFailure failure, Barrier barrier) {}
+  /**
+   * The result of running a part early.
+   *
+   * @param failure null if the part is feasible
+   * @param resourceHashes for each effect, the low bits of {@code EffectCursor.getResourceHash}
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Speculation(@Nullable EffectFailure failure, Barrier barrier, int[] resourceHashes) {}
 
   /** A reservation that awaits its home group's verdict. */
   record Reservation(ParsedAttempt attempt, long ageMs, List<String> resources) {}
@@ -88,7 +94,18 @@ public interface StateMachine {
   Receipt getLastReceipt();
 
   /** Runs a part in a private overlay. Leaves the replicated state unchanged. */
-  Speculation speculate(Principal coordinator, byte[] part) throws RefusalException;
+  default Speculation speculate(Principal coordinator, byte[] part) throws RefusalException {
+    return speculateParts(coordinator, List.of(part))[0];
+  }
+
+  /** Runs the parts of one launch, each in its own overlay. It is faster than one at a time. */
+  Speculation[] speculateParts(Principal coordinator, List<byte[]> parts) throws RefusalException;
+
+  /**
+   * Returns the barrier of {@link #speculateParts} for all of {@code parts}, without running them.
+   * While the group has no reservation, it neither validates nor reads them.
+   */
+  Barrier createLaunchBarrier(Principal coordinator, List<byte[]> parts) throws RefusalException;
 
   /** Validates and authorizes a query, and returns the entries that it must wait for. */
   Barrier createBarrier(Principal reader, Query query) throws RefusalException;

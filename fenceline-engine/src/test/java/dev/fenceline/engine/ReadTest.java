@@ -170,9 +170,10 @@ class ReadTest {
   @Test
   void findsEveryOutcomeAsDecisionFiltersGrowAndRotate() {
     List<DecisionKey> decisions = new ArrayList<>();
-    for (int batch = 0; batch < 20; batch++) {
+    for (int batch = 0; batch < 48; batch++) {
       cluster.timeMs += batch < 12 ? 0 : 1000;
-      List<DecisionKey> added = Stream.generate(cluster::createDecision).limit(250).toList();
+      List<DecisionKey> added =
+          Stream.generate(cluster::createDecision).limit(batch < 12 ? 250 : 20).toList();
       home.executeBlock(
           List.of(
               home.createBatch(

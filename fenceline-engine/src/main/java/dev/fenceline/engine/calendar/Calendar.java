@@ -14,18 +14,14 @@ import java.util.Arrays;
  * highest end, so one forward scan of the store finds the page for a time, and no directory is
  * stored. A changed page stays cached until it is stored, so that scan never meets a stale row.
  */
-public final class Calendar {
+public final class Calendar extends PageDirectory {
   private final byte[] resourceName;
   private final StateReader reader;
   private final RowCache cache;
 
-  /** The cached pages in ascending order, and the highest end of each. */
-  private LeasePage[] pages = new LeasePage[1];
-
-  private long[] highestEnds = new long[1];
-  private int pageCount;
   private int cursorPageIndex;
   private int cursorLeaseIndex;
+  private long insertionCount;
 
   /** Opens a calendar that has rows in the store. */
   public Calendar(byte[] resourceName, StateReader reader, RowCache cache) {
@@ -37,7 +33,7 @@ public final class Calendar {
   /** The caller inserts a lease at once, which writes the first page. */
   public static Calendar createEmpty(byte[] resourceName, StateReader reader, RowCache cache) {
     Calendar calendar = new Calendar(resourceName, reader, cache);
-    calendar.addPage(0, Long.MAX_VALUE, new LeaseList(Long.MIN_VALUE, 0, 0));
+    calendar.addPage(0, Long.MAX_VALUE, LeaseArrays.createPage(Long.MIN_VALUE, 0));
     return calendar;
   }
 
@@ -45,13 +41,30 @@ public final class Calendar {
     return pageCount;
   }
 
+  /** A window that is free stays free until this count changes. */
+  public long getInsertionCount() {
+    return insertionCount;
+  }
+
+  /** Sets the page that the next search tries first. Any non-negative index is safe. */
+  public void suggestPage(int pageIndex) {
+    cursorPageIndex = pageIndex;
+  }
+
+  /** Reads the memory that a change at {@code time} in that page needs, and returns a sum of it. */
+  public long prefetchChange(int pageIndex, long time) {
+    return pageIndex < pageCount
+        ? pages[pageIndex].highestEnd + LeaseArrays.prefetchChange(contents[pageIndex], time)
+        : 0;
+  }
+
   /** Moves the cursor to the first lease that ends after {@code time}; false if there is none. */
   public boolean seekLease(long time) {
     for (long after = time; after != Long.MAX_VALUE; after = highestEnds[cursorPageIndex]) {
       cursorPageIndex = findPage(after + 1);
-      LeaseList leases = pages[cursorPageIndex].leases;
-      cursorLeaseIndex = leases.findLease(after);
-      if (cursorLeaseIndex < leases.getLeaseCount()) {
+      byte[] content = contents[cursorPageIndex];
+      cursorLeaseIndex = LeaseArrays.findLease(content, after);
+      if (cursorLeaseIndex < LeaseArrays.getLeaseCount(content)) {
         return true;
       }
     }
@@ -59,48 +72,54 @@ public final class Calendar {
   }
 
   public long getStart() {
-    return pages[cursorPageIndex].leases.getStart(cursorLeaseIndex);
+    return LeaseArrays.getStart(contents[cursorPageIndex], cursorLeaseIndex);
   }
 
   public long getEnd() {
-    return pages[cursorPageIndex].leases.getEnd(cursorLeaseIndex);
+    return LeaseArrays.getEnd(contents[cursorPageIndex], cursorLeaseIndex);
   }
 
   public String getHolder() {
-    return pages[cursorPageIndex].leases.getHolder(cursorLeaseIndex);
+    return LeaseArrays.getHolder(contents[cursorPageIndex], cursorLeaseIndex);
   }
 
   public boolean hasHolder(byte[] text, int offset, int length) {
-    return pages[cursorPageIndex].leases.hasHolder(cursorLeaseIndex, text, offset, length);
+    return LeaseArrays.hasHolder(contents[cursorPageIndex], cursorLeaseIndex, text, offset, length);
   }
 
   /** Requires that no lease overlaps {@code [start, end)}. Invalidates the cursor. */
   public void insertLease(long start, long end, byte[] text, int offset, int length) {
     int pageIndex = findPage(end);
     LeasePage page = pages[pageIndex];
-    LeaseList leases = page.startChange(cache);
-    int leaseIndex = leases.findLease(start);
-    if (leases.getLeaseCount() < LeaseList.CAPACITY) {
-      leases.insertLease(leaseIndex, start, end, text, offset, length);
-    } else {
-      // Leases that arrive in ascending order leave nearly full pages behind.
-      int lowerCount = leaseIndex == LeaseList.CAPACITY ? leaseIndex - 1 : LeaseList.CAPACITY / 2;
-      LeaseList lower = leases.splitList(lowerCount);
-      addPage(pageIndex, lower.getEnd(lowerCount - 1), lower).startChange(cache);
+    page.startChange(cache);
+    byte[] content = contents[pageIndex];
+    int leaseIndex = LeaseArrays.findLease(content, start);
+    if (LeaseArrays.getLeaseCount(content) == LeaseArrays.CAPACITY) {
+      splitPage(pageIndex, leaseIndex);
       insertLease(start, end, text, offset, length);
+      return;
     }
-    cache.resizeEntry(page, page.getByteCount());
+    if (!LeaseArrays.hasRoom(content, length)) {
+      content = LeaseArrays.makeRoom(content, length);
+      contents[pageIndex] = content;
+      page.replaceContent(content);
+      cache.resizeEntry(page, page.getByteCount());
+    }
+    LeaseArrays.insertLease(content, leaseIndex, start, end, text, offset, length);
+    insertionCount++;
   }
 
   /** Removes the lease at the cursor, and invalidates the cursor. */
   public void removeLease() {
     LeasePage page = pages[cursorPageIndex];
-    LeaseList leases = page.startChange(cache);
-    leases.removeLeases(cursorLeaseIndex, 1);
-    if (leases.getLeaseCount() == 0 && page.highestEnd != Long.MAX_VALUE) {
+    byte[] content = contents[cursorPageIndex];
+    page.startChange(cache);
+    LeaseArrays.removeLease(content, cursorLeaseIndex);
+    if (LeaseArrays.getLeaseCount(content) == 0 && page.highestEnd != Long.MAX_VALUE) {
       int successorIndex = findPage(page.highestEnd + 1);
-      pages[successorIndex].startChange(cache).lowestEnd = leases.lowestEnd;
-      leases.isDeleted = true;
+      pages[successorIndex].startChange(cache);
+      LeaseArrays.setLowestEnd(contents[successorIndex], LeaseArrays.getLowestEnd(content));
+      page.markDeleted();
       forgetPage(page);
     }
   }
@@ -109,38 +128,20 @@ public final class Calendar {
     return KeySpace.LEASE_PAGE.createKey(resourceName, highestEnd);
   }
 
-  void forgetPage(LeasePage page) {
-    int index = findCachedPage(page.highestEnd);
-    pageCount--;
-    System.arraycopy(pages, index + 1, pages, index, pageCount - index);
-    System.arraycopy(highestEnds, index + 1, highestEnds, index, pageCount - index);
-    Arrays.fill(pages, pageCount, pageCount + 1, null);
-    if (pageCount * 4 < pages.length - 4) {
-      resizeDirectory();
-    }
-  }
-
-  /** Returns the index of the first cached page whose highest end is at least {@code end}. */
-  private int findCachedPage(long end) {
-    int index = Arrays.binarySearch(highestEnds, 0, pageCount, end);
-    return index >= 0 ? index : -index - 1;
-  }
-
-  long getHighestEnd(int pageIndex) {
-    return highestEnds[pageIndex];
-  }
-
-  /** Returns a cached page, and makes it the first that the next lookup tries. */
-  LeasePage selectPage(int pageIndex) {
-    cursorPageIndex = pageIndex;
-    return pages[pageIndex];
+  private void splitPage(int pageIndex, int insertionIndex) {
+    // Leases that arrive in ascending order leave nearly full pages behind.
+    int lowerCount =
+        insertionIndex == LeaseArrays.CAPACITY ? insertionIndex - 1 : LeaseArrays.CAPACITY / 2;
+    byte[] lower = LeaseArrays.splitPage(contents[pageIndex], lowerCount);
+    addPage(pageIndex, LeaseArrays.getEnd(lower, lowerCount - 1), lower).startChange(cache);
   }
 
   /** Returns the index of the page that covers {@code end}, loading it if necessary. */
   private int findPage(long end) {
-    int index = isCovering(cursorPageIndex, end) ? cursorPageIndex : findCachedPage(end);
+    int index =
+        isCovering(cursorPageIndex, end) ? cursorPageIndex : findCachedPage(end, getFinger(end));
     if (isCovering(index, end)) {
-      pages[index].markReferenced();
+      LeaseArrays.markReferenced(contents[index]);
     } else {
       loadPage(index, end);
     }
@@ -150,7 +151,7 @@ public final class Calendar {
   private boolean isCovering(int pageIndex, long end) {
     return pageIndex < pageCount
         && end <= highestEnds[pageIndex]
-        && end >= pages[pageIndex].leases.lowestEnd;
+        && end >= LeaseArrays.getLowestEnd(contents[pageIndex]);
   }
 
   private void loadPage(int index, long end) {
@@ -160,32 +161,20 @@ public final class Calendar {
         createPageKey(end),
         Arrays.copyOf(lastKey, lastKey.length + 1),
         (key, row) -> {
-          addPage(index, KeySpace.getSignedNumber(key), LeaseList.decodeRow(row));
+          addPage(index, KeySpace.getSignedNumber(key), LeaseArrays.decodeRow(row));
           return false;
         });
-    if (pageCount != expectedPageCount || pages[index].leases.lowestEnd > end) {
+    if (pageCount != expectedPageCount || LeaseArrays.getLowestEnd(contents[index]) > end) {
       throw new IllegalStateException(
           "resource %s has no lease page for end=%d"
               .formatted(Names.quote(new String(resourceName, StandardCharsets.UTF_8)), end));
     }
   }
 
-  private LeasePage addPage(int index, long highestEnd, LeaseList leases) {
-    if (pageCount == pages.length) {
-      resizeDirectory();
-    }
-    System.arraycopy(pages, index, pages, index + 1, pageCount - index);
-    System.arraycopy(highestEnds, index, highestEnds, index + 1, pageCount - index);
-    LeasePage page = new LeasePage(this, highestEnd, leases);
-    pages[index] = page;
-    highestEnds[index] = highestEnd;
-    pageCount++;
+  private LeasePage addPage(int index, long highestEnd, byte[] content) {
+    LeasePage page = new LeasePage(this, highestEnd, content);
+    insertEntry(index, page, content);
     cache.addEntry(page, page.getByteCount());
     return page;
-  }
-
-  private void resizeDirectory() {
-    pages = Arrays.copyOf(pages, pageCount * 2 + 1);
-    highestEnds = Arrays.copyOf(highestEnds, pages.length);
   }
 }

@@ -21,6 +21,10 @@ public final class RowCache {
       isReferenced = true;
     }
 
+    public final boolean isReferenced() {
+      return isReferenced;
+    }
+
     /** Removes this entry from its owner, or returns false if it is in use. */
     protected abstract boolean tryEvict();
   }

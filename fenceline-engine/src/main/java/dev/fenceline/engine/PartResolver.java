@@ -1,0 +1,125 @@
+package dev.fenceline.engine;
+
+import dev.fenceline.engine.calendar.Calendar;
+import dev.fenceline.engine.calendar.LeaseSearch;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.effect.EffectCursor;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Binds the effects of parts to their resources, and looks up their lease windows. It takes each
+ * step for all effects together, so that the cache misses of different effects overlap.
+ */
+final class PartResolver {
+  private final ResourceTable resources;
+  private final LeaseSearch search = new LeaseSearch();
+  private final ResolvedEffect[] searchedEffects = new ResolvedEffect[LeaseSearch.CAPACITY];
+
+  /** The effects of the current call. A transient call reuses the objects in {@code pool}. */
+  private ResolvedEffect[] effects = new ResolvedEffect[64];
+
+  private ResolvedEffect[] pool = new ResolvedEffect[effects.length];
+  private int[] nameHashes = new int[effects.length];
+  private int effectCount;
+  private long partNumber;
+
+  PartResolver(ResourceTable resources) {
+    this.resources = resources;
+  }
+
+  /**
+   * Decodes parts and binds their effects.
+   *
+   * @param isTransient if true, the next such call overwrites the effects of the result
+   * @throws IllegalArgumentException if a part is invalid
+   */
+  ResolvedPart[] bindParts(List<byte[]> encodedParts, boolean isTransient) {
+    ResolvedPart[] parts = new ResolvedPart[encodedParts.size()];
+    effectCount = 0;
+    for (int index = 0; index < parts.length; index++) {
+      parts[index] = decodePart(encodedParts.get(index), isTransient);
+    }
+    resources.prefetchResources(nameHashes, effectCount);
+    bindResources();
+    return parts;
+  }
+
+  /** Looks up the windows of the last {@link #bindParts}, and prefetches for a commit if asked. */
+  void searchCalendars(boolean isCommitLikely) {
+    int lookupCount = 0;
+    for (int index = 0; index < effectCount; index++) {
+      ResolvedEffect effect = effects[index];
+      Calendar calendar = effect.resource.calendar;
+      if (calendar != null) {
+        search.setLookup(lookupCount, calendar, effect.first);
+        searchedEffects[lookupCount++] = effect;
+        if (lookupCount == LeaseSearch.CAPACITY) {
+          runLookups(lookupCount, isCommitLikely);
+          lookupCount = 0;
+        }
+      }
+    }
+    runLookups(lookupCount, isCommitLikely);
+    if (isCommitLikely) {
+      resources.prefetchHistories(effects, effectCount);
+    }
+  }
+
+  private ResolvedPart decodePart(byte[] bytes, boolean isTransient) {
+    if (bytes.length == 0 || bytes.length > Limits.MAX_PART_BYTES) {
+      throw new IllegalArgumentException(
+          "the part has %s bytes; expected 1 to %s".formatted(bytes.length, Limits.MAX_PART_BYTES));
+    }
+    int firstIndex = effectCount;
+    for (EffectCursor cursor = new EffectCursor(bytes); cursor.advance(); effectCount++) {
+      if (effectCount == effects.length) {
+        effects = Arrays.copyOf(effects, effectCount * 2);
+        pool = Arrays.copyOf(pool, effects.length);
+        nameHashes = Arrays.copyOf(nameHashes, effects.length);
+      }
+      ResolvedEffect effect = isTransient ? getPooledEffect() : new ResolvedEffect();
+      effect.readEffect(cursor);
+      effects[effectCount] = effect;
+      nameHashes[effectCount] = effect.nameHash;
+    }
+    return new ResolvedPart(
+        bytes, Arrays.asList(Arrays.copyOfRange(effects, firstIndex, effectCount)));
+  }
+
+  private ResolvedEffect getPooledEffect() {
+    if (pool[effectCount] == null) {
+      pool[effectCount] = new ResolvedEffect();
+    }
+    return pool[effectCount];
+  }
+
+  private void bindResources() {
+    for (int index = 0; index < effectCount; index++) {
+      ResolvedEffect effect = effects[index];
+      partNumber += effect.index == 0 ? 1 : 0;
+      Resource resource = resources.findResource(effect);
+      effect.resource = resource;
+      if (resource.lastPartNumber == partNumber) {
+        effect.previous = effects[resource.lastEffectIndex];
+        effect.previous.next = effect;
+      }
+      resource.lastPartNumber = partNumber;
+      resource.lastEffectIndex = index;
+    }
+  }
+
+  private void runLookups(int count, boolean isCommitLikely) {
+    search.runLookups(count);
+    for (int index = 0; isCommitLikely && index < count; index++) {
+      search.prefetchChange(index);
+    }
+    for (int index = 0; index < count; index++) {
+      ResolvedEffect effect = searchedEffects[index];
+      effect.pageIndex = search.getPageIndex(index);
+      if (effect.isAcquire() && search.isKnownFree(index, effect.second)) {
+        effect.markWindowFree();
+      }
+    }
+  }
+}

@@ -1,0 +1,315 @@
+package dev.fenceline.engine.calendar;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * Operations on the content of one page, which is one byte array so that a search follows no
+ * reference. It has a header, then a slot for each of its disjoint leases in ascending order, then
+ * free space, then the holders.
+ */
+final class LeaseArrays {
+  static final int CAPACITY = 64;
+
+  /** The page covers the leases that end from here to its highest end. */
+  private static final int LOWEST_END = 0;
+
+  /** The first lease's end, and the leases per second after it, from which a search starts. */
+  private static final int FIRST_END = 8;
+
+  private static final int DENSITY = 16;
+  private static final int HOLDERS_OFFSET = 20;
+  private static final int LEASE_COUNT = 22;
+  private static final int IS_REFERENCED = 23;
+  private static final int HEADER_BYTES = 24;
+
+  /** A slot has the end, the start, and the holder's offset and length. */
+  private static final int SLOT_START = 8;
+
+  private static final int SLOT_HOLDER_OFFSET = 16;
+  private static final int SLOT_HOLDER_LENGTH = 18;
+  private static final int SLOT_BYTES = 19;
+
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+  private static final VarHandle FLOATS =
+      MethodHandles.byteArrayViewVarHandle(float[].class, ByteOrder.nativeOrder());
+  private static final VarHandle CHARS =
+      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.nativeOrder());
+
+  private LeaseArrays() {}
+
+  /** Returns an empty page with {@code freeByteCount} bytes for slots and holders. */
+  static byte[] createPage(long lowestEnd, int freeByteCount) {
+    byte[] page = new byte[HEADER_BYTES + freeByteCount];
+    setLowestEnd(page, lowestEnd);
+    CHARS.set(page, HOLDERS_OFFSET, (char) page.length);
+    return page;
+  }
+
+  static long getLowestEnd(byte[] page) {
+    return (long) LONGS.get(page, LOWEST_END);
+  }
+
+  static void setLowestEnd(byte[] page, long lowestEnd) {
+    LONGS.set(page, LOWEST_END, lowestEnd);
+  }
+
+  static int getLeaseCount(byte[] page) {
+    return page[LEASE_COUNT];
+  }
+
+  static void markReferenced(byte[] page) {
+    if (page[IS_REFERENCED] == 0) {
+      page[IS_REFERENCED] = 1;
+    }
+  }
+
+  /** Returns whether the page was referenced since the last call. */
+  static boolean clearReferenced(byte[] page) {
+    boolean isReferenced = page[IS_REFERENCED] != 0;
+    page[IS_REFERENCED] = 0;
+    return isReferenced;
+  }
+
+  static long getEnd(byte[] page, int index) {
+    return (long) LONGS.get(page, getSlotOffset(index));
+  }
+
+  static long getStart(byte[] page, int index) {
+    return (long) LONGS.get(page, getSlotOffset(index) + SLOT_START);
+  }
+
+  static String getHolder(byte[] page, int index) {
+    return new String(
+        page, getHolderOffset(page, index), getHolderLength(page, index), StandardCharsets.UTF_8);
+  }
+
+  static boolean hasHolder(byte[] page, int index, byte[] text, int offset, int length) {
+    int holderOffset = getHolderOffset(page, index);
+    return Arrays.equals(
+        page,
+        holderOffset,
+        holderOffset + getHolderLength(page, index),
+        text,
+        offset,
+        offset + length);
+  }
+
+  /** Returns the index of the first lease that ends after {@code time}, or the lease count. */
+  static int findLease(byte[] page, long time) {
+    return findLease(page, time, estimateIndex(page, time));
+  }
+
+  /** Searches from {@code estimatedIndex}, which is at most the lease count. */
+  static int findLease(byte[] page, long time, int estimatedIndex) {
+    int index = estimatedIndex;
+    while (index > 0 && getEnd(page, index - 1) > time) {
+      index--;
+    }
+    int leaseCount = getLeaseCount(page);
+    while (index < leaseCount && getEnd(page, index) <= time) {
+      index++;
+    }
+    return index;
+  }
+
+  /** Reads the memory that {@link #findLease} will most likely read, and returns a sum of it. */
+  static int prefetchSearch(byte[] page, int estimatedIndex) {
+    int offset = getSlotOffset(estimatedIndex);
+    return page[Math.max(offset - CACHE_LINE_BYTES / 2, 0)]
+        + page[Math.min(offset + CACHE_LINE_BYTES / 2, page.length - 1)];
+  }
+
+  /** Reads the memory that an insertion or removal at {@code time} changes, and returns a sum. */
+  static int prefetchChange(byte[] page, long time) {
+    int sum = page[getHoldersOffset(page) - 1];
+    int endOffset = getSlotOffset(getLeaseCount(page));
+    for (int offset = getSlotOffset(estimateIndex(page, time));
+        offset < endOffset;
+        offset += CACHE_LINE_BYTES) {
+      sum += page[offset];
+    }
+    return sum;
+  }
+
+  static boolean hasRoom(byte[] page, int holderLength) {
+    return getSlotOffset(getLeaseCount(page) + 1) + holderLength <= getHoldersOffset(page);
+  }
+
+  /** Requires {@link #hasRoom}. */
+  static void insertLease(
+      byte[] page, int index, long start, long end, byte[] text, int offset, int length) {
+    int leaseCount = getLeaseCount(page);
+    int slotOffset = getSlotOffset(index);
+    System.arraycopy(
+        page, slotOffset, page, slotOffset + SLOT_BYTES, (leaseCount - index) * SLOT_BYTES);
+    writeLease(page, index, start, end, text, offset, length);
+    setLeaseCount(page, leaseCount + 1);
+  }
+
+  /** The holder's bytes stay in use until {@link #copyLeases}. */
+  static void removeLease(byte[] page, int index) {
+    int leaseCount = getLeaseCount(page) - 1;
+    int slotOffset = getSlotOffset(index);
+    System.arraycopy(
+        page, slotOffset + SLOT_BYTES, page, slotOffset, (leaseCount - index) * SLOT_BYTES);
+    setLeaseCount(page, leaseCount);
+  }
+
+  /** Returns the bytes of slots and holders that the leases {@code [fromIndex, toIndex)} need. */
+  static int sumLeaseBytes(byte[] page, int fromIndex, int toIndex) {
+    int sum = (toIndex - fromIndex) * SLOT_BYTES;
+    for (int index = fromIndex; index < toIndex; index++) {
+      sum += getHolderLength(page, index);
+    }
+    return sum;
+  }
+
+  /**
+   * Returns a page with the same leases and room for one more. It is {@code page} itself if the
+   * removed holders make enough room, since a replaced array is garbage in the old generation.
+   */
+  static byte[] makeRoom(byte[] page, int holderLength) {
+    int leaseCount = getLeaseCount(page);
+    int requiredBytes = sumLeaseBytes(page, 0, leaseCount) + SLOT_BYTES + holderLength;
+    int fullBytes = requiredBytes * (CAPACITY + 2) / (leaseCount + 1);
+    if (HEADER_BYTES + Math.min(requiredBytes * 9 / 8, requiredBytes * CAPACITY / (leaseCount + 1))
+        <= page.length) {
+      copyLeases(page.clone(), 0, leaseCount, page);
+      return page;
+    }
+    byte[] grown =
+        createPage(getLowestEnd(page), leaseCount < CAPACITY / 4 ? requiredBytes * 2 : fullBytes);
+    copyLeases(page, 0, leaseCount, grown);
+    return grown;
+  }
+
+  /** Moves the first {@code count} leases, and the range of ends that they cover, to a new page. */
+  static byte[] splitPage(byte[] page, int count) {
+    int fullBytes = sumLeaseBytes(page, 0, count) * (CAPACITY + 2) / count;
+    byte[] lower = createPage(getLowestEnd(page), fullBytes);
+    copyLeases(page, 0, count, lower);
+    setLowestEnd(page, getEnd(page, count - 1) + 1);
+    copyLeases(page.clone(), count, getLeaseCount(page), page);
+    return lower;
+  }
+
+  /**
+   * Encodes varints: the lowest end, the lease count, the total length of the holders, and for each
+   * lease its distance from the previous end, its duration and its holder's length, then the
+   * holder.
+   */
+  static byte[] encodeRow(byte[] page) {
+    int leaseCount = getLeaseCount(page);
+    int holdersLength = sumLeaseBytes(page, 0, leaseCount) - leaseCount * SLOT_BYTES;
+    byte[] buffer = new byte[20 + leaseCount * 22 + holdersLength];
+    CodedOutputStream output = CodedOutputStream.newInstance(buffer);
+    try {
+      output.writeSInt64NoTag(getLowestEnd(page));
+      output.writeUInt32NoTag(leaseCount);
+      output.writeUInt32NoTag(holdersLength);
+      long previousEnd = 0;
+      for (int index = 0; index < leaseCount; index++) {
+        long start = getStart(page, index);
+        output.writeUInt64NoTag(start - previousEnd);
+        previousEnd = getEnd(page, index);
+        output.writeUInt64NoTag(previousEnd - start);
+        output.writeUInt32NoTag(getHolderLength(page, index));
+        output.writeRawBytes(page, getHolderOffset(page, index), getHolderLength(page, index));
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return Arrays.copyOf(buffer, output.getTotalBytesWritten());
+  }
+
+  static byte[] decodeRow(byte[] row) {
+    CodedInputStream input = CodedInputStream.newInstance(row);
+    try {
+      long lowestEnd = input.readSInt64();
+      int leaseCount = input.readUInt32();
+      byte[] page = createPage(lowestEnd, leaseCount * SLOT_BYTES + input.readUInt32());
+      long end = 0;
+      for (int index = 0; index < leaseCount; index++) {
+        long start = end + input.readUInt64();
+        end = start + input.readUInt64();
+        int holderLength = input.readUInt32();
+        writeLease(page, index, start, end, row, input.getTotalBytesRead(), holderLength);
+        input.skipRawBytes(holderLength);
+      }
+      setLeaseCount(page, leaseCount);
+      return page;
+    } catch (IOException exception) {
+      throw new UncheckedIOException("a lease page of the replicated state is corrupt", exception);
+    }
+  }
+
+  /** Replaces the leases of {@code target}, which is another array than {@code source}. */
+  private static void copyLeases(byte[] source, int fromIndex, int toIndex, byte[] target) {
+    CHARS.set(target, HOLDERS_OFFSET, (char) target.length);
+    for (int index = fromIndex; index < toIndex; index++) {
+      writeLease(
+          target,
+          index - fromIndex,
+          getStart(source, index),
+          getEnd(source, index),
+          source,
+          getHolderOffset(source, index),
+          getHolderLength(source, index));
+    }
+    setLeaseCount(target, toIndex - fromIndex);
+  }
+
+  private static void writeLease(
+      byte[] page, int index, long start, long end, byte[] text, int offset, int length) {
+    int slotOffset = getSlotOffset(index);
+    int holderOffset = getHoldersOffset(page) - length;
+    LONGS.set(page, slotOffset, end);
+    LONGS.set(page, slotOffset + SLOT_START, start);
+    CHARS.set(page, slotOffset + SLOT_HOLDER_OFFSET, (char) holderOffset);
+    page[slotOffset + SLOT_HOLDER_LENGTH] = (byte) length;
+    System.arraycopy(text, offset, page, holderOffset, length);
+    CHARS.set(page, HOLDERS_OFFSET, (char) holderOffset);
+  }
+
+  /** Interpolates. The estimate affects only the speed of a search, so it may overflow. */
+  static int estimateIndex(byte[] page, long time) {
+    float estimate =
+        (float) (time - (long) LONGS.get(page, FIRST_END)) * (float) FLOATS.get(page, DENSITY);
+    return Math.min(Math.max((int) estimate, 0), getLeaseCount(page));
+  }
+
+  private static void setLeaseCount(byte[] page, int count) {
+    page[LEASE_COUNT] = (byte) count;
+    if (count > 1) {
+      long firstEnd = getEnd(page, 0);
+      LONGS.set(page, FIRST_END, firstEnd);
+      FLOATS.set(page, DENSITY, count / (float) (getEnd(page, count - 1) - firstEnd));
+    }
+  }
+
+  private static int getSlotOffset(int index) {
+    return HEADER_BYTES + index * SLOT_BYTES;
+  }
+
+  private static int getHoldersOffset(byte[] page) {
+    return (char) CHARS.get(page, HOLDERS_OFFSET);
+  }
+
+  private static int getHolderOffset(byte[] page, int index) {
+    return (char) CHARS.get(page, getSlotOffset(index) + SLOT_HOLDER_OFFSET);
+  }
+
+  private static int getHolderLength(byte[] page, int index) {
+    return page[getSlotOffset(index) + SLOT_HOLDER_LENGTH] & 0xff;
+  }
+}

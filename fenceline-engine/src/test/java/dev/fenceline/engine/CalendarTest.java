@@ -1,0 +1,104 @@
+package dev.fenceline.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.engine.calendar.Calendar;
+import dev.fenceline.engine.calendar.LeaseSearch;
+import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.engine.state.RowCache;
+import dev.fenceline.protocol.Limits;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares a calendar with a sorted map, while its pages are flushed, stored late and evicted. */
+class CalendarTest {
+  private static final byte[] NAME = "T/z/berth".getBytes(StandardCharsets.UTF_8);
+
+  private record Lease(long start, long end, String holder) {}
+
+  private record PendingFlush(Checkpoint checkpoint, List<Lease> leases) {}
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final MemoryStateReader store = new MemoryStateReader();
+  private final TreeMap<Long, Lease> leasesByEnd = new TreeMap<>();
+  private final LeaseSearch search = new LeaseSearch();
+  private int knownFreeCount;
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 100_000, Long.MAX_VALUE})
+  void matchesASortedMap(long cacheBytes) {
+    RowCache cache = new RowCache(cacheBytes);
+    Calendar calendar = Calendar.createEmpty(NAME, store, cache);
+    PendingFlush pending = null;
+    for (int step = 0; step < 60_000; step++) {
+      long start = step * 20L + random.nextLong(200_000) - 500_000;
+      if (step == 0 || random.nextInt(100) >= (step / 10_000 % 2 == 0 ? 10 : 70)) {
+        acquireIfFree(calendar, start, start + random.nextInt(1, 20));
+      } else {
+        releaseNextLease(calendar, start);
+      }
+      cache.evictEntries();
+      if (step % 2000 == 0) {
+        pending = new PendingFlush(new Checkpoint(step), List.copyOf(leasesByEnd.values()));
+        cache.flushChanges(pending.checkpoint());
+      } else if (step % 2000 == 700) {
+        Objects.requireNonNull(pending).checkpoint().writeTo(store);
+        cache.onCheckpointStored(pending.checkpoint().getSequence());
+        assertThat(listLeases(new Calendar(NAME, store, new RowCache(0))))
+            .isEqualTo(pending.leases());
+      }
+    }
+    assertThat(listLeases(calendar)).isEqualTo(List.copyOf(leasesByEnd.values()));
+    assertThat(knownFreeCount).isGreaterThan(10_000);
+  }
+
+  private void acquireIfFree(Calendar calendar, long start, long end) {
+    Map.Entry<Long, Lease> next = leasesByEnd.higherEntry(start);
+    boolean isFree = next == null || next.getValue().start() >= end;
+    search.setLookup(0, calendar, start);
+    search.runLookups(1);
+    search.prefetchChange(0);
+    if (search.isKnownFree(0, end)) {
+      assertThat(isFree).as("start=%s is free", start).isTrue();
+      knownFreeCount++;
+    }
+    if (isFree) {
+      int length =
+          random.nextInt(20) == 0
+              ? random.nextInt(1, Limits.MAX_NAME_BYTES + 1)
+              : random.nextInt(10, 14);
+      String holder = Long.toString(start).repeat(Limits.MAX_NAME_BYTES).substring(0, length);
+      calendar.suggestPage(random.nextBoolean() ? search.getPageIndex(0) : random.nextInt(500));
+      calendar.insertLease(start, end, holder.getBytes(StandardCharsets.UTF_8), 0, length);
+      leasesByEnd.put(end, new Lease(start, end, holder));
+    }
+  }
+
+  private void releaseNextLease(Calendar calendar, long time) {
+    Long end = leasesByEnd.higherKey(time);
+    assertThat(calendar.seekLease(time)).isEqualTo(end != null);
+    if (end != null) {
+      assertThat(readLease(calendar)).isEqualTo(leasesByEnd.remove(end));
+      calendar.removeLease();
+    }
+  }
+
+  private static List<Lease> listLeases(Calendar calendar) {
+    List<Lease> leases = new ArrayList<>();
+    for (long time = Long.MIN_VALUE; calendar.seekLease(time); time = calendar.getEnd()) {
+      leases.add(readLease(calendar));
+    }
+    return leases;
+  }
+
+  private static Lease readLease(Calendar calendar) {
+    return new Lease(calendar.getStart(), calendar.getEnd(), calendar.getHolder());
+  }
+}
