@@ -27,7 +27,7 @@ final class Proposer {
   private final NodeContext context;
   private final Voter voter;
   private final VoteCollector collector;
-  private final RoundPacer pacer;
+  private final BlockPacer pacer;
   private final long proofDelayNanos;
   private final long pipelineDepth;
   private final NavigableMap<Integer, EpochReport> reports = new TreeMap<>();
@@ -48,8 +48,8 @@ final class Proposer {
     this.context = context;
     this.voter = voter;
     this.collector = collector;
-    long intervalNanos = context.config.getSetting(Setting.MIN_ROUND_INTERVAL_US) * 1_000;
-    pacer = new RoundPacer(intervalNanos, context.getNowNanos());
+    long intervalNanos = context.config.getSetting(Setting.MAX_BLOCK_INTERVAL_US) * 1_000;
+    pacer = new BlockPacer(intervalNanos, context.getNowNanos());
     proofDelayNanos = context.config.getSetting(Setting.COMMIT_PROOF_DELAY_US) * 1_000;
     pipelineDepth = context.config.getSetting(Setting.PIPELINE_DEPTH);
   }
@@ -114,18 +114,17 @@ final class Proposer {
     long nowNanos = context.getNowNanos();
     long committedSequence = context.chain.getCommitted().getSequence();
     boolean isRelaying = !context.isAllToAll;
-    boolean mayPropose = hasWindowSpace() && context.application.hasPendingRequests();
-    if (mayPropose
-        || (isRelaying
-            && context.chain.getHighest().getSequence()
-                > Math.max(sentPreparedSequence, committedSequence))) {
-      long delayNanos = pacer.getDelayNanos(nowNanos);
-      if (delayNanos > 0) {
-        scheduleWakeUp(nowNanos, delayNanos);
-      } else {
-        pacer.recordRound(nowNanos);
-        sendRound(mayPropose ? context.application.createContent(context.getEpoch()) : null);
-      }
+    long highestSequence = context.chain.getHighest().getSequence();
+    pacer.recordCertified(highestSequence, nowNanos);
+    boolean hasRequests = hasWindowSpace() && context.application.hasPendingRequests();
+    long delayNanos = pacer.getDelayNanos(nowNanos);
+    if (hasRequests && delayNanos == 0) {
+      sendRound(context.application.createContent(context.getEpoch()));
+    } else if (isRelaying && highestSequence > Math.max(sentPreparedSequence, committedSequence)) {
+      sendRound(null);
+      context.scheduleStep();
+    } else if (hasRequests) {
+      scheduleWakeUp(nowNanos, delayNanos);
     } else if (isRelaying && committedSequence > sentCommittedSequence) {
       relayCommitProof(nowNanos);
     }
@@ -191,7 +190,7 @@ final class Proposer {
 
   private void relayCommitProof(long nowNanos) {
     if (proofDeadlineNanos == null) {
-      proofDeadlineNanos = nowNanos + proofDelayNanos;
+      proofDeadlineNanos = nowNanos + Math.max(proofDelayNanos, pacer.getIntervalNanos());
     }
     if (proofDeadlineNanos - nowNanos > 0) {
       scheduleWakeUp(nowNanos, proofDeadlineNanos - nowNanos);
@@ -207,6 +206,7 @@ final class Proposer {
       HashedBlock hashed = HashedBlock.fromBlock(createBlock(parent, content));
       tip = context.chain.appendBlock(parent, hashed, content);
       message.setProposal(createProposal(hashed));
+      pacer.recordBlock(tip.getSequence(), context.application.hasPendingRequests(), context.getNowNanos());
       collector.addProposedBlock(tip);
       voter.addCandidate(tip);
     }

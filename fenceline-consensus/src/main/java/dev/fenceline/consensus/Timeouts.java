@@ -21,7 +21,7 @@ final class Timeouts {
   private final long baseNanos;
   private final long maximumNanos;
   private final long slowMarginNanos;
-  private final long roundIntervalNanos;
+  private final long pacingNanos;
   private final List<Peer> peers;
   private long lastTickNanos;
   private long activeNanos;
@@ -34,7 +34,8 @@ final class Timeouts {
     maximumNanos =
         Math.max(baseNanos, config.getSetting(Setting.MAX_LEADER_TIMEOUT_MS) * 1_000_000);
     slowMarginNanos = config.getSetting(Setting.SLOW_LEADER_MARGIN_MS) * 1_000_000;
-    roundIntervalNanos = config.getSetting(Setting.MIN_ROUND_INTERVAL_US) * 1_000;
+    // A commit gets 6 rounds, and its proof may wait for one interval.
+    pacingNanos = config.getSetting(Setting.MAX_BLOCK_INTERVAL_US) * 1_000 / 6;
     this.peers = peers;
   }
 
@@ -93,7 +94,7 @@ final class Timeouts {
   }
 
   private long getRoundNanos() {
-    return peakDelayNanos + roundTripNanos + roundIntervalNanos;
+    return peakDelayNanos + roundTripNanos + pacingNanos;
   }
 
   private long scaleForWarmUp(long nanos) {

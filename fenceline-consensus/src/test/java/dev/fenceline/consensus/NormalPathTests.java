@@ -22,8 +22,8 @@ final class NormalPathTests {
   }
 
   @Test
-  void costsFollowerOneMessageAndOneSyncPerBlockUnderLoad() {
-    TestGroup group = TestGroup.createWarm(Map.of(Setting.MIN_ROUND_INTERVAL_US, 5_000L));
+  void spacesBlocksAndCostsFollowerTwoMessagesAndTwoSyncsPerBlock() {
+    TestGroup group = TestGroup.createWarm(Map.of(Setting.MAX_BLOCK_INTERVAL_US, 3_200L));
     TestReplica follower = group.getReplica(3);
     TestReplica leader = group.getReplica(0);
     long firstSequence = group.checker.getCommittedSequence();
@@ -37,17 +37,31 @@ final class NormalPathTests {
 
     int blockCount = (int) (group.checker.getCommittedSequence() - firstSequence);
     int checkpointCount = blockCount / 8;
-    assertThat(blockCount).isBetween(390, 405);
-    assertThat(follower.sentMessageCount).isBetween(blockCount, blockCount + 20);
-    assertThat(follower.disk.syncCount - checkpointCount).isBetween(blockCount, blockCount + 5);
-    assertThat(leader.disk.syncCount - checkpointCount).isBetween(blockCount, blockCount + 5);
+    assertThat(blockCount).isBetween(615, 630);
+    assertThat(follower.sentMessageCount).isBetween(2 * blockCount - 2, 2 * blockCount + 20);
+    assertThat(follower.disk.syncCount - checkpointCount).isBetween(2 * blockCount - 2, 2 * blockCount + 5);
+    assertThat(leader.disk.syncCount - checkpointCount).isBetween(2 * blockCount - 2, 2 * blockCount + 5);
     assertThat(follower.keyring.verificationCount).isLessThanOrEqualTo(10 * blockCount);
     assertThat(leader.keyring.verificationCount).isLessThanOrEqualTo(8 * (blockCount + 2));
   }
 
   @Test
+  void overlapsPhasesOfSuccessiveBlocksWhenRoundIsLongerThanInterval() {
+    TestGroup group = TestGroup.createWarm(Map.of(Setting.MAX_BLOCK_INTERVAL_US, 1_000L));
+    TestReplica follower = group.getReplica(3);
+    long firstSequence = group.checker.getCommittedSequence();
+    follower.sentMessageCount = 0;
+
+    group.runLoad(SECOND, MILLISECOND / 4);
+
+    int blockCount = (int) (group.checker.getCommittedSequence() - firstSequence);
+    assertThat(blockCount).isGreaterThan(500);
+    assertThat(follower.sentMessageCount).isBetween(blockCount, blockCount + 20);
+  }
+
+  @Test
   void proposesAtOnceWhenIdleAndNeverEmptyBlocks() {
-    TestGroup group = TestGroup.createWarm(Map.of(Setting.MIN_ROUND_INTERVAL_US, 20_000L));
+    TestGroup group = TestGroup.createWarm(Map.of(Setting.MAX_BLOCK_INTERVAL_US, 20_000L));
     long sequence = group.checker.getCommittedSequence();
     group.runFor(30 * SECOND);
     assertThat(group.checker.getCommittedSequence()).isEqualTo(sequence);

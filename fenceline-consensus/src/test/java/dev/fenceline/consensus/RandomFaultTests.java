@@ -95,7 +95,7 @@ final class RandomFaultTests {
                 random.nextBoolean() ? 70L : 350L,
                 Setting.LEADER_STARTUP_GRACE_MS,
                 random.nextLong(2_000),
-                Setting.MIN_ROUND_INTERVAL_US,
+                Setting.MAX_BLOCK_INTERVAL_US,
                 random.nextLong(3) * 2_000,
                 Setting.RETAINED_LOG_BYTES,
                 random.nextLong(3) * (100 << 10),

@@ -1,0 +1,52 @@
+package dev.fenceline.consensus;
+
+
+/**
+ * Spaces a busy leader's blocks, because every replica and client pays for each block in signature
+ * checks, messages and syncs. The interval is a multiple of the time to a prepare certificate, so
+ * slow hosts get larger blocks, and pacing adds a bounded share of the latency on any hardware. An
+ * idle group does not wait. See journal/block-pacing.md.
+ */
+final class BlockPacer {
+  private static final int PREPARE_TIMES_PER_INTERVAL = 3;
+  private static final int BURST_BLOCK_COUNT = 2;
+
+  private final long maxIntervalNanos;
+  private long smoothedPrepareNanos;
+  private long nextBlockNanos;
+  private long sampledSequence = Long.MAX_VALUE;
+  private long sampleStartNanos;
+
+  BlockPacer(long maxIntervalNanos, long nowNanos) {
+    this.maxIntervalNanos = maxIntervalNanos;
+    nextBlockNanos = nowNanos;
+  }
+
+  long getIntervalNanos() {
+    return Math.min(maxIntervalNanos, PREPARE_TIMES_PER_INTERVAL * smoothedPrepareNanos);
+  }
+
+  long getDelayNanos(long nowNanos) {
+    return Math.max(0, nextBlockNanos - nowNanos);
+  }
+
+  /** Records a proposal. The next one does not wait if requests did not fit ({@code isFull}). */
+  void recordBlock(long sequence, boolean isFull, long nowNanos) {
+    long intervalNanos = getIntervalNanos();
+    long creditNanos = Math.min(nowNanos - nextBlockNanos, (BURST_BLOCK_COUNT - 1) * intervalNanos);
+    nextBlockNanos = isFull ? nowNanos : nowNanos - creditNanos + intervalNanos;
+    if (sampledSequence == Long.MAX_VALUE) {
+      sampledSequence = sequence;
+      sampleStartNanos = nowNanos;
+    }
+  }
+
+  void recordCertified(long highestSequence, long nowNanos) {
+    if (highestSequence >= sampledSequence) {
+      sampledSequence = Long.MAX_VALUE;
+      // The cap keeps one stall from slowing the blocks after it.
+      long sampleNanos = Math.min(nowNanos - sampleStartNanos, maxIntervalNanos / 2);
+      smoothedPrepareNanos += (sampleNanos - smoothedPrepareNanos) / 16;
+    }
+  }
+}
