@@ -1,12 +1,15 @@
 package dev.fenceline.cli.cluster;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.cli.Main;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.lang.management.ManagementFactory;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +22,11 @@ final class ProcessLauncher {
   private static final List<String> OPTION_VARIABLES =
       List.of("FENCELINE_JAVA_OPTIONS", "FENCELINE_SERVER_JAVA_OPTIONS");
   private static final Pattern WHITESPACE = Pattern.compile("\\s+");
+
+  /** The size of the host for each of its replicas from which multicore.options applies. */
+  private static final int MULTICORE_CORE_COUNT = 2;
+
+  private static final long MULTICORE_MEMORY_BYTES = 6L << 30;
 
   private final ClusterDirectory directory;
   private final boolean isDetached;
@@ -87,6 +95,8 @@ final class ProcessLauncher {
       options.add("@" + optionDirectory.resolve("ledger.options"));
     } else if (member.role() == Principal.Role.COORDINATOR) {
       options.add("@" + optionDirectory.resolve("gateway.options"));
+    } else if (isHostLarge(member)) {
+      options.add("@" + optionDirectory.resolve("multicore.options"));
     }
     options.addAll(addedJvmOptions);
     for (String variable : OPTION_VARIABLES) {
@@ -96,6 +106,18 @@ final class ProcessLauncher {
           .forEach(options::add);
     }
     return options;
+  }
+
+  private boolean isHostLarge(Principal replica) {
+    ClusterConfig config = directory.getConfig();
+    String host = config.getMember(replica).host();
+    long replicaCount =
+        config.getPrincipals(Principal.Role.REPLICA).stream()
+            .filter(other -> config.getMember(other).host().equals(host))
+            .count();
+    return Runtime.getRuntime().availableProcessors() >= MULTICORE_CORE_COUNT * replicaCount
+        && ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+            >= MULTICORE_MEMORY_BYTES * replicaCount;
   }
 
   /** Finds bin/jvm above this class's jar, in a checkout or in an unpacked release. */

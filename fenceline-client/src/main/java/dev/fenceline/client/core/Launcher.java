@@ -57,6 +57,7 @@ final class Launcher {
 
   private final ClientContext context;
   private final GroupLink link;
+  private final HintAssigner hintAssigner;
   private final long maxLingerNanos;
   private final long renewalAgeNanos;
 
@@ -78,6 +79,7 @@ final class Launcher {
   Launcher(ClientContext context, GroupLink link) {
     this.context = context;
     this.link = link;
+    this.hintAssigner = new HintAssigner(context, link);
     this.maxLingerNanos = context.getSettingNanos(Setting.LAUNCH_LINGER_MS);
     this.renewalAgeNanos = context.getSettingNanos(Setting.PROVISIONAL_TTL_MS) / 10 * 9;
     this.lastFlushNanos = context.getNowNanos() - maxLingerNanos;
@@ -178,6 +180,7 @@ final class Launcher {
 
   /** Returns whether a launch or a withdrawal remains. */
   boolean onTick(long nowNanos) {
+    checkAssignedHints(nowNanos);
     checkRelayedLaunches(nowNanos);
     retransmitLaunches(nowNanos);
     renewLaunches(nowNanos);
@@ -242,6 +245,30 @@ final class Launcher {
     }
   }
 
+  /** Asks all replicas for the hints that the assigned ones delay or dispute. */
+  private void checkAssignedHints(long nowNanos) {
+    List<PartLaunch> repeated = new ArrayList<>();
+    for (PartLaunch launch : unanswered.stream().filter(PartLaunch::isAwaitingHints).toList()) {
+      long previousEpoch = launch.getEpoch();
+      int missingMask = launch.getMissingHintMask();
+      if (launch.state != PartLaunch.State.SENT) {
+        continue;
+      }
+      if (launch.tryFinishRun()) {
+        finishRun(launch, previousEpoch);
+      } else if (missingMask == 0) {
+        hintAssigner.recordMismatch();
+        launch.requireAllHints();
+        repeated.add(launch);
+      } else if (nowNanos - launch.sentAtNanos > HintAssigner.TIMEOUT_NANOS) {
+        hintAssigner.excludeReplicas(missingMask);
+        launch.requireAllHints();
+        repeated.add(launch);
+      }
+    }
+    bypassRelay(repeated);
+  }
+
   private void checkRelayedLaunches(long nowNanos) {
     List<PartLaunch> awaited = new ArrayList<>();
     for (PartLaunch launch : unanswered) {
@@ -301,7 +328,7 @@ final class Launcher {
         messages.add(launch.createMessage());
       }
     }
-    packFrames(messages, List.of(), frame -> link.send(replicaIndex, frame));
+    packFrames(messages, List.of(), 0, frame -> link.send(replicaIndex, frame));
   }
 
   private void flushQueue() {
@@ -347,7 +374,10 @@ final class Launcher {
     List<Launch> messages = new ArrayList<>(launches.size());
     launches.forEach(launch -> messages.add(launch.createMessage()));
     List<Frame> frames = new ArrayList<>(1);
-    packFrames(messages, withdrawnIds, frames::add);
+    // An urgent frame waits neither for the relay nor for particular replicas.
+    int hintMask = mayRelay ? hintAssigner.assignReplicas(launches.size()) : GroupLink.ALL_REPLICAS;
+    launches.forEach(launch -> launch.assignHints(hintMask));
+    packFrames(messages, withdrawnIds, GroupLink.ALL_REPLICAS & ~hintMask, frames::add);
     boolean isRelayed =
         mayRelay && frames.size() == 1 && link.relay.send(GroupLink.ALL_REPLICAS, frames.get(0));
     if (!isRelayed) {
@@ -357,11 +387,14 @@ final class Launcher {
   }
 
   private static void packFrames(
-      List<Launch> messages, List<ByteString> withdrawnIds, Consumer<Frame> sender) {
+      List<Launch> messages,
+      List<ByteString> withdrawnIds,
+      int hintlessMask,
+      Consumer<Frame> sender) {
     int withdrawnIndex = 0;
     int messageIndex = 0;
     while (withdrawnIndex < withdrawnIds.size() || messageIndex < messages.size()) {
-      LaunchBatch.Builder batch = LaunchBatch.newBuilder();
+      LaunchBatch.Builder batch = LaunchBatch.newBuilder().setHintlessReplicaMask(hintlessMask);
       int byteCount = 0;
       for (;
           byteCount < FRAME_TARGET_BYTES && withdrawnIndex < withdrawnIds.size();

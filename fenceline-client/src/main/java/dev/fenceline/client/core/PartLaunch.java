@@ -38,6 +38,11 @@ final class PartLaunch {
     final @Nullable LaunchAnswer[] hints = new LaunchAnswer[Quorums.GROUP_SIZE];
     int answeredMask;
     int acknowledgedMask;
+    int hintedMask;
+
+    /** The replicas that were asked for hints. */
+    int assignedMask = GroupLink.ALL_REPLICAS;
+
     @Nullable RefusalTally refusals;
   }
 
@@ -130,6 +135,27 @@ final class PartLaunch {
     }
   }
 
+  void assignHints(int replicaMask) {
+    Objects.requireNonNull(answers).assignedMask = replicaMask;
+  }
+
+  /** Returns whether the run has its acknowledgements, and waits for three matching hints. */
+  boolean isAwaitingHints() {
+    return answers != null && findQuorumMask(answers) != 0;
+  }
+
+  /** Returns the assigned replicas that have sent no hints. */
+  int getMissingHintMask() {
+    return answers == null ? 0 : answers.assignedMask & ~answers.hintedMask;
+  }
+
+  /** Discards the acknowledgements without hints, so that their senders get the launch again. */
+  void requireAllHints() {
+    Answers run = Objects.requireNonNull(answers);
+    run.acknowledgedMask &= run.hintedMask;
+    run.assignedMask = GroupLink.ALL_REPLICAS;
+  }
+
   Launch createMessage() {
     Launch.Builder message = Launch.newBuilder().setLaunchId(id);
     for (EncodedBranch.Part part : sentParts) {
@@ -168,20 +194,31 @@ final class PartLaunch {
     }
     if (answer.getHintsCount() == sentParts.size()) {
       run.hints[replicaIndex] = answer;
+      run.hintedMask |= bit;
+    } else if ((run.assignedMask & bit) != 0) {
+      return false;
     }
     if (answer.getIsBarrierPending() || replyEpoch < 0) {
       return false;
     }
     run.acknowledgedMask |= bit;
     run.epochs[replicaIndex] = replyEpoch;
-    int matchingMask = 0;
-    for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
-      matchingMask |= run.epochs[index] == replyEpoch ? run.acknowledgedMask & 1 << index : 0;
-    }
-    if (Integer.bitCount(matchingMask) < Quorums.QUORUM || replyEpoch != link.getEpoch()) {
+    return tryFinishRun();
+  }
+
+  /** Ends the run if it has 5 acknowledgements, and either its hints or a waiting choice. */
+  boolean tryFinishRun() {
+    Answers run = answers;
+    int matchingMask = run == null ? 0 : findQuorumMask(run);
+    if (run == null || matchingMask == 0) {
       return false;
     }
-    epoch = replyEpoch;
+    if (run.assignedMask != GroupLink.ALL_REPLICAS
+        && !decision.isAwaited()
+        && !doAssignedHintsMatch(run)) {
+      return false;
+    }
+    epoch = link.getEpoch();
     holderMask = matchingMask;
     isValid = true;
     link.updateClock(matchingMask);
@@ -196,6 +233,37 @@ final class PartLaunch {
   void failRun(FencelineException cause) {
     failure = cause;
     answers = null;
+  }
+
+  /** Returns the replicas that have acknowledged in the current epoch, or 0 if fewer than 5. */
+  private int findQuorumMask(Answers run) {
+    int mask = 0;
+    for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
+      mask |= run.epochs[index] == link.getEpoch() ? run.acknowledgedMask & 1 << index : 0;
+    }
+    return Integer.bitCount(mask) < Quorums.QUORUM ? 0 : mask;
+  }
+
+  private boolean doAssignedHintsMatch(Answers run) {
+    if (getMissingHintMask() != 0) {
+      return false;
+    }
+    LaunchAnswer first =
+        Objects.requireNonNull(run.hints[Integer.numberOfTrailingZeros(run.assignedMask)]);
+    for (int mask = run.assignedMask & (run.assignedMask - 1); mask != 0; mask &= mask - 1) {
+      LaunchAnswer other = Objects.requireNonNull(run.hints[Integer.numberOfTrailingZeros(mask)]);
+      for (int index = 0; index < sentParts.size(); index++) {
+        if (!doHintsMatch(first.getHints(index), other.getHints(index))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private static boolean doHintsMatch(PartHint first, PartHint second) {
+    return first.hasFailure() == second.hasFailure()
+        && first.getFailure().equals(second.getFailure());
   }
 
   private boolean addRefusal(Answers run, int replicaIndex, Refusal refusal) {
@@ -230,8 +298,7 @@ final class PartLaunch {
     for (int first = 0; first < count && !part.hasHint; first++) {
       int matchCount = 1;
       for (int second = first + 1; second < count; second++) {
-        if (hints[first].hasFailure() == hints[second].hasFailure()
-            && hints[first].getFailure().equals(hints[second].getFailure())) {
+        if (doHintsMatch(hints[first], hints[second])) {
           matchCount++;
         }
       }

@@ -6,18 +6,17 @@ import dev.fenceline.engine.provisional.ParsedLaunch;
 import dev.fenceline.engine.provisional.ProvisionalStore;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
-import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.Launch;
 import dev.fenceline.protocol.wire.LaunchAnswer;
 import dev.fenceline.protocol.wire.LaunchBatch;
 import dev.fenceline.protocol.wire.LaunchReply;
-import dev.fenceline.protocol.wire.PartHint;
 import dev.fenceline.protocol.wire.Refusal;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -25,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -42,10 +42,13 @@ final class SpeculationService {
   private static final class ReplyBuffer {
     final Connection connection;
     final long arrivalNanos;
+    final boolean areHintsRequested;
     final List<LaunchAnswer> answers = new ArrayList<>();
     int unansweredCount;
 
-    ReplyBuffer(Connection connection, long arrivalNanos, int launchCount) {
+    ReplyBuffer(
+        Connection connection, long arrivalNanos, int launchCount, boolean areHintsRequested) {
+      this.areHintsRequested = areHintsRequested;
       this.connection = connection;
       this.arrivalNanos = arrivalNanos;
       this.unansweredCount = launchCount;
@@ -104,7 +107,11 @@ final class SpeculationService {
             .getLaunchesList()
             .subList(0, Math.min(batch.getLaunchesCount(), Limits.MAX_LAUNCHES_PER_BATCH));
     ReplyBuffer buffer =
-        new ReplyBuffer(connection, environment.scheduler().getMonotonicNanos(), launches.size());
+        new ReplyBuffer(
+            connection,
+            environment.scheduler().getMonotonicNanos(),
+            launches.size(),
+            areHintsRequested(batch));
     for (Launch launch : launches) {
       try {
         if (launches.size() < batch.getLaunchesCount()) {
@@ -163,6 +170,12 @@ final class SpeculationService {
     return refusalCount;
   }
 
+  private boolean areHintsRequested(LaunchBatch batch) {
+    int mask = batch.getHintlessReplicaMask();
+    return (mask & 1 << environment.keyring().getPrincipal().index()) == 0
+        || Integer.bitCount(mask) > Quorums.GROUP_SIZE - Quorums.WEAK_QUORUM;
+  }
+
   /** Stores a launch at once, so that a proposal finds its parts, and queues its run. */
   private void admitLaunch(Principal coordinator, Launch launch, ReplyBuffer buffer)
       throws RefusalException {
@@ -211,15 +224,11 @@ final class SpeculationService {
   private final class WaitingLaunch extends ReadBarrier.Waiter implements SliceQueue.Job {
     private final long launchId;
     private final ParsedLaunch launch;
-    private final List<byte[]> parts;
+
     private final ReplyBuffer buffer;
-    private final StateMachine.Speculation[] speculations;
+    private @Nullable LaunchEvaluation evaluation;
     private int[] rivalHoldCounts = {};
     private long evaluatedSequence;
-    private int clearedCount;
-
-    /** The parts that ran while a reservation on their resources was unsettled. */
-    private int delayedMask;
 
     private boolean areHintsSent;
 
@@ -230,9 +239,8 @@ final class SpeculationService {
       super(buffer.connection);
       this.launchId = launchId;
       this.launch = launch;
-      this.parts = launch.getParts();
+
       this.buffer = buffer;
-      this.speculations = new StateMachine.Speculation[parts.size()];
     }
 
     @Override
@@ -253,12 +261,10 @@ final class SpeculationService {
     }
 
     private void runParts(StateMachine engine) throws RefusalException {
-      for (int index = 0; index < speculations.length; index++) {
-        speculations[index] = engine.speculate(connection.getPeer(), parts.get(index));
-        delayedMask |= speculations[index].barrier().isCleared() ? 0 : 1 << index;
-      }
+      evaluation =
+          new LaunchEvaluation(
+              engine, connection.getPeer(), launch.getParts(), buffer.areHintsRequested);
       evaluatedSequence = chain.getExecutedSequence();
-      clearedCount = 0;
     }
 
     @Override
@@ -272,29 +278,11 @@ final class SpeculationService {
 
     @Override
     boolean tryCapture(StateMachine engine) {
-      if (refusal != null) {
-        return true;
-      }
-      while (clearedCount < speculations.length
-          && speculations[clearedCount].barrier().isCleared()) {
-        clearedCount++;
-      }
-      if (clearedCount < speculations.length) {
-        return false;
-      }
-      // The awaited reservations include the planner's own last commit, which the hints must see.
-      for (; delayedMask != 0; delayedMask &= delayedMask - 1) {
-        runPart(engine, Integer.numberOfTrailingZeros(delayedMask));
-      }
-      return true;
-    }
-
-    /** Runs a part that {@link #runJob} has already found valid. */
-    private void runPart(StateMachine engine, int index) {
       try {
-        speculations[index] = engine.speculate(connection.getPeer(), parts.get(index));
+        return refusal != null || Objects.requireNonNull(evaluation).tryFinish();
       } catch (RefusalException exception) {
         refusal = exception.getRefusal();
+        return true;
       }
     }
 
@@ -321,11 +309,7 @@ final class SpeculationService {
       }
       LaunchAnswer.Builder answer =
           LaunchAnswer.newBuilder().setLaunchId(launchId).setIsBarrierPending(isBarrierPending);
-      for (int index = 0; index < speculations.length; index++) {
-        PartHint.Builder hint = PartHint.newBuilder().setRivalHoldCount(rivalHoldCounts[index]);
-        EffectFailure failure = speculations[index].failure();
-        answer.addHints(failure == null ? hint : hint.setFailure(failure));
-      }
+      Objects.requireNonNull(evaluation).addHints(answer, rivalHoldCounts);
       return answer.build();
     }
   }

@@ -57,6 +57,7 @@ final class PlanGenerator {
     drawSetting(Setting.RETAINED_LOG_BYTES, 0, 0, 8_000);
     drawSetting(Setting.CHECKPOINT_INTERVAL_MS, 50, 200, 500);
     drawSetting(Setting.ENGINE_CACHE_BYTES, 0);
+    drawSetting(Setting.ASSIGNED_HINT_LAUNCHES, 1);
     drawSetting(Setting.RESOURCE_FLUSH_INTERVAL_MS, 0, 500);
     drawSetting(Setting.SNAPSHOT_RETAINED_CHECKPOINTS, 2, 2);
     drawSetting(Setting.SNAPSHOT_CHUNK_BYTES, 256, 4_000);
