@@ -90,6 +90,7 @@ final class ProcessLauncher {
     Path optionDirectory = findOptionDirectory();
     List<String> options = new ArrayList<>();
     options.add("@" + optionDirectory.resolve("common.options"));
+    options.add("@" + optionDirectory.resolve("compiler.options"));
     options.add("@" + optionDirectory.resolve("server.options"));
     if (member.role() == Principal.Role.CONSUMER) {
       options.add("@" + optionDirectory.resolve("ledger.options"));

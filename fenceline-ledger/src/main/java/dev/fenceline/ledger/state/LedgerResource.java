@@ -8,26 +8,32 @@ import dev.fenceline.protocol.wire.ResourceQuery;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.List;
 
 /** One resource's version, balance and leases, as its delivered effects determine them. */
 public final class LedgerResource {
   private final String name;
-  private final byte[] nameBytes;
   private final int index;
   final LeaseCalendar calendar = new LeaseCalendar();
   long version;
   long balance;
-  CommitPosition lastCommit = CommitPosition.START;
+  private CommitPosition lastCommit = CommitPosition.START;
+
+  /** That of {@code lastCommit}, which is rarely in the CPU's cache. */
+  private long lastTimestamp;
+
+  private int zoneLength;
+  private int nameLength;
+  private long zoneHead;
+  private long zoneTail;
+  private long nameHead;
+  private long nameTail;
 
   /** Whether versions before the first applied one are unknown. */
   boolean isPartial;
 
   LedgerResource(String name, int index) {
     this.name = name;
-    this.nameBytes = name.getBytes(StandardCharsets.UTF_8);
     this.index = index;
   }
 
@@ -68,21 +74,37 @@ public final class LedgerResource {
         .build();
   }
 
+  /** Remembers the words that identify a short zone and name, so that a look-up reads no array. */
+  void setNameWords(EffectCursor cursor) {
+    byte[] part = cursor.getPart();
+    zoneLength = cursor.getZoneLength();
+    nameLength = cursor.getNameLength();
+    zoneHead = EffectCursor.readHeadWord(part, cursor.getZoneOffset(), zoneLength);
+    zoneTail = EffectCursor.readTailWord(part, cursor.getZoneOffset(), zoneLength);
+    nameHead = EffectCursor.readHeadWord(part, cursor.getNameOffset(), nameLength);
+    nameTail = EffectCursor.readTailWord(part, cursor.getNameOffset(), nameLength);
+  }
+
+  /** Requires {@link #setNameWords}. */
   boolean isNamedBy(EffectCursor cursor) {
     byte[] part = cursor.getPart();
-    int zoneLength = cursor.getZoneLength();
-    int zoneOffset = cursor.getZoneOffset();
-    int nameOffset = cursor.getNameOffset();
-    return nameBytes.length == zoneLength + 1 + cursor.getNameLength()
-        && nameBytes[zoneLength] == '/'
-        && Arrays.equals(nameBytes, 0, zoneLength, part, zoneOffset, zoneOffset + zoneLength)
-        && Arrays.equals(
-            nameBytes,
-            zoneLength + 1,
-            nameBytes.length,
-            part,
-            nameOffset,
-            nameOffset + cursor.getNameLength());
+    return zoneLength == cursor.getZoneLength()
+        && nameLength == cursor.getNameLength()
+        && zoneHead == EffectCursor.readHeadWord(part, cursor.getZoneOffset(), zoneLength)
+        && zoneTail == EffectCursor.readTailWord(part, cursor.getZoneOffset(), zoneLength)
+        && nameHead == EffectCursor.readHeadWord(part, cursor.getNameOffset(), nameLength)
+        && nameTail == EffectCursor.readTailWord(part, cursor.getNameOffset(), nameLength)
+        && (Math.max(zoneLength, nameLength) <= EffectCursor.MAX_INLINE_BYTES
+            || name.equals(cursor.getResource()));
+  }
+
+  boolean isLastCommitBefore(CommitPosition commit) {
+    return lastTimestamp < commit.timestamp() || lastCommit.compareTo(commit) < 0;
+  }
+
+  void setLastCommit(CommitPosition commit) {
+    lastCommit = commit;
+    lastTimestamp = commit.timestamp();
   }
 
   LedgerResource createCopy() {
@@ -90,7 +112,7 @@ public final class LedgerResource {
     copy.calendar.copyFrom(calendar);
     copy.version = version;
     copy.balance = balance;
-    copy.lastCommit = lastCommit;
+    copy.setLastCommit(lastCommit);
     return copy;
   }
 
@@ -110,7 +132,7 @@ public final class LedgerResource {
     long timestamp = input.readLong();
     byte[] decision = new byte[input.readUnsignedShort()];
     input.readFully(decision);
-    lastCommit = new CommitPosition(timestamp, DecisionKey.parseFrom(decision));
+    setLastCommit(new CommitPosition(timestamp, DecisionKey.parseFrom(decision)));
     calendar.readFrom(input);
   }
 }

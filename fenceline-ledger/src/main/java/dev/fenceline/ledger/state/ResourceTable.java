@@ -26,10 +26,12 @@ public final class ResourceTable {
     default void onEffect(LedgerResource resource, EffectCursor cursor) {}
   }
 
+  private static final int MAX_RECENT_RESOURCES = 1 << 18;
+
   private final Map<String, LedgerResource> resources = new HashMap<>();
 
   /** A direct-mapped cache of {@code resources}, which spares most effects a string. */
-  private final @Nullable LedgerResource[] recentResources = new LedgerResource[1 << 14];
+  private @Nullable LedgerResource[] recentResources = new LedgerResource[1 << 8];
 
   private final boolean isPrefixMissing;
 
@@ -58,7 +60,7 @@ public final class ResourceTable {
       LedgerResource resource = openResource(cursor);
       // The identity of `commit` tells whether this call gave the resource its current version.
       boolean isAccepted =
-          (resource.lastCommit == commit && version == resource.version)
+          (resource.getLastCommit() == commit && version == resource.version)
               || startVersion(resource, version, commit, observer);
       if (isAccepted) {
         String failure = applyEffect(resource, cursor);
@@ -99,7 +101,12 @@ public final class ResourceTable {
     LedgerResource resource = recentResources[slot];
     if (resource == null || !resource.isNamedBy(cursor)) {
       resource = resources.computeIfAbsent(cursor.getResource(), this::createResource);
-      recentResources[slot] = resource;
+      resource.setNameWords(cursor);
+      if (recentResources.length < Math.min(MAX_RECENT_RESOURCES, 8 * resources.size())) {
+        recentResources = new LedgerResource[4 * recentResources.length];
+      } else {
+        recentResources[slot] = resource;
+      }
     }
     return resource;
   }
@@ -138,15 +145,15 @@ public final class ResourceTable {
         return false;
       }
     }
-    if (commit.compareTo(resource.lastCommit) <= 0) {
+    if (!resource.isLastCommitBefore(commit)) {
       String problem =
           "commit_timestamp=%d is not after the previous version's %d in commit order"
-              .formatted(commit.timestamp(), resource.lastCommit.timestamp());
+              .formatted(commit.timestamp(), resource.getLastCommit().timestamp());
       observer.onViolation(describeViolation(resource, version, commit, problem));
     }
     observer.onNewVersion(resource, version);
     resource.version = version;
-    resource.lastCommit = commit;
+    resource.setLastCommit(commit);
     return true;
   }
 
