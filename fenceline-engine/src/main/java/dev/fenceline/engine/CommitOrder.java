@@ -115,6 +115,7 @@ final class CommitOrder {
       long[] versions = Objects.requireNonNull(commit.versions);
       commit.versions = null;
       long location = Outbox.createLocation(sequence, results.size());
+      resources.prefetchHistories(commit.part.effects);
       results.add(commit.encodeApplied(versions));
       for (ResolvedEffect effect : commit.part.effects) {
         if (effect.isChainStart() && isVersioned(effect, versions)) {

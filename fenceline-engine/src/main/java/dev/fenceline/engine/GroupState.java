@@ -1,5 +1,6 @@
 package dev.fenceline.engine;
 
+import dev.fenceline.engine.calendar.OccupancyCache;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.ExpiringRecords;
 import dev.fenceline.engine.state.KeySpace;
@@ -75,7 +76,12 @@ final class GroupState {
     retention = new Retention(config, authorizer.listConsumers(), row.getRetention());
 
     cache = new RowCache(config.getSetting(Setting.ENGINE_CACHE_BYTES));
-    resources = new ResourceTable(authorizer, reader, cache);
+    resources =
+        new ResourceTable(
+            authorizer,
+            reader,
+            cache,
+            new OccupancyCache(config.getSetting(Setting.ENGINE_CACHE_BYTES) / 16));
     redoLog = new ResourceRedoLog(config, resources, cache, row.getFlushedAtMs());
     decisions = new DecisionIndex(reader, retention);
     quotas = new Quotas(config);

@@ -2,6 +2,7 @@ package dev.fenceline.engine;
 
 import dev.fenceline.engine.calendar.Calendar;
 import dev.fenceline.engine.calendar.LeaseSearch;
+import dev.fenceline.engine.calendar.OccupancyCache;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.effect.EffectCursor;
 import java.util.Arrays;
@@ -13,6 +14,7 @@ import java.util.List;
  */
 final class PartResolver {
   private final ResourceTable resources;
+  private final OccupancyCache occupancy;
   private final LeaseSearch search = new LeaseSearch();
   private final ResolvedEffect[] searchedEffects = new ResolvedEffect[LeaseSearch.CAPACITY];
 
@@ -24,7 +26,17 @@ final class PartResolver {
   private int effectCount;
   private long partNumber;
 
-  PartResolver(ResourceTable resources) {
+  /** The acquires of the current call, by index in {@code effects}, and their cache entries. */
+  private int[] acquireIndexes = new int[effects.length];
+
+  private int[] entryOffsets = new int[effects.length];
+
+  /** Keeps the compiler from removing the prefetching reads. */
+  @SuppressWarnings("unused")
+  private long checksum;
+
+  PartResolver(ResourceTable resources, OccupancyCache occupancy) {
+    this.occupancy = occupancy;
     this.resources = resources;
   }
 
@@ -45,13 +57,40 @@ final class PartResolver {
     return parts;
   }
 
+  /** Marks the windows of the last {@link #bindParts} that the occupancy cache proves free. */
+  void findFreeWindows() {
+    int count = 0;
+    for (int index = 0; index < effectCount; index++) {
+      acquireIndexes[count] = index;
+      count += effects[index].isAcquire() ? 1 : 0;
+    }
+    for (int index = 0; index < count; index++) {
+      ResolvedEffect effect = effects[acquireIndexes[index]];
+      Calendar calendar = effect.resource.calendar;
+      entryOffsets[index] =
+          calendar == null ? 0 : occupancy.locateEntry(calendar.getOccupancyKey(), effect.first);
+    }
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += occupancy.prefetchEntry(entryOffsets[index]);
+    }
+    checksum += sum;
+    for (int index = 0; index < count; index++) {
+      ResolvedEffect effect = effects[acquireIndexes[index]];
+      Calendar calendar = effect.resource.calendar;
+      if (calendar != null && occupancy.isKnownFree(calendar, effect.first, effect.second)) {
+        effect.markWindowFree();
+      }
+    }
+  }
+
   /** Looks up the windows of the last {@link #bindParts}, and prefetches for a commit if asked. */
   void searchCalendars(boolean isCommitLikely) {
     int lookupCount = 0;
     for (int index = 0; index < effectCount; index++) {
       ResolvedEffect effect = effects[index];
       Calendar calendar = effect.resource.calendar;
-      if (calendar != null) {
+      if (calendar != null && !effect.isWindowKnownFree(calendar)) {
         search.setLookup(lookupCount, calendar, effect.first);
         searchedEffects[lookupCount++] = effect;
         if (lookupCount == LeaseSearch.CAPACITY) {
@@ -61,9 +100,6 @@ final class PartResolver {
       }
     }
     runLookups(lookupCount, isCommitLikely);
-    if (isCommitLikely) {
-      resources.prefetchHistories(effects, effectCount);
-    }
   }
 
   private ResolvedPart decodePart(byte[] bytes, boolean isTransient) {
@@ -77,6 +113,8 @@ final class PartResolver {
         effects = Arrays.copyOf(effects, effectCount * 2);
         pool = Arrays.copyOf(pool, effects.length);
         nameHashes = Arrays.copyOf(nameHashes, effects.length);
+        acquireIndexes = new int[effects.length];
+        entryOffsets = new int[effects.length];
       }
       ResolvedEffect effect = isTransient ? getPooledEffect() : new ResolvedEffect();
       effect.readEffect(cursor);
@@ -117,7 +155,9 @@ final class PartResolver {
     for (int index = 0; index < count; index++) {
       ResolvedEffect effect = searchedEffects[index];
       effect.pageIndex = search.getPageIndex(index);
-      if (effect.isAcquire() && search.isKnownFree(index, effect.second)) {
+      if (effect.isRelease()) {
+        search.prefetchHolder(index);
+      } else if (effect.isAcquire() && search.isKnownFree(index, effect.second)) {
         effect.markWindowFree();
       }
     }

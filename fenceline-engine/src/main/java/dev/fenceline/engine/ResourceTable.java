@@ -1,6 +1,7 @@
 package dev.fenceline.engine;
 
 import dev.fenceline.engine.calendar.Calendar;
+import dev.fenceline.engine.calendar.OccupancyCache;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.RowCache;
@@ -33,6 +34,7 @@ final class ResourceTable {
   private final StateReader reader;
   private final WriteBuffer historyRows;
   private final RowCache cache;
+  private final OccupancyCache occupancy;
   private final Map<String, Resource> resources = new HashMap<>();
   private final List<Resource> dirtyResources = new ArrayList<>();
   private final PartResolver resolver;
@@ -43,12 +45,14 @@ final class ResourceTable {
   @SuppressWarnings("unused")
   private long checksum;
 
-  ResourceTable(Authorizer authorizer, StateReader reader, RowCache cache) {
+  ResourceTable(
+      Authorizer authorizer, StateReader reader, RowCache cache, OccupancyCache occupancy) {
     this.authorizer = authorizer;
     this.reader = reader;
     this.historyRows = new WriteBuffer(reader);
     this.cache = cache;
-    this.resolver = new PartResolver(this);
+    this.occupancy = occupancy;
+    this.resolver = new PartResolver(this, occupancy);
   }
 
   /** Validates a part, binds its effects to their resources and checks the coordinator's grants. */
@@ -69,6 +73,7 @@ final class ResourceTable {
       throws RefusalException {
     ResolvedPart[] resolved = bindParts(coordinator, parts, true);
     if (searchesCalendars) {
+      resolver.findFreeWindows();
       resolver.searchCalendars(false);
     }
     return resolved;
@@ -122,7 +127,7 @@ final class ResourceTable {
     switch (effect.operation) {
       case EffectCursor.ACQUIRE_LEASE -> {
         if (resource.calendar == null) {
-          resource.calendar = Calendar.createEmpty(resource.name, reader, cache);
+          resource.calendar = Calendar.createEmpty(resource.name, reader, cache, occupancy);
         }
         resource.calendar.suggestPage(effect.pageIndex);
         resource.calendar.insertLease(
@@ -229,13 +234,10 @@ final class ResourceTable {
   }
 
   /** Reads the memory that a new version of each effect's resource changes. */
-  void prefetchHistories(ResolvedEffect[] effects, int count) {
+  void prefetchHistories(List<ResolvedEffect> effects) {
     long sum = 0;
-    for (int index = 0; index < count; index++) {
-      sum += effects[index].resource.history.getTailLength();
-    }
-    for (int index = 0; index < count; index++) {
-      sum += effects[index].resource.history.prefetchTail();
+    for (int index = 0; index < effects.size(); index++) {
+      sum += effects.get(index).resource.history.prefetchTail();
     }
     checksum += sum;
   }
@@ -289,7 +291,8 @@ final class ResourceTable {
             this, nameBytes, terminalIndex, new ResourceHistory(nameBytes, historyRows, row));
     resource.version = row.getVersion();
     resource.balance = row.getBalance();
-    resource.calendar = row.getHasCalendar() ? new Calendar(nameBytes, reader, cache) : null;
+    resource.calendar =
+        row.getHasCalendar() ? new Calendar(nameBytes, reader, cache, occupancy) : null;
     cache.addEntry(resource, RESOURCE_BYTES);
     return resource;
   }

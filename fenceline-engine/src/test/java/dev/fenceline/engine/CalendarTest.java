@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.engine.calendar.Calendar;
 import dev.fenceline.engine.calendar.LeaseSearch;
+import dev.fenceline.engine.calendar.OccupancyCache;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.RowCache;
 import dev.fenceline.protocol.Limits;
@@ -29,18 +30,20 @@ class CalendarTest {
   private final MemoryStateReader store = new MemoryStateReader();
   private final TreeMap<Long, Lease> leasesByEnd = new TreeMap<>();
   private final LeaseSearch search = new LeaseSearch();
+  private final OccupancyCache occupancy = new OccupancyCache(8 << 10);
   private int knownFreeCount;
+  private int unoccupiedCount;
 
   @ParameterizedTest
   @ValueSource(longs = {0, 100_000, Long.MAX_VALUE})
   void matchesASortedMap(long cacheBytes) {
     RowCache cache = new RowCache(cacheBytes);
-    Calendar calendar = Calendar.createEmpty(NAME, store, cache);
+    Calendar calendar = Calendar.createEmpty(NAME, store, cache, occupancy);
     PendingFlush pending = null;
     for (int step = 0; step < 60_000; step++) {
       long start = step * 20L + random.nextLong(200_000) - 500_000;
       if (step == 0 || random.nextInt(100) >= (step / 10_000 % 2 == 0 ? 10 : 70)) {
-        acquireIfFree(calendar, start, start + random.nextInt(1, 20));
+        acquireIfFree(calendar, start, start + random.nextInt(1, step % 100 == 0 ? 5000 : 20));
       } else {
         releaseNextLease(calendar, start);
       }
@@ -51,17 +54,35 @@ class CalendarTest {
       } else if (step % 2000 == 700) {
         Objects.requireNonNull(pending).checkpoint().writeTo(store);
         cache.onCheckpointStored(pending.checkpoint().getSequence());
-        assertThat(listLeases(new Calendar(NAME, store, new RowCache(0))))
+        assertThat(listLeases(new Calendar(NAME, store, new RowCache(0), occupancy)))
             .isEqualTo(pending.leases());
       }
     }
     assertThat(listLeases(calendar)).isEqualTo(List.copyOf(leasesByEnd.values()));
+    assertThat(unoccupiedCount).isGreaterThan(10_000);
     assertThat(knownFreeCount).isGreaterThan(10_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {Long.MIN_VALUE, -2000, Long.MAX_VALUE - 4003})
+  void findsOverlapsAtTheLimitsOfTime(long origin) {
+    Calendar calendar = Calendar.createEmpty(NAME, store, new RowCache(Long.MAX_VALUE), occupancy);
+    for (int step = 0; step < 5000; step++) {
+      long start = origin + random.nextInt(4000);
+      acquireIfFree(calendar, start, start + random.nextInt(1, 5));
+    }
+    acquireIfFree(calendar, Long.MIN_VALUE, Long.MAX_VALUE);
+    assertThat(listLeases(calendar)).isEqualTo(List.copyOf(leasesByEnd.values()));
+    assertThat(unoccupiedCount).isGreaterThan(100);
   }
 
   private void acquireIfFree(Calendar calendar, long start, long end) {
     Map.Entry<Long, Lease> next = leasesByEnd.higherEntry(start);
     boolean isFree = next == null || next.getValue().start() >= end;
+    if (occupancy.isKnownFree(calendar, start, end)) {
+      assertThat(isFree).as("start=%s is unoccupied", start).isTrue();
+      unoccupiedCount++;
+    }
     search.setLookup(0, calendar, start);
     search.runLookups(1);
     search.prefetchChange(0);

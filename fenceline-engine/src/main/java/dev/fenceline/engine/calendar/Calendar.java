@@ -18,21 +18,26 @@ public final class Calendar extends PageDirectory {
   private final byte[] resourceName;
   private final StateReader reader;
   private final RowCache cache;
+  private final OccupancyCache occupancy;
 
   private int cursorPageIndex;
   private int cursorLeaseIndex;
   private long insertionCount;
+  private long occupancyKey = OccupancyCache.NO_KEY;
 
   /** Opens a calendar that has rows in the store. */
-  public Calendar(byte[] resourceName, StateReader reader, RowCache cache) {
+  public Calendar(
+      byte[] resourceName, StateReader reader, RowCache cache, OccupancyCache occupancy) {
     this.resourceName = resourceName;
     this.reader = reader;
     this.cache = cache;
+    this.occupancy = occupancy;
   }
 
   /** The caller inserts a lease at once, which writes the first page. */
-  public static Calendar createEmpty(byte[] resourceName, StateReader reader, RowCache cache) {
-    Calendar calendar = new Calendar(resourceName, reader, cache);
+  public static Calendar createEmpty(
+      byte[] resourceName, StateReader reader, RowCache cache, OccupancyCache occupancy) {
+    Calendar calendar = new Calendar(resourceName, reader, cache, occupancy);
     calendar.addPage(0, Long.MAX_VALUE, LeaseArrays.createPage(Long.MIN_VALUE, 0));
     return calendar;
   }
@@ -46,6 +51,11 @@ public final class Calendar extends PageDirectory {
     return insertionCount;
   }
 
+  /** Returns the key of this calendar in the {@link OccupancyCache}. A change may replace it. */
+  public long getOccupancyKey() {
+    return occupancyKey;
+  }
+
   /** Sets the page that the next search tries first. Any non-negative index is safe. */
   public void suggestPage(int pageIndex) {
     cursorPageIndex = pageIndex;
@@ -54,7 +64,8 @@ public final class Calendar extends PageDirectory {
   /** Reads the memory that a change at {@code time} in that page needs, and returns a sum of it. */
   public long prefetchChange(int pageIndex, long time) {
     return pageIndex < pageCount
-        ? pages[pageIndex].highestEnd + LeaseArrays.prefetchChange(contents[pageIndex], time)
+        ? LeaseArrays.prefetchChange(contents[pageIndex], time)
+            + occupancy.prefetchEntry(occupancy.locateEntry(occupancyKey, time))
         : 0;
   }
 
@@ -90,9 +101,7 @@ public final class Calendar extends PageDirectory {
   /** Requires that no lease overlaps {@code [start, end)}. Invalidates the cursor. */
   public void insertLease(long start, long end, byte[] text, int offset, int length) {
     int pageIndex = findPage(end);
-    LeasePage page = pages[pageIndex];
-    page.startChange(cache);
-    byte[] content = contents[pageIndex];
+    byte[] content = startChange(pageIndex);
     int leaseIndex = LeaseArrays.findLease(content, start);
     if (LeaseArrays.getLeaseCount(content) == LeaseArrays.CAPACITY) {
       splitPage(pageIndex, leaseIndex);
@@ -102,23 +111,23 @@ public final class Calendar extends PageDirectory {
     if (!LeaseArrays.hasRoom(content, length)) {
       content = LeaseArrays.makeRoom(content, length);
       contents[pageIndex] = content;
+      LeasePage page = pages[pageIndex];
       page.replaceContent(content);
       cache.resizeEntry(page, page.getByteCount());
     }
     LeaseArrays.insertLease(content, leaseIndex, start, end, text, offset, length);
     insertionCount++;
+    occupancyKey = occupancy.addLease(occupancyKey, start, end);
   }
 
   /** Removes the lease at the cursor, and invalidates the cursor. */
   public void removeLease() {
-    LeasePage page = pages[cursorPageIndex];
-    byte[] content = contents[cursorPageIndex];
-    page.startChange(cache);
+    byte[] content = startChange(cursorPageIndex);
     LeaseArrays.removeLease(content, cursorLeaseIndex);
-    if (LeaseArrays.getLeaseCount(content) == 0 && page.highestEnd != Long.MAX_VALUE) {
+    if (LeaseArrays.getLeaseCount(content) == 0 && highestEnds[cursorPageIndex] != Long.MAX_VALUE) {
+      LeasePage page = pages[cursorPageIndex];
       int successorIndex = findPage(page.highestEnd + 1);
-      pages[successorIndex].startChange(cache);
-      LeaseArrays.setLowestEnd(contents[successorIndex], LeaseArrays.getLowestEnd(content));
+      LeaseArrays.setLowestEnd(startChange(successorIndex), LeaseArrays.getLowestEnd(content));
       page.markDeleted();
       forgetPage(page);
     }
@@ -128,12 +137,31 @@ public final class Calendar extends PageDirectory {
     return KeySpace.LEASE_PAGE.createKey(resourceName, highestEnd);
   }
 
+  /** Returns the page's content. Its header repeats the dirty mark, which saves a cache miss. */
+  private byte[] startChange(int pageIndex) {
+    byte[] content = contents[pageIndex];
+    if (LeaseArrays.getChangedGeneration(content) != cache.getGeneration()) {
+      pages[pageIndex].startChange(cache);
+      LeaseArrays.setChangedGeneration(content, cache.getGeneration());
+    }
+    return content;
+  }
+
   private void splitPage(int pageIndex, int insertionIndex) {
     // Leases that arrive in ascending order leave nearly full pages behind.
     int lowerCount =
         insertionIndex == LeaseArrays.CAPACITY ? insertionIndex - 1 : LeaseArrays.CAPACITY / 2;
+    tuneOccupancy(contents[pageIndex]);
     byte[] lower = LeaseArrays.splitPage(contents[pageIndex], lowerCount);
     addPage(pageIndex, LeaseArrays.getEnd(lower, lowerCount - 1), lower).startChange(cache);
+  }
+
+  /** Measures the middle half of a full page, which one distant lease does not distort. */
+  private void tuneOccupancy(byte[] content) {
+    long halfWidth =
+        LeaseArrays.getEnd(content, LeaseArrays.CAPACITY * 3 / 4)
+            - LeaseArrays.getEnd(content, LeaseArrays.CAPACITY / 4);
+    occupancyKey = occupancy.selectKey(occupancyKey, halfWidth * 2);
   }
 
   /** Returns the index of the page that covers {@code end}, loading it if necessary. */

@@ -28,7 +28,8 @@ final class LeaseArrays {
   private static final int HOLDERS_OFFSET = 20;
   private static final int LEASE_COUNT = 22;
   private static final int IS_REFERENCED = 23;
-  private static final int HEADER_BYTES = 24;
+  private static final int CHANGED_GENERATION = 24;
+  private static final int HEADER_BYTES = 28;
 
   /** A slot has the end, the start, and the holder's offset and length. */
   private static final int SLOT_START = 8;
@@ -40,6 +41,8 @@ final class LeaseArrays {
   private static final int CACHE_LINE_BYTES = 64;
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
   private static final VarHandle FLOATS =
       MethodHandles.byteArrayViewVarHandle(float[].class, ByteOrder.nativeOrder());
   private static final VarHandle CHARS =
@@ -65,6 +68,14 @@ final class LeaseArrays {
 
   static int getLeaseCount(byte[] page) {
     return page[LEASE_COUNT];
+  }
+
+  static int getChangedGeneration(byte[] page) {
+    return (int) INTS.get(page, CHANGED_GENERATION);
+  }
+
+  static void setChangedGeneration(byte[] page, int generation) {
+    INTS.set(page, CHANGED_GENERATION, generation);
   }
 
   static void markReferenced(byte[] page) {
@@ -139,6 +150,11 @@ final class LeaseArrays {
       sum += page[offset];
     }
     return sum;
+  }
+
+  /** Reads the holder of a lease, or of none if {@code index} is the lease count. */
+  static int prefetchHolder(byte[] page, int index) {
+    return index < getLeaseCount(page) ? page[getHolderOffset(page, index)] : 0;
   }
 
   static boolean hasRoom(byte[] page, int holderLength) {

@@ -61,6 +61,14 @@ public final class LeaseSearch {
         && calendar.highestEnds[pageIndexes[index]] == Long.MAX_VALUE;
   }
 
+  /** Reads the memory that a check of the looked-up lease's holder needs. */
+  public void prefetchHolder(int index) {
+    byte[] content = contents[index];
+    checksum +=
+        LeaseArrays.prefetchHolder(
+            content, LeaseArrays.findLease(content, starts[index], leaseIndexes[index]));
+  }
+
   /** Reads the memory that a change of the looked-up lease needs. */
   public void prefetchChange(int index) {
     checksum += calendars[index].prefetchChange(pageIndexes[index], starts[index]);

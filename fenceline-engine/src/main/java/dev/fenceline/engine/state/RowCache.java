@@ -50,6 +50,11 @@ public final class RowCache {
     return byteCount;
   }
 
+  /** Returns a positive number that changes at each flush. */
+  public int getGeneration() {
+    return generation;
+  }
+
   public int getChangeCount() {
     return changes.size();
   }
