@@ -117,7 +117,8 @@ public final class OccupancyCache {
   }
 
   private int getOffset(long key, long bucket) {
-    return (int) (((key * 0x9e3779b97f4a7c15L >>> 32) + bucket) * ENTRY_WORDS) & (words.length - 1);
+    return (int) ((((key * 0x9e3779b97f4a7c15L) >>> 32) + bucket) * ENTRY_WORDS)
+        & (words.length - 1);
   }
 
   private void fillEntry(int offset, Calendar calendar, long key, long bucket) {
