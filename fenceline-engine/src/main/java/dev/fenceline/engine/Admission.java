@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Admission {
   private static final CandidateVote ADMITTED =
       CandidateVote.newBuilder().setStatus(CandidateStatus.RESERVED).build();
-  private static final CandidateVote BLOCKED =
+  static final CandidateVote BLOCKED =
       CandidateVote.newBuilder().setStatus(CandidateStatus.BLOCKED).build();
 
   private final int group;
@@ -105,7 +105,8 @@ final class Admission {
       }
       ReservedDecision own = reservations.findDecision(claim.decisionId);
       BalanceRange unclaimed = own == null && claims.isKeepingFunds(claim) ? balances : null;
-      if (wouldDelay(footprint, entry.footprint, unclaimed)) {
+      if (wouldDelay(footprint, entry.footprint, unclaimed)
+          || (unclaimed != null && wouldProlongDoubt(footprint, entry, unclaimed))) {
         if (Feasibility.findCertainFailure(claim.part, own) == null) {
           return true;
         }
@@ -118,6 +119,20 @@ final class Admission {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns whether {@code footprint} is a credit that must wait for a claimed debit which the
+   * reserved credits cannot cover. While new credits keep arriving, no version has a balance low
+   * enough to answer that debit. See journal/hot-resources.md.
+   */
+  private boolean wouldProlongDoubt(Footprint footprint, Claim.Entry entry, BalanceRange balances) {
+    // The sum is between low and high, so wrapping arithmetic is exact.
+    long coveredBalance = balances.low + (balances.high - footprint.chain.resource.balance);
+    return footprint.credit != 0
+        && entry.footprint.debit != 0
+        && coveredBalance < entry.footprint.minimumBalance
+        && claims.isDelayingCredits(entry.claim);
   }
 
   /** Returns whether admitting {@code footprint} can block the claimed part or make it fail. */

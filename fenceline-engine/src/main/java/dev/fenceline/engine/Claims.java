@@ -36,7 +36,7 @@ final class Claims {
   private static final long BALANCE_RETENTION_MS = 5_000;
 
   /** Funds that are kept for a claim are idle until its retry, so the first retries go without. */
-  private static final long FUNDS_GRACE_MICROSECONDS = 40_000;
+  private static final long FUNDS_GRACE_MICROSECONDS = 20_000;
 
   private final long lifetimeMs;
   private final Authorizer authorizer;
@@ -150,6 +150,11 @@ final class Claims {
 
   boolean isKeepingFunds(Claim claim) {
     return clock.getTimestamp() - claim.terms.getAge() >= FUNDS_GRACE_MICROSECONDS;
+  }
+
+  /** An older decision may be waiting for a stalled group, and then only a credit can help it. */
+  boolean isDelayingCredits(Claim claim) {
+    return clock.getTimestamp() - claim.terms.getAge() < lifetimeMs * 1000;
   }
 
   void removeClaim(RowKey decisionId) {

@@ -150,6 +150,10 @@ final class ParticipantRequests {
           part == null
               ? CandidateVote.getDefaultInstance()
               : state.admission.assessPart(part, decisionId, coordinator, age);
+      if (firstBlocked != null && candidate.getStatus() == CandidateStatus.RESERVED) {
+        // A rank below a blocked one rarely wins, and its reservation would block others meanwhile.
+        candidate = Admission.BLOCKED;
+      }
       vote.addCandidates(candidate);
       boolean isReserved = candidate.getStatus() == CandidateStatus.RESERVED;
       reservedParts.add(isReserved ? part : null);

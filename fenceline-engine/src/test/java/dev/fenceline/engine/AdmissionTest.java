@@ -137,8 +137,21 @@ class AdmissionTest {
             cluster.createDecision(),
             List.of(List.of(acquireLease(BERTH, 0, 10)), List.of(acquireLease(BERTH, 10, 20))));
     Reply vote = cluster.reserveAttempt(1, attempt);
-    assertThat(vote.listStatuses()).containsExactly(BLOCKED, RESERVED);
+    assertThat(vote.listStatuses()).containsExactly(BLOCKED, BLOCKED);
     assertThat(cluster.commitAttempt(attempt, vote).getReleaseReason())
+        .isEqualTo(ReleaseReason.CONTENDED);
+    assertThat(reserveEffects(acquireLease(BERTH, 10, 20))).isEqualTo(RESERVED);
+  }
+
+  @Test
+  void neverFallsToLowerRankInHomeGroupBecauseOfRemoteReservation() {
+    reserveEffects(acquireLease(BERTH, 0, 10));
+    Attempt attempt =
+        cluster.createAttempt(
+            cluster.createDecision(),
+            List.of(
+                List.of(acquireLease(BERTH, 0, 10)), List.of(acquireLease("T01/z0/berth", 0, 10))));
+    assertThat(cluster.commitAttempt(attempt, cluster.reserveAttempt(1, attempt)).getReleaseReason())
         .isEqualTo(ReleaseReason.CONTENDED);
   }
 
@@ -245,6 +258,32 @@ class AdmissionTest {
     cluster.timeMs += 100;
     assertThat(reserveEffects(postLine(ACCOUNT, -21, 0))).isEqualTo(BLOCKED);
     assertThat(reserveEffects(postLine(ACCOUNT, -20, 0))).isEqualTo(RESERVED);
+  }
+
+  @Test
+  void delaysCreditsUntilAnUncoveredDebitHasItsAnswer() {
+    cluster.commitRemotely(postLine(ACCOUNT, 100));
+    Attempt rival = cluster.createAttempt(postLine(ACCOUNT, -80, 0));
+    Reply rivalVote = cluster.reserveAttempt(1, rival);
+    Attempt waiting = cluster.createAttempt(postLine(ACCOUNT, -50, 0));
+    Reply ageProof = cluster.reserveAttempt(1, waiting);
+    cluster.timeMs += 100;
+    assertThat(reserveEffects(postLine(ACCOUNT, 10))).isEqualTo(BLOCKED);
+    cluster.finalizeVerdict(1, cluster.commitAttempt(rival, rivalVote));
+    assertThat(reserveEffects(postLine(ACCOUNT, 1000))).isEqualTo(RESERVED);
+    assertThat(retryAttempt(waiting, ageProof).listStatuses()).containsExactly(INFEASIBLE);
+  }
+
+  @Test
+  void admitsCreditsWhileADebitWaitsForAStalledReservation() {
+    cluster.commitRemotely(postLine(ACCOUNT, 100));
+    reserveEffects(postLine(ACCOUNT, -80, 0));
+    Attempt waiting = cluster.createAttempt(postLine(ACCOUNT, -50, 0));
+    Reply ageProof = cluster.reserveAttempt(1, waiting);
+    cluster.timeMs += 2 * Setting.CLAIM_LIFETIME_MS.getDefaultValue();
+    assertThat(retryAttempt(waiting, ageProof).listStatuses()).containsExactly(BLOCKED);
+    cluster.commitRemotely(postLine(ACCOUNT, 30));
+    assertThat(retryAttempt(waiting, ageProof).listStatuses()).containsExactly(RESERVED);
   }
 
   @Test

@@ -50,13 +50,15 @@ final class AttemptRun {
   private final GroupLink home;
   private final List<GroupLink> participants = new ArrayList<>(2);
   private final List<Submission> reserves = new ArrayList<>(2);
-  private final List<Certificate> votes = new ArrayList<>(2);
+  private final VoteTally votes = new VoteTally();
+  private final boolean isLast;
   private final ByteString bytes;
   private final ByteString id;
   private final @Nullable Certificate ageProof;
   private final long startNanos;
   private final long expiryNanos;
   private @Nullable Owner owner;
+  private boolean maySkipHome;
   private @Nullable Submission homeRequest;
 
   /** Why the client asked for the release, if it did. The home group's verdict would not say. */
@@ -74,6 +76,7 @@ final class AttemptRun {
     this.decision = liveDecision.key;
     this.home = context.getLink(liveDecision.homeGroup);
     this.candidates = selection.getCandidates();
+    this.isLast = isLast;
     this.ageProof = ageProof;
     long lifetimeMs = computeLifetimeMs(context.config, liveDecision.expiredAttemptCount);
     this.startNanos = context.getNowNanos();
@@ -119,8 +122,10 @@ final class AttemptRun {
         safeMs);
   }
 
-  void start(Owner newOwner) {
+  /** With {@code isHomeOptional}, votes that imply a release end the attempt without a Commit. */
+  void start(Owner newOwner, boolean isHomeOptional) {
     owner = newOwner;
+    maySkipHome = isHomeOptional;
     if (participants.isEmpty()) {
       sendCommit();
     }
@@ -161,6 +166,11 @@ final class AttemptRun {
     return "verdict from home group=" + home.group;
   }
 
+  /** For a {@code CONTENDED} attempt, returns whether the votes alone do not explain that. */
+  boolean isBlockedOnlyAtHome() {
+    return votes.findImpliedRelease(candidates.size(), isLast) == null;
+  }
+
   boolean isNamedBy(DecisionOutcome outcome) {
     return outcome.getAttemptId().equals(id);
   }
@@ -186,10 +196,22 @@ final class AttemptRun {
       cancel(result.getVote().getDeclined());
       return;
     }
-    votes.add(certificate);
-    if (votes.size() == participants.size()) {
-      sendCommit();
+    votes.addVote(result.getVote(), certificate);
+    if (votes.certificates.size() < participants.size()) {
+      return;
     }
+    VoteTally.ImpliedRelease implied =
+        maySkipHome ? votes.findImpliedRelease(candidates.size(), isLast) : null;
+    if (implied == null) {
+      sendCommit();
+      return;
+    }
+    // No Commit of this attempt is signed, so it cannot commit. Only reservations need a verdict.
+    Owner releasedOwner = Objects.requireNonNull(owner);
+    if (votes.hasReservation()) {
+      detach();
+    }
+    releasedOwner.onReleased(implied.release(), implied.certificate());
   }
 
   private void onReserveRefused(FencelineException failure) {
@@ -205,7 +227,7 @@ final class AttemptRun {
   }
 
   private void sendCommit() {
-    CommitRequest.Builder request = CommitRequest.newBuilder().setAttempt(bytes).addAllVotes(votes);
+    CommitRequest.Builder request = CommitRequest.newBuilder().setAttempt(bytes).addAllVotes(votes.certificates);
     if (ageProof != null) {
       request.setAgeProof(ageProof);
     }

@@ -19,7 +19,7 @@ final class CandidateSelector {
   private final BitSet groups = new BitSet();
   private @Nullable PartLaunch missingLaunch;
 
-  /** {@code isContended} says that an earlier attempt found a hint to be stale. */
+  /** {@code isContended} says that an earlier attempt was blocked, or found a hint to be stale. */
   CandidateSelector(ClientOptions.FallbackPolicy policy, int homeGroup, boolean isContended) {
     this.policy = policy;
     this.isContended = isContended;

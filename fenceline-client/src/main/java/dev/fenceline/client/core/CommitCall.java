@@ -26,6 +26,12 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
 
   private static final int MAX_INVALID_ATTEMPTS = 3;
 
+  /**
+   * One attempt in this many goes to the home group whatever the votes say. The home group may find
+   * the blocked candidate infeasible, or know an outcome.
+   */
+  private static final int HOME_VISIT_INTERVAL = 6;
+
   /** Ends a call for a compensation whose branch is infeasible, with the decision undecided. */
   static final class InfeasibleException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -55,6 +61,9 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
   private int attemptCount;
   private int invalidAttemptCount;
   private boolean areStalledGroupsProbed;
+
+  /** Once the home group has blocked the decision, each attempt renews the claim there. */
+  private boolean isBlockedAtHome;
 
   CommitCall(
       ClientContext context, LiveDecision decision, List<EncodedBranch> ranking, Duration timeout) {
@@ -115,7 +124,7 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
     }
     var selection =
         new CandidateSelector(
-            context.options.fallbackPolicy(), decision.homeGroup, firstOpenIndex > 0);
+            context.options.fallbackPolicy(), decision.homeGroup, firstOpenIndex > 0 || ageProof != null);
     if (!decision.getHomeLaunch().isAcknowledged()) {
       awaitLaunch(decision.getHomeLaunch());
     } else if (!selection.selectCandidates(ranking.subList(firstOpenIndex, ranking.size()))) {
@@ -129,7 +138,7 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
       attemptCount++;
       attempt =
           new AttemptRun(context, decision, selection, isLast && isRejectionAllowed, ageProof);
-      attempt.start(this);
+      attempt.start(this, !isBlockedAtHome && attemptCount % HOME_VISIT_INTERVAL != 0);
     }
   }
 
@@ -157,8 +166,11 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
     }
     switch (release.getReason()) {
       case CANDIDATES_EXHAUSTED -> backoffNanos = 0;
-      case CONTENDED -> ageProof = ageProof == null ? certificate : ageProof;
       case TIMESTAMP_WINDOW_EXCEEDED -> decision.exceededWindowCount++;
+      case CONTENDED -> {
+        ageProof = ageProof == null ? certificate : ageProof;
+        isBlockedAtHome |= ended.isBlockedOnlyAtHome();
+      }
       case EXPIRED -> {
         decision.expiredAttemptCount++;
         renewLaunches(ended);

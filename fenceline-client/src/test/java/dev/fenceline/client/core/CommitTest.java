@@ -112,13 +112,42 @@ final class CommitTest extends ScriptedTestBase {
   void retriesABlockedBranchWithItsAgeProofInsteadOfALowerRank() {
     var outcome = startCommit(createBranch("a", 1), createBranch("b", 0));
     ParsedBatch first = remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.BLOCKED));
-    home.answerBatch(attempt -> createReleased(attempt, ReleaseReason.CONTENDED));
     cluster.scheduler.advance(Setting.FINALIZE_LINGER_MS.getDefaultValue());
     ParsedBatch retry = remote.takeBatch();
-    assertThat(listKinds(retry)).containsExactly(FINALIZE, RESERVE);
-    assertThat(retry.requests().get(1).request().getReserve().hasAgeProof()).isTrue();
+    assertThat(listKinds(retry)).containsExactly(RESERVE);
+    assertThat(retry.requests().get(0).request().getReserve().hasAgeProof()).isTrue();
     assertThat(getAttempt(retry).branchIds().get(0))
         .isEqualTo(getAttempt(first).branchIds().get(0));
+    assertThat(home.takeBatches(0)).isEmpty();
+    assertThat(outcome).isNotDone();
+  }
+
+  @Test
+  void releasesTheReservationsOfAnAttemptThatAnotherParticipantBlocks() {
+    var outcome = startCommit(createBranch("a", 1, 2));
+    cluster.groups.get(2).acknowledge(QUORUM);
+    remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.RESERVED));
+    cluster.groups.get(2).answerBatch(attempt -> createVote(attempt, CandidateStatus.BLOCKED));
+    cluster.scheduler.advance(10);
+    assertThat(listKinds(remote.takeBatch())).containsExactly(RESERVE);
+    ParsedBatch resolve =
+        home.answerBatch(attempt -> createReleased(attempt, ReleaseReason.CANCELLED));
+    assertThat(listKinds(resolve)).containsExactly(RESOLVE);
+    cluster.scheduler.advance(Setting.FINALIZE_LINGER_MS.getDefaultValue());
+    assertThat(listKinds(remote.takeBatch())).containsExactly(FINALIZE);
+    assertThat(outcome).isNotDone();
+  }
+
+  @Test
+  void asksTheHomeGroupWhileAParticipantKeepsBlocking() {
+    var outcome = startCommit(createBranch("a", 0, 1));
+    for (int attemptNumber = 1; attemptNumber <= 6; attemptNumber++) {
+      remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.BLOCKED));
+      cluster.scheduler.advance(10);
+    }
+    ParsedBatch commit =
+        home.answerBatch(attempt -> createReleased(attempt, ReleaseReason.CONTENDED));
+    assertThat(commit.requests().get(0).request().getCommit().getVotesCount()).isEqualTo(1);
     assertThat(outcome).isNotDone();
   }
 
