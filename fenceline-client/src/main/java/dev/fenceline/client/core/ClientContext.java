@@ -45,6 +45,7 @@ final class ClientContext {
   private final List<GroupLink> links = new ArrayList<>();
   private final Set<PendingCall<?>> calls = new LinkedHashSet<>();
   private final AtomicIntegerArray allowances;
+  private final LaunchPacer[] pacers;
   private long lastMessageId;
   private long tickDueNanos;
   private long smoothedLagNanos;
@@ -63,6 +64,8 @@ final class ClientContext {
     int[] unlimited = new int[config.groupCount()];
     Arrays.fill(unlimited, Backlog.UNLIMITED);
     this.allowances = new AtomicIntegerArray(unlimited);
+    this.pacers = new LaunchPacer[config.groupCount()];
+    Arrays.setAll(pacers, group -> new LaunchPacer());
     this.lastMessageId = environment.random().nextLong() >>> 2;
     this.forkDetector = new ForkDetector(verifier, this::onFork);
   }
@@ -120,8 +123,17 @@ final class ClientContext {
     allowances.set(group, isIdle ? Backlog.UNLIMITED : allowance);
   }
 
+  LaunchPacer getPacer(int group) {
+    return pacers[group];
+  }
+
   /** Counts a new decision or read against a group, or refuses it. Any thread may call this. */
   void checkLoad(int group) {
+    if (pacers[group].isPacing() && !pacers[group].tryAdmit(getNowNanos())) {
+      throw new FencelineException(
+          FencelineException.Code.RESOURCE_EXHAUSTED,
+          "group=" + group + " has refused launches of this coordinator as excess");
+    }
     if (allowances.getAndUpdate(
             group, count -> count == Backlog.UNLIMITED ? count : Math.max(0, count - 1))
         == 0) {

@@ -220,6 +220,11 @@ final class Launcher {
     launch.state = PartLaunch.State.IDLE;
     unanswered.remove(launch);
     link.backlog.recordAnswers(1);
+    if (launch.failure == null) {
+      context.getPacer(link.group).recordAcknowledgement(context.getNowNanos());
+    } else if (launch.failure.getCode() == FencelineException.Code.RESOURCE_EXHAUSTED) {
+      context.getPacer(link.group).recordRefusal(context.getNowNanos());
+    }
     launch.decision.onRunFinished(launch, previousEpoch);
   }
 

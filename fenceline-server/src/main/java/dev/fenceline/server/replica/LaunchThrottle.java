@@ -6,15 +6,27 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Limits a coordinator that launches far more than the others in its group. Its allowance is the
- * setting {@code launch_rate_floor}, or a multiple of the next busiest coordinator's rate if that
- * is higher. A coordinator that has the group to itself is not limited.
+ * Refuses the launches of a coordinator that exceeds its share of the group, or whose launches
+ * queue up. Its share is the setting {@code launch_rate_floor}, or a multiple of the next busiest
+ * coordinator's rate if that is higher. A coordinator that has the group to itself has no rate
+ * limit.
+ *
+ * <p>A launch needs 5 replicas, so they must refuse the same ones. Each ranks the launches by a
+ * hash of their ids, and refuses from the highest rank down. See journal/overload.md.
  */
 final class LaunchThrottle {
   private static final int RATE_MULTIPLE = 4;
 
-  /** The burst covers the rerun of a coordinator's live branches after a leader change. */
-  private static final double BURST_SECONDS = 5;
+  private static final double BURST_SECONDS = 1;
+
+  /** The burst that covers the rerun of a coordinator's live branches after a leader change. */
+  private static final double RERUN_BURST_SECONDS = 5;
+
+  /** The last part of the allowance, which only launches of a low rank may use. */
+  private static final double RANKED_SECONDS = 0.2;
+
+  /** Refusals begin at this queue occupancy, and are complete at 1. */
+  private static final double MIN_REFUSED_OCCUPANCY = 0.5;
 
   /** The time constant of the moving average of a rate. */
   private static final double AVERAGING_SECONDS = 1;
@@ -22,30 +34,41 @@ final class LaunchThrottle {
   /** Below this rate, in launches per second, a coordinator counts as absent. */
   private static final double IDLE_RATE = 1;
 
+  /** 2^64 over the golden ratio, which spreads consecutive ids evenly. */
+  private static final long RANK_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
   private static final class Account {
     double allowance;
+    long refillNanos;
     double rate;
     int launchCount;
   }
 
   private final int floorRate;
   private final Map<Integer, Account> accounts = new HashMap<>();
+  private double allowedRate;
   private long lastTickNanos;
 
   LaunchThrottle(int floorRate, long nowNanos) {
     this.floorRate = floorRate;
+    this.allowedRate = floorRate;
     this.lastTickNanos = nowNanos;
   }
 
-  /** Counts one launch, or throws if {@code coordinator} has used its allowance. */
-  void admitLaunch(int coordinator) throws RefusalException {
-    Account account = accounts.get(coordinator);
-    if (account == null) {
-      account = new Account();
-      account.allowance = floorRate * BURST_SECONDS;
-      accounts.put(coordinator, account);
+  /**
+   * Counts one launch, or throws if it is refused.
+   *
+   * @param queueOccupancy how full the coordinator's queue of launches is, from 0 to 1
+   */
+  void admitLaunch(int coordinator, long launchId, double queueOccupancy, long nowNanos)
+      throws RefusalException {
+    Account account = refillAccount(coordinator, nowNanos);
+    double rank = (double) ((launchId * RANK_MULTIPLIER) >>> 11) * 0x1p-53;
+    if (queueOccupancy > 1 - rank * (1 - MIN_REFUSED_OCCUPANCY)) {
+      throw new RefusalException(
+          ErrorCode.RESOURCE_EXHAUSTED, "the group is overloaded: its queue of launches is full");
     }
-    if (account.allowance < 1 && accounts.size() > 1) {
+    if (accounts.size() > 1 && account.allowance < 1 + rank * RANKED_SECONDS * allowedRate) {
       throw new RefusalException(
           ErrorCode.RESOURCE_EXHAUSTED,
           "coordinator="
@@ -56,6 +79,10 @@ final class LaunchThrottle {
     }
     account.allowance = Math.max(0, account.allowance - 1);
     account.launchCount++;
+  }
+
+  void enterEpoch() {
+    accounts.values().forEach(account -> account.allowance = allowedRate * RERUN_BURST_SECONDS);
   }
 
   void onTick(long nowNanos) {
@@ -70,11 +97,22 @@ final class LaunchThrottle {
       secondRate = Math.max(secondRate, Math.min(highestRate, account.rate));
       highestRate = Math.max(highestRate, account.rate);
     }
-    double allowedRate = Math.max(floorRate, RATE_MULTIPLE * secondRate);
+    allowedRate = Math.max(floorRate, RATE_MULTIPLE * secondRate);
     accounts.values().removeIf(account -> account.rate < IDLE_RATE);
-    for (Account account : accounts.values()) {
-      account.allowance =
-          Math.min(account.allowance + allowedRate * seconds, allowedRate * BURST_SECONDS);
+  }
+
+  private Account refillAccount(int coordinator, long nowNanos) {
+    double burst = allowedRate * BURST_SECONDS;
+    Account account = accounts.get(coordinator);
+    if (account == null) {
+      account = new Account();
+      account.allowance = burst;
+      accounts.put(coordinator, account);
+    } else if (account.allowance < burst) {
+      double seconds = (nowNanos - account.refillNanos) / 1e9;
+      account.allowance = Math.min(burst, account.allowance + allowedRate * seconds);
     }
+    account.refillNanos = nowNanos;
+    return account;
   }
 }

@@ -16,6 +16,9 @@ final class SliceQueue {
   /** Above this size a source's jobs run at once, which stops the reads from its socket. */
   private static final int MAX_SOURCE_BYTES = 2 << 20;
 
+  /** A few large jobs are no sign of overload. */
+  private static final int FULL_JOB_COUNT = 512;
+
   /** Work whose duration and memory are proportional to {@link #getByteCount}. */
   interface Job {
     int getByteCount();
@@ -56,6 +59,16 @@ final class SliceQueue {
     queue.byteCount += job.getByteCount();
     queue.runJobs(MAX_SOURCE_BYTES);
     scheduleSlice();
+  }
+
+  /** Returns the share of its limit that the source's jobs take, by size or by count if lower. */
+  double getOccupancy(int source) {
+    SourceQueue queue = queues.get(source);
+    return queue == null
+        ? 0
+        : Math.min(
+            (double) queue.byteCount / MAX_SOURCE_BYTES,
+            (double) queue.jobs.size() / FULL_JOB_COUNT);
   }
 
   void clear() {

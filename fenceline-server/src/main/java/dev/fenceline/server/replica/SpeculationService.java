@@ -133,6 +133,7 @@ final class SpeculationService {
   /** Fences the provisional store, and drops the launches that are not yet answered. */
   void enterEpoch(long epoch) {
     provisional.enterEpoch(epoch);
+    throttle.enterEpoch();
     queue.clear();
     readBarrier.dropWaiters(WaitingLaunch.class::isInstance);
     filledBuffers.clear();
@@ -185,7 +186,11 @@ final class SpeculationService {
     }
     checkActive();
     readBarrier.checkCapacity(coordinator);
-    throttle.admitLaunch(coordinator.index());
+    throttle.admitLaunch(
+        coordinator.index(),
+        launch.getLaunchId(),
+        queue.getOccupancy(coordinator.index()),
+        buffer.arrivalNanos);
     ParsedLaunch parsed;
     try {
       parsed = parser.parseLaunch(launch);

@@ -6,6 +6,8 @@ import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.wire.ErrorCode;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class LaunchThrottleTest {
@@ -18,7 +20,10 @@ class LaunchThrottleTest {
             rate -> assertThat(rate).isBetween(2700, 2900),
             rate -> assertThat(rate).isEqualTo(100),
             rate -> assertThat(rate).isEqualTo(700));
-    assertThat(measureAdmittedRates(20_000, 100)).containsExactly(FLOOR_RATE, 100);
+    assertThat(measureAdmittedRates(20_000, 100))
+        .satisfiesExactly(
+            rate -> assertThat(rate).isBetween(FLOOR_RATE - 10, FLOOR_RATE + 10),
+            rate -> assertThat(rate).isEqualTo(100));
   }
 
   @Test
@@ -27,26 +32,78 @@ class LaunchThrottleTest {
     assertThat(measureAdmittedRates(20_000)).containsExactly(20_000);
   }
 
+  @Test
+  void refusesMostlyTheSameLaunchesOnEveryReplica() {
+    LaunchThrottle first = new LaunchThrottle(FLOOR_RATE, 0);
+    LaunchThrottle second = new LaunchThrottle(FLOOR_RATE, 0);
+    int commonCount = 0;
+    for (long launchId = 0; launchId < 100_000; launchId++) {
+      // Frames of 64 launches at 10,000 launches/s, with up to 5 ms of jitter on one replica.
+      long nowNanos = launchId / 64 * 6_400_000;
+      long jitterNanos = new Random(launchId / 64).nextLong(5_000_000);
+      tryLaunch(first, 1, 0, 0, nowNanos);
+      tryLaunch(second, 1, 0, 0, nowNanos);
+      boolean isAdmittedByFirst = tryLaunch(first, 0, launchId, 0, nowNanos);
+      boolean isAdmittedBySecond = tryLaunch(second, 0, launchId, 0, nowNanos + jitterNanos);
+      commonCount += isAdmittedByFirst && isAdmittedBySecond && launchId >= 50_000 ? 1 : 0;
+    }
+    assertThat(commonCount).isBetween(4500, 5100);
+  }
+
+  @Test
+  void refusesMoreLaunchesAsTheQueueFills() {
+    LaunchThrottle throttle = new LaunchThrottle(FLOOR_RATE, 0);
+    assertThat(countAdmitted(throttle, 1000, 0.5)).isEqualTo(1000);
+    assertThat(countAdmitted(throttle, 1000, 0.75)).isBetween(490, 510);
+    assertThat(countAdmitted(throttle, 1000, 1)).isZero();
+  }
+
+  @Test
+  void allowsALargerBurstAfterALeaderChange() {
+    LaunchThrottle throttle = new LaunchThrottle(FLOOR_RATE, 0);
+    tryLaunch(throttle, 1, 0, 0, 0);
+    assertThat(countAdmitted(throttle, 4000, 0)).isBetween(900, 1000);
+    throttle.enterEpoch();
+    assertThat(countAdmitted(throttle, 4000, 0)).isEqualTo(4000);
+  }
+
+  private static int countAdmitted(LaunchThrottle throttle, int launchCount, double occupancy) {
+    return (int)
+        LongStream.rangeClosed(1, launchCount)
+            .filter(launchId -> tryLaunch(throttle, 0, launchId, occupancy, 0))
+            .count();
+  }
+
   /** Offers each rate for 20 s, and returns the launches admitted in the last second. */
   private static List<Integer> measureAdmittedRates(int... offeredRates) {
     LaunchThrottle throttle = new LaunchThrottle(FLOOR_RATE, 0);
     int[] admitted = new int[offeredRates.length];
+    long launchId = 0;
     for (int tick = 0; tick < 200; tick++) {
       if (tick % 10 == 0) {
         Arrays.fill(admitted, 0);
       }
       for (int coordinator = 0; coordinator < offeredRates.length; coordinator++) {
-        for (int launch = 0; launch < offeredRates[coordinator] / 10; launch++) {
-          try {
-            throttle.admitLaunch(coordinator);
-            admitted[coordinator]++;
-          } catch (RefusalException exception) {
-            assertThat(exception.getRefusal().getCode()).isEqualTo(ErrorCode.RESOURCE_EXHAUSTED);
-          }
+        int launchCount = offeredRates[coordinator] / 10;
+        for (int index = 0; index < launchCount; index++) {
+          long nowNanos = tick * Replica.TICK_NANOS + index * Replica.TICK_NANOS / launchCount;
+          admitted[coordinator] +=
+              tryLaunch(throttle, coordinator, launchId++, 0, nowNanos) ? 1 : 0;
         }
       }
       throttle.onTick((tick + 1) * Replica.TICK_NANOS);
     }
     return Arrays.stream(admitted).boxed().toList();
+  }
+
+  private static boolean tryLaunch(
+      LaunchThrottle throttle, int coordinator, long launchId, double occupancy, long nowNanos) {
+    try {
+      throttle.admitLaunch(coordinator, launchId, occupancy, nowNanos);
+      return true;
+    } catch (RefusalException exception) {
+      assertThat(exception.getRefusal().getCode()).isEqualTo(ErrorCode.RESOURCE_EXHAUSTED);
+      return false;
+    }
   }
 }
