@@ -142,6 +142,12 @@ final class ParticipantRequests {
     ResolvedPart firstReserved = null;
     ResolvedPart firstBlocked = null;
     for (byte[] bytes : parts) {
+      if (bytes != null && firstBlocked != null) {
+        // A rank below a blocked one rarely wins, and its reservation would block others meanwhile.
+        vote.addCandidates(Admission.BLOCKED);
+        reservedParts.add(null);
+        continue;
+      }
       ResolvedPart part =
           bytes == null
               ? null
@@ -150,16 +156,12 @@ final class ParticipantRequests {
           part == null
               ? CandidateVote.getDefaultInstance()
               : state.admission.assessPart(part, decisionId, coordinator, age);
-      if (firstBlocked != null && candidate.getStatus() == CandidateStatus.RESERVED) {
-        // A rank below a blocked one rarely wins, and its reservation would block others meanwhile.
-        candidate = Admission.BLOCKED;
-      }
       vote.addCandidates(candidate);
       boolean isReserved = candidate.getStatus() == CandidateStatus.RESERVED;
       reservedParts.add(isReserved ? part : null);
       if (isReserved && firstReserved == null) {
         firstReserved = part;
-      } else if (candidate.getStatus() == CandidateStatus.BLOCKED && firstBlocked == null) {
+      } else if (candidate.getStatus() == CandidateStatus.BLOCKED) {
         firstBlocked = part;
       }
     }
