@@ -6,6 +6,7 @@ import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -17,6 +18,9 @@ public interface ClusterOperations {
   /** Returns one replica's own account. It fails as soon as a connection attempt fails. */
   CompletableFuture<ReplicaStatus> readStatus(
       int group, int replicaIndex, boolean includeDetails, Duration timeout);
+
+  /** Returns the connected, active replicas of each group that the client has used, by group. */
+  CompletableFuture<Map<Integer, Integer>> countActiveReplicas();
 
   /** As the operator, makes a group's leader hand over, and completes with the new epoch. */
   CompletableFuture<Long> requestHandover(int group);

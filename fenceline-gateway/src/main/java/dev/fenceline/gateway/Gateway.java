@@ -11,15 +11,16 @@ import dev.fenceline.gateway.http.HttpServer;
 import dev.fenceline.gateway.http.Response;
 import dev.fenceline.gateway.http.Router;
 import dev.fenceline.gateway.status.BranchLog;
+import dev.fenceline.gateway.status.MonitoringRoutes;
 import dev.fenceline.gateway.status.StatusRoutes;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.transport.NettyNode;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -29,7 +30,7 @@ import java.util.concurrent.CompletableFuture;
 public final class Gateway implements AutoCloseable {
   private static final int MIN_TOKEN_LENGTH = 16;
 
-  /** In a larger cluster, a group is connected on first use. */
+  /** In a larger cluster only one terminal is connected, for /readyz, and the rest on first use. */
   private static final int MAX_PRECONNECTED_GROUPS = 16;
 
   private final FencelineClient client;
@@ -45,10 +46,12 @@ public final class Gateway implements AutoCloseable {
       throws IOException {
     ClusterConfig config = directory.getConfig();
     Set<String> terminals = config.getMember(coordinator).grantedTerminals();
+    var registry = new PrometheusRegistry();
     router =
         new Router(
             ClusterDirectory.parseKeyFile(
-                directory.getGatewayTokenFile(coordinator), Gateway::parseToken));
+                directory.getGatewayTokenFile(coordinator), Gateway::parseToken),
+            registry);
     var node = new NettyNode(directory, coordinator);
     client = NettyClients.startClient(node, directory.getRoot(), ClientOptions.DEFAULTS);
     ledger = new LedgerClient(directory, coordinator, ClientOptions.DEFAULTS.timeout());
@@ -59,11 +62,12 @@ public final class Gateway implements AutoCloseable {
     new DecisionRoutes(client, ledger, node, branchLog).addRoutes(router);
     new ResourceRoutes(client).addRoutes(router);
     effectRoutes.addRoutes(router);
-    addDocument("/livez", "text/plain", "ok\n".getBytes(StandardCharsets.UTF_8));
+    new MonitoringRoutes(client.getOperations(), registry).addRoutes(router);
     addDocument("/openapi.json", "application/json", readOpenApi());
-    if (config.groupCount() <= MAX_PRECONNECTED_GROUPS) {
-      client.connect(terminals);
-    }
+    client.connect(
+        config.groupCount() <= MAX_PRECONNECTED_GROUPS
+            ? terminals
+            : terminals.stream().sorted().limit(1).toList());
     try {
       server = new HttpServer(node.getEventLoop(), address, router);
     } catch (IOException exception) {

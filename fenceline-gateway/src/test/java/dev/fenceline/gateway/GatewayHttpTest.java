@@ -181,6 +181,24 @@ class GatewayHttpTest {
   }
 
   @Test
+  void isNotReadyWithoutAQuorum() throws Exception {
+    assertThat(sendRequest("/readyz", null, "").statusCode()).isEqualTo(503);
+  }
+
+  @Test
+  void servesMetricsByRouteTemplateOnlyWithTheToken() throws Exception {
+    assertProblem(sendRequest("/metrics", null, ""), 401, "Authorization");
+    sendRequest("/v1/secret-path", null, "Bearer " + token);
+    var response = sendRequest("/metrics", null, "Bearer " + token);
+    assertThat(new String(response.body(), StandardCharsets.UTF_8))
+        .contains(
+            "fenceline_gateway_request_duration_seconds_count{route=\"/metrics\",status=\"401\"} 1",
+            "{route=\"unmatched\",status=\"404\"}",
+            "fenceline_gateway_active_replicas{group=\"0\"} 0")
+        .doesNotContain("secret-path");
+  }
+
+  @Test
   void openApiDocumentListsExactlyTheApiRoutes() throws Exception {
     List<String> documented = new ArrayList<>();
     for (var path :

@@ -28,6 +28,13 @@ record GatewayCaller(String url, String token) {
     return readResponse(openConnection(path), 200);
   }
 
+  /** Returns the body of a successful response. */
+  String getText(String path) throws IOException {
+    try (InputStream input = openConnection(path).getInputStream()) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+
   JsonNode postJson(String path, JsonNode body, int expectedStatus) throws IOException {
     HttpURLConnection connection = openConnection(path);
     connection.setDoOutput(true);

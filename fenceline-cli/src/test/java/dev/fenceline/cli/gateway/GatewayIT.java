@@ -73,6 +73,9 @@ class GatewayIT {
     commit.putArray("branch_ids").add(branches.at("/0/branch_id")).add(branches.at("/1/branch_id"));
     JsonNode outcome = gateway.postJson("/v1/decisions/commit", commit, 200);
     assertThat(outcome.get("branch_id")).isEqualTo(branches.at("/1/branch_id"));
+    assertThat(gateway.getText("/readyz")).isEqualTo("ok\n");
+    assertThat(gateway.getText("/metrics"))
+        .contains("_count{route=\"/v1/decisions/commit\",status=\"200\"}");
     assertThat(gateway.postJson("/v1/decisions/commit", commit, 200).get("commit_timestamp"))
         .isEqualTo(outcome.get("commit_timestamp"));
     assertThat(

@@ -14,7 +14,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
@@ -106,6 +108,12 @@ final class ClientContext {
   /** Returns the link that {@code peer} belongs to, or null if the client does not use it. */
   @Nullable GroupLink findLink(Principal peer) {
     return isClosed || peer.role() != Principal.Role.REPLICA ? null : linksByGroup[peer.group()];
+  }
+
+  Map<Integer, Integer> countActiveReplicas() {
+    Map<Integer, Integer> countsByGroup = new TreeMap<>();
+    links.forEach(link -> countsByGroup.put(link.group, link.getActiveCount()));
+    return countsByGroup;
   }
 
   void addCall(PendingCall<?> call) {

@@ -10,6 +10,7 @@ import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.ResumePruningRequest;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Implements the calls for operators, consumers and tools. */
@@ -28,6 +29,11 @@ final class Operations implements ClusterOperations {
     Principal replica = Principal.ofReplica(group, replicaIndex);
     context.config.getMember(replica);
     return dispatcher.startWait(new StatusCall(context, replica, includeDetails, timeout));
+  }
+
+  @Override
+  public CompletableFuture<Map<Integer, Integer>> countActiveReplicas() {
+    return CompletableFuture.supplyAsync(context::countActiveReplicas, dispatcher::execute);
   }
 
   @Override

@@ -24,7 +24,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
 
   private final Router router;
-  private final ArrayDeque<Supplier<CompletableFuture<? extends Response>>> waitingRequests =
+  private final ArrayDeque<Supplier<CompletableFuture<Response>>> waitingRequests =
       new ArrayDeque<>();
   private boolean isServing;
   private boolean isAwaitingHandler;
@@ -72,7 +72,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     context.close();
   }
 
-  private Supplier<CompletableFuture<? extends Response>> prepareRequest(FullHttpRequest message) {
+  private Supplier<CompletableFuture<Response>> prepareRequest(FullHttpRequest message) {
     String error;
     if (message.decoderResult().isFailure()) {
       error = "malformed HTTP request: " + message.decoderResult().cause().getMessage();
@@ -97,17 +97,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
       return;
     }
     isAwaitingHandler = true;
-    CompletableFuture<? extends Response> future;
-    try {
-      future = request.get();
-    } catch (RuntimeException exception) {
-      future = CompletableFuture.failedFuture(exception);
-    }
-    future.whenCompleteAsync(
-        (response, failure) ->
-            writeResponse(
-                context, failure == null ? response : Problem.fromFailure(failure).toResponse()),
-        context.executor());
+    request.get().thenAcceptAsync(response -> writeResponse(context, response), context.executor());
   }
 
   private void writeResponse(ChannelHandlerContext context, Response response) {

@@ -1,6 +1,9 @@
 package dev.fenceline.gateway.http;
 
 import dev.fenceline.protocol.Names;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.Unit;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -21,10 +24,19 @@ public final class Router {
   private static final String SCHEME = "Bearer ";
 
   private final byte[] token;
+  private final Histogram durations;
   private final List<Route> routes = new ArrayList<>();
 
-  public Router(String token) {
+  public Router(String token, PrometheusRegistry registry) {
     this.token = token.getBytes(StandardCharsets.UTF_8);
+    durations =
+        Histogram.builder()
+            .name("fenceline_gateway_request_duration_seconds")
+            .help("The time until the response head, by route and HTTP status.")
+            .labelNames("route", "status")
+            .classicOnly()
+            .withoutExemplars()
+            .register(registry);
   }
 
   /** Adds a route that needs the token. In {@code template}, {@code {name}} matches one segment. */
@@ -42,20 +54,46 @@ public final class Router {
     return routes.stream().map(route -> route.method() + " " + route.template()).toList();
   }
 
-  CompletableFuture<? extends Response> routeRequest(Request request) {
+  /** Returns a future that does not fail. */
+  CompletableFuture<Response> routeRequest(Request request) {
     List<String> allowedMethods = new ArrayList<>();
     for (Route route : routes) {
       if (route.path().matcher(request.getRawPath()).matches()) {
         if (route.method().equals(request.getMethod())) {
-          if (!route.isPublic()) {
-            checkToken(request);
-          }
-          return route.handler().handleRequest(request);
+          return runHandler(route.template(), route.isPublic(), route.handler(), request);
         }
         allowedMethods.add(route.method());
       }
     }
-    checkToken(request);
+    // The label is fixed, so that a caller cannot create series.
+    return runHandler("unmatched", false, _ -> refuseRoute(request, allowedMethods), request);
+  }
+
+  private CompletableFuture<Response> runHandler(
+      String routeLabel, boolean isPublic, Handler handler, Request request) {
+    long startNanos = System.nanoTime();
+    CompletableFuture<? extends Response> future;
+    try {
+      if (!isPublic) {
+        checkToken(request);
+      }
+      future = handler.handleRequest(request);
+    } catch (RuntimeException exception) {
+      future = CompletableFuture.failedFuture(exception);
+    }
+    return future.handle(
+        (result, failure) -> {
+          Response response = failure == null ? result : Problem.fromFailure(failure).toResponse();
+          int status = response instanceof Response.Complete complete ? complete.status() : 200;
+          durations
+              .labelValues(routeLabel, Integer.toString(status))
+              .observe(Unit.nanosToSeconds(System.nanoTime() - startNanos));
+          return response;
+        });
+  }
+
+  private static CompletableFuture<Response> refuseRoute(
+      Request request, List<String> allowedMethods) {
     if (allowedMethods.isEmpty()) {
       throw new Problem(
           404,
