@@ -49,3 +49,26 @@ outcome is proven either way; what sampling can miss is a client that accepted b
 
 233,000 decisions of one group, with every signature verified, took 19.6 s on 8 cores (one run). One group's replay is a single thread, so
 more cores help only the history and further groups. Two shards of 6,000 decisions each wrote summaries of 4 kB.
+
+## A shard on one core
+
+A shard of the largest run has about 520,000 decisions of its own, and replays 8 or 9 groups with about 900,000. The machines of
+the whole cluster wait for it. I expected a hot spot, but the profile is flat: no Java method has over 3%, and SHA-256 has 9%.
+The largest item was not the checker at all: the JIT compilers took 38% of the CPU time, and the collector 8%.
+
+All runs are on one CPU of a busy host, with `--signature-interval 16`, on 2 groups with 3.2 `Applied` results a decision.
+
+| step | decisions | seconds | us a decision |
+| --- | --- | --- | --- |
+| compressed JSON history, the old part encoding, under a profiler | 145,000 | 39.4 | 273 |
+| binary history, and parts of half the size | 199,000 | 38.4; 41.4; 45.7 | 208 |
+| + `bin/jvm/check.options`, a 3 GB initial heap, 4 stream threads | 199,000 | 26.4; 34.1; 30.1 | 151 |
+
+The last two rows alternate. The threads alone gain nothing on loopback (37.9 against 37.8 s). They are for a real network, where a
+shard that reads one group at a time is idle during each 1 MiB page and each of a group's 80 sampled reads; that gain is not measured.
+Less inlining cut the optimizing compiler's share from 32% to 17%.
+
+Not built: comparing parts only in a group's owner. It would save about a tenth, but the merge could no longer use the longest
+view of each group, so a coordinator that ends late would cause a false alarm.
+
+`SummaryMergerTest` writes and merges 40 summaries of 20 million outcomes in 2 s. Each is under 300 kB.
