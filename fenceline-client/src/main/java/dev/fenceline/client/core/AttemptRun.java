@@ -97,11 +97,11 @@ final class AttemptRun {
               .setGroup(group)
               .setEpoch(link.getEpoch())
               .setExpiryMs(link.getGroupClockMs() + lifetimeMs));
-      if (group != home.group) {
+      if (selection.needsVote(group)) {
         participants.add(link);
       }
     }
-    if (!participants.isEmpty()) {
+    if (groups.cardinality() > 1) {
       attempt.setTimestampWindowMs(
           home.timestampWindow.computeWindowMs(liveDecision.exceededWindowCount));
     }
@@ -227,7 +227,8 @@ final class AttemptRun {
   }
 
   private void sendCommit() {
-    CommitRequest.Builder request = CommitRequest.newBuilder().setAttempt(bytes).addAllVotes(votes.certificates);
+    CommitRequest.Builder request =
+        CommitRequest.newBuilder().setAttempt(bytes).addAllVotes(votes.certificates);
     if (ageProof != null) {
       request.setAgeProof(ageProof);
     }

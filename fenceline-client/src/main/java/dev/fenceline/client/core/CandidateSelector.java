@@ -17,13 +17,23 @@ final class CandidateSelector {
   private final boolean isContended;
   private final List<EncodedBranch> candidates = new ArrayList<>(4);
   private final BitSet groups = new BitSet();
+  private final BitSet votingGroups = new BitSet();
+  private final int homeGroup;
+  private final boolean isFirstAttempt;
   private @Nullable PartLaunch missingLaunch;
 
   /** {@code isContended} says that an earlier attempt was blocked, or found a hint to be stale. */
-  CandidateSelector(ClientOptions.FallbackPolicy policy, int homeGroup, boolean isContended) {
+  CandidateSelector(
+      ClientOptions.FallbackPolicy policy,
+      int homeGroup,
+      boolean isContended,
+      boolean isFirstAttempt) {
     this.policy = policy;
     this.isContended = isContended;
+    this.homeGroup = homeGroup;
+    this.isFirstAttempt = isFirstAttempt;
     groups.set(homeGroup);
+    votingGroups.set(homeGroup);
   }
 
   /**
@@ -35,8 +45,12 @@ final class CandidateSelector {
     for (EncodedBranch branch : ranking) {
       BitSet union = (BitSet) groups.clone();
       branch.parts.forEach(part -> union.set(part.group));
+      BitSet votingUnion = (BitSet) votingGroups.clone();
+      if (!isExpectedToFailAtHome(branch)) {
+        branch.parts.forEach(part -> votingUnion.set(part.group));
+      }
       if (union.cardinality() > Limits.MAX_GROUPS_PER_ATTEMPT
-          || (feasibleCount > 0 && !isFallbackAllowed(union, feasibleCount))) {
+          || (feasibleCount > 0 && !isFallbackAllowed(votingUnion, feasibleCount))) {
         break;
       }
       missingLaunch = branch.findUnacknowledgedLaunch();
@@ -46,6 +60,7 @@ final class CandidateSelector {
       }
       candidates.add(branch);
       groups.or(union);
+      votingGroups.or(votingUnion);
       feasibleCount += branch.isHintedInfeasible() ? 0 : 1;
     }
     return true;
@@ -60,8 +75,22 @@ final class CandidateSelector {
     return groups;
   }
 
+  /** Returns whether the home group is expected to need the vote of {@code group}. */
+  boolean needsVote(int group) {
+    return group != homeGroup && votingGroups.get(group);
+  }
+
   PartLaunch getMissingLaunch() {
     return Objects.requireNonNull(missingLaunch);
+  }
+
+  /**
+   * The home group rejects such a branch without any vote, which often saves a round. If the hint
+   * is stale, it releases the attempt for the missing vote, and the next attempt asks every group.
+   */
+  private boolean isExpectedToFailAtHome(EncodedBranch branch) {
+    EncodedBranch.Part part = branch.findPart(homeGroup);
+    return isFirstAttempt && part != null && part.hintedFailure != null;
   }
 
   private boolean isFallbackAllowed(BitSet union, int feasibleCount) {
@@ -69,8 +98,8 @@ final class CandidateSelector {
       case BEST_ONLY -> false;
       case ALL -> true;
       case ADAPTIVE ->
-          (isContended && groups.cardinality() > 1)
-              || (union.equals(groups)
+          (isContended && votingGroups.cardinality() > 1)
+              || (union.equals(votingGroups)
                   && (isContended || feasibleCount <= MAX_UNCONTENDED_FALLBACKS));
     };
   }

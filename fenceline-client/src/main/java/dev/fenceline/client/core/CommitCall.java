@@ -124,7 +124,10 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
     }
     var selection =
         new CandidateSelector(
-            context.options.fallbackPolicy(), decision.homeGroup, firstOpenIndex > 0 || ageProof != null);
+            context.options.fallbackPolicy(),
+            decision.homeGroup,
+            firstOpenIndex > 0 || ageProof != null,
+            attemptCount == 0);
     if (!decision.getHomeLaunch().isAcknowledged()) {
       awaitLaunch(decision.getHomeLaunch());
     } else if (!selection.selectCandidates(ranking.subList(firstOpenIndex, ranking.size()))) {

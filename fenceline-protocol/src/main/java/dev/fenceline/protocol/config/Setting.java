@@ -55,12 +55,8 @@ public enum Setting {
   /** Checkpoints, flushes and compactions yield the core to the event loop by this nice value. */
   STATE_THREAD_NICE(8, 0, 19),
   MIN_FREE_DISK_BYTES(1 << 30, 0, 1L << 50),
-  /**
-   * Log writes up to this size are synced on the event loop, which saves two thread wake-ups and
-   * about 5% of a lightly loaded replica's CPU. It is off because a slow sync then delays launches
-   * and reads too. Set it to 65536 on CPU-bound hosts with a fast disk. See journal/log-sync.md.
-   */
-  LOG_INLINE_SYNC_BYTES(0, 0, 1 << 20),
+  /** On a one-core host, log writes up to this size are synced on the event loop. */
+  LOG_INLINE_SYNC_BYTES(64 << 10, 0, 1 << 20),
   // Checkpoints that stay available to a lagging peer, along with the blocks after them.
   SNAPSHOT_RETAINED_CHECKPOINTS(8, 2, 1024),
   SNAPSHOT_CHUNK_BYTES(256 << 10, 256, 1 << 20),
@@ -72,7 +68,7 @@ public enum Setting {
   RELAY_THRESHOLD_DECISIONS(200, 0, 1L << 40),
   /** A frame with at least this many launches asks only 3 replicas for hints. */
   ASSIGNED_HINT_LAUNCHES(16, 1, 1_000_000),
-  FINALIZE_LINGER_MS(8, 0, 1_000),
+  FINALIZE_LINGER_MS(20, 0, 1_000),
   ATTEMPT_LIFETIME_MS(2_000, 50, 600_000);
 
   private final long defaultValue;

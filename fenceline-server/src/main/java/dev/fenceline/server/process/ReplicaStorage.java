@@ -22,7 +22,10 @@ record ReplicaStorage(DataDirectory directory, FileLog log, RocksStateStore stor
     DataDirectory directory = DataDirectory.open(path, config.clusterId(), replica);
     FileLog.Options logOptions =
         new FileLog.Options(
-            FileLog.DEFAULT_SEGMENT_BYTES, (int) config.getSetting(Setting.LOG_INLINE_SYNC_BYTES));
+            FileLog.DEFAULT_SEGMENT_BYTES,
+            Runtime.getRuntime().availableProcessors() == 1
+                ? (int) config.getSetting(Setting.LOG_INLINE_SYNC_BYTES)
+                : 0);
     RocksStateStore.Options storeOptions =
         new RocksStateStore.Options(
             config.getSetting(Setting.ROCKSDB_CACHE_BYTES),

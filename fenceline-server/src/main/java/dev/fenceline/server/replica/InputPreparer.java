@@ -113,6 +113,22 @@ final class InputPreparer {
     if (!batch.hasValidSignature(keyring)) {
       throw new IllegalArgumentException("the batch lacks a valid signature of " + batch.sender());
     }
+    verifyProofs(verifier, batch);
+  }
+
+  /** Verifies the proofs in a proposed block, so that its execution finds them in the cache. */
+  static void preverifyProofs(CertificateVerifier verifier, BlockContent content) {
+    try {
+      for (ParsedBatch batch : content.batches()) {
+        verifyProofs(verifier, batch);
+      }
+    } catch (InvalidCertificateException _) {
+      // The execution finds the same error.
+    }
+  }
+
+  private static void verifyProofs(CertificateVerifier verifier, ParsedBatch batch)
+      throws InvalidCertificateException {
     for (ParsedBatch.ParsedRequest parsed : batch.requests()) {
       Request request = parsed.request();
       if (request.hasFinalize()) {

@@ -179,7 +179,10 @@ final class RelayService {
         connection = new RelayedConnection(session, relayIndex);
         session.connectionsByRelay[relayIndex] = connection;
       }
-      requestHandler.accept(connection, frame);
+      Connection source = connection;
+      environment
+          .scheduler()
+          .schedule(Replica.AFTER_VOTE_NANOS, () -> requestHandler.accept(source, frame));
     }
   }
 

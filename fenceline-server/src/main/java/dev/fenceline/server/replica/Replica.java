@@ -45,6 +45,9 @@ import org.slf4j.LoggerFactory;
 public final class Replica implements Endpoint, FramePreparer {
   static final long TICK_NANOS = 100_000_000;
 
+  /** Work that a vote does not need waits this long, and then runs while the vote is in flight. */
+  static final long AFTER_VOTE_NANOS = 500_000;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
   private static final int STATUS_LIST_SIZE = 10;
   private static final long MIN_WAITING_RESERVATION_AGE_MS = 250;
@@ -286,6 +289,14 @@ public final class Replica implements Endpoint, FramePreparer {
     return chain.getEngine().getGroupConfig() != null && !isFileConfigApplied();
   }
 
+  private void schedulePreverification(BlockContent content) {
+    if (environment.config().groupCount() > 1) {
+      environment
+          .scheduler()
+          .schedule(AFTER_VOTE_NANOS, () -> InputPreparer.preverifyProofs(verifier, content));
+    }
+  }
+
   private void synchronizeEpoch() {
     if (epoch != consensus.getEpoch()) {
       epoch = consensus.getEpoch();
@@ -323,13 +334,19 @@ public final class Replica implements Endpoint, FramePreparer {
     @Override
     public Content createContent(long blockEpoch) {
       synchronizeEpoch();
-      return pool.takeContent(isFileConfigApplied() ? null : fileConfig);
+      BlockContent content = pool.takeContent(isFileConfigApplied() ? null : fileConfig);
+      schedulePreverification(content);
+      return content;
     }
 
     @Override
     public Validation validateBlock(
         Block block, @Nullable List<ByteString> attachments, boolean isTrusted) {
-      return validator.validateBlock(block, attachments, isTrusted);
+      Validation validation = validator.validateBlock(block, attachments, isTrusted);
+      if (!isTrusted && validation instanceof Validation.Valid valid) {
+        schedulePreverification((BlockContent) valid.content());
+      }
+      return validation;
     }
 
     @Override
