@@ -11,6 +11,7 @@ import dev.fenceline.protocol.wire.QueuedCommitRow;
 import dev.fenceline.protocol.wire.Result;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A winner's part in this group, from its commit until every resource has applied it. */
@@ -32,6 +33,11 @@ final class Commit implements ResidentRows.Source {
 
   /** For each effect, the version that it got in the current block; null if none did. */
   long @Nullable [] versions;
+
+  /** The location of the latest {@link Applied} result. */
+  long lastLocation;
+
+  private @Nullable ByteString result;
 
   /** Whether the commit has a row and counts against a quota. */
   boolean isTracked;
@@ -83,8 +89,17 @@ final class Commit implements ResidentRows.Source {
     return commit;
   }
 
-  /** Returns the serialized {@link Applied} result for the effects with these versions. */
-  ByteString encodeApplied(long[] effectVersions) {
+  /** Returns the serialized {@link Applied} result of the current block, and ends that block. */
+  ByteString takeResult() {
+    ByteString taken = result != null ? result : encodeResult();
+    result = null;
+    versions = null;
+    return taken;
+  }
+
+  /** Requires that no further effect gets a version in the current block. */
+  ByteString encodeResult() {
+    long[] effectVersions = Objects.requireNonNull(versions);
     Applied.Builder applied =
         Applied.newBuilder()
             .setDecision(decision)
@@ -97,7 +112,8 @@ final class Commit implements ResidentRows.Source {
         applied.addReleasedLeaseEnds(effect.releasedLeaseEnd);
       }
     }
-    return Result.newBuilder().setApplied(applied).build().toByteString();
+    result = Result.newBuilder().setApplied(applied).build().toByteString();
+    return result;
   }
 
   @Override

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -30,6 +29,7 @@ final class CommitOrder {
   private final Claims claims;
   private final ResourceRedoLog redoLog;
   private final ResidentRows rows = new ResidentRows(KeySpace.QUEUED_COMMIT);
+  private final HistoryAppends historyAppends = new HistoryAppends();
   private final Set<RowKey> queuedDecisionIds = new HashSet<>();
 
   /** The commits of the current block, in execution order. */
@@ -85,10 +85,14 @@ final class CommitOrder {
     if (!commit.queuedChains.isEmpty()) {
       trackCommit(commit);
       rows.putRow(commit.timestamp, commit);
-    } else if (commit.versions == null) {
+      return;
+    }
+    if (commit.versions == null) {
       // A part without writes has a result too, so that every group's stream shows the commit.
       startResult(commit);
     }
+    // The result is final, and the part is still in the processor's cache.
+    commit.encodeResult();
   }
 
   /** Applies the queued commits that no reservation on {@code resource} can precede. */
@@ -112,23 +116,16 @@ final class CommitOrder {
     int firstAppliedIndex = results.size();
     visibleCommits.sort(BY_TIMESTAMP);
     for (Commit commit : visibleCommits) {
-      long[] versions = Objects.requireNonNull(commit.versions);
-      commit.versions = null;
-      long location = Outbox.createLocation(sequence, results.size());
-      resources.prefetchHistories(commit.part.effects);
-      results.add(commit.encodeApplied(versions));
-      for (ResolvedEffect effect : commit.part.effects) {
-        if (effect.isChainStart() && isVersioned(effect, versions)) {
-          effect.resource.history.appendLocation(location, prunedSequence);
-        }
-      }
-      commit.appliedLocations.add(location);
+      commit.lastLocation = Outbox.createLocation(sequence, results.size());
+      commit.appliedLocations.add(commit.lastLocation);
+      results.add(commit.takeResult());
       if (commit.queuedChains.isEmpty()) {
         completeCommit(commit);
       } else {
         rows.putRow(commit.timestamp, commit);
       }
     }
+    historyAppends.appendVersions(prunedSequence);
     redoLog.recordBlock(sequence, firstAppliedIndex, addedCommits);
     addedCommits.clear();
     visibleCommits.clear();
@@ -136,14 +133,6 @@ final class CommitOrder {
 
   void captureChanges(Checkpoint checkpoint) {
     rows.captureChanges(checkpoint);
-  }
-
-  private static boolean isVersioned(ResolvedEffect chain, long[] versions) {
-    ResolvedEffect effect = chain;
-    while (effect != null && !effect.isWrite()) {
-      effect = effect.next;
-    }
-    return effect != null && versions[effect.index] != 0;
   }
 
   private static void queueChain(Commit commit, ResolvedEffect chain) {
@@ -156,6 +145,7 @@ final class CommitOrder {
     for (ResolvedEffect effect = chain; effect != null; effect = effect.next) {
       versions[effect.index] = effect.isWrite() ? version : 0;
     }
+    historyAppends.addVersion(chain.resource.history, commit);
     claims.observeBalance(chain.resource);
   }
 

@@ -94,8 +94,7 @@ public final class Engine implements StateMachine {
       speculations[index] =
           new Speculation(
               failure == null ? null : failure.toMessage(state.group),
-              Barriers.createLaunchBarrier(part.effects, state.clock),
-              part.listResourceHashes());
+              Barriers.createLaunchBarrier(part.effects, state.clock));
     }
     return speculations;
   }

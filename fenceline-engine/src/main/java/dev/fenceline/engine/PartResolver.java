@@ -19,7 +19,7 @@ final class PartResolver {
   private final ResolvedEffect[] searchedEffects = new ResolvedEffect[LeaseSearch.CAPACITY];
 
   /** The effects of the current call. A transient call reuses the objects in {@code pool}. */
-  private ResolvedEffect[] effects = new ResolvedEffect[64];
+  private ResolvedEffect[] effects = new ResolvedEffect[LeaseSearch.CAPACITY];
 
   private ResolvedEffect[] pool = new ResolvedEffect[effects.length];
   private int[] nameHashes = new int[effects.length];
@@ -65,16 +65,9 @@ final class PartResolver {
       count += effects[index].isAcquire() ? 1 : 0;
     }
     for (int index = 0; index < count; index++) {
-      ResolvedEffect effect = effects[acquireIndexes[index]];
-      Calendar calendar = effect.resource.calendar;
-      entryOffsets[index] =
-          calendar == null ? 0 : occupancy.locateEntry(calendar.getOccupancyKey(), effect.first);
+      entryOffsets[index] = locateEntry(effects[acquireIndexes[index]]);
     }
-    long sum = 0;
-    for (int index = 0; index < count; index++) {
-      sum += occupancy.prefetchEntry(entryOffsets[index]);
-    }
-    checksum += sum;
+    prefetchEntries(count);
     for (int index = 0; index < count; index++) {
       ResolvedEffect effect = effects[acquireIndexes[index]];
       Calendar calendar = effect.resource.calendar;
@@ -100,6 +93,19 @@ final class PartResolver {
       }
     }
     runLookups(lookupCount, isCommitLikely);
+  }
+
+  private int locateEntry(ResolvedEffect effect) {
+    Calendar calendar = effect.resource.calendar;
+    return calendar == null ? 0 : occupancy.locateEntry(calendar.getOccupancyKey(), effect.first);
+  }
+
+  private void prefetchEntries(int count) {
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += occupancy.prefetchEntry(entryOffsets[index]);
+    }
+    checksum += sum;
   }
 
   private ResolvedPart decodePart(byte[] bytes, boolean isTransient) {
@@ -149,8 +155,12 @@ final class PartResolver {
 
   private void runLookups(int count, boolean isCommitLikely) {
     search.runLookups(count);
-    for (int index = 0; isCommitLikely && index < count; index++) {
-      search.prefetchChange(index);
+    if (isCommitLikely) {
+      search.prefetchChanges(count);
+      for (int index = 0; index < count; index++) {
+        entryOffsets[index] = locateEntry(searchedEffects[index]);
+      }
+      prefetchEntries(count);
     }
     for (int index = 0; index < count; index++) {
       ResolvedEffect effect = searchedEffects[index];

@@ -12,7 +12,6 @@ import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.AppliedEffectsAnswer;
-import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionRow;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -113,21 +112,19 @@ final class Queries {
             resource.history.findFirstVersion(state.retention.getPrunedSequence()));
     int count = (int) Math.min(query.getLimit(), resource.version - version + 1);
     LongArrayList locations = resource.history.listLocations(version, count);
-    BlockResults block = BlockResults.getDefaultInstance();
     long blockSequence = 0;
     int readBytes = 0;
     int answerBytes = 0;
     for (int index = 0; index < count && answerBytes < MAX_HISTORY_ANSWER_BYTES; index++) {
       long location = locations.getLong(index);
-      if (Outbox.getSequence(location) != blockSequence) {
-        if (readBytes >= MAX_HISTORY_READ_BYTES) {
-          break;
-        }
-        blockSequence = Outbox.getSequence(location);
-        block = state.outbox.getBlock(blockSequence);
-        readBytes += block.getSerializedSize();
+      boolean isNewBlock = Outbox.getSequence(location) != blockSequence;
+      if (isNewBlock && readBytes >= MAX_HISTORY_READ_BYTES) {
+        break;
       }
-      HistoryRecord entry = createRecord(resource, version++, Outbox.parseApplied(block, location));
+      blockSequence = Outbox.getSequence(location);
+      Outbox.LocatedResult result = state.outbox.readApplied(location);
+      readBytes += isNewBlock ? result.blockByteCount() : 0;
+      HistoryRecord entry = createRecord(resource, version++, result.applied());
       answerBytes += entry.getSerializedSize();
       answer.addRecords(entry);
     }
@@ -168,7 +165,7 @@ final class Queries {
       if (sequence <= state.retention.getPrunedSequence()) {
         throw createPrunedRefusal(decision);
       }
-      Applied applied = Outbox.parseApplied(state.outbox.getBlock(sequence), location);
+      Applied applied = state.outbox.readApplied(location).applied();
       merged = merged == null ? applied : mergeApplied(merged, applied);
     }
     if (merged == null) {

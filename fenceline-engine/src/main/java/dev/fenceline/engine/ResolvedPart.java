@@ -18,14 +18,6 @@ final class ResolvedPart {
     return UnsafeByteOperations.unsafeWrap(bytes);
   }
 
-  int[] listResourceHashes() {
-    int[] hashes = new int[effects.size()];
-    for (int index = 0; index < hashes.length; index++) {
-      hashes[index] = effects.get(index).nameHash;
-    }
-    return hashes;
-  }
-
   /** Returns whether any of the part's resources has a reservation. */
   boolean touchesReservedResource() {
     for (ResolvedEffect effect : effects) {

@@ -55,6 +55,10 @@ final class ResourceHistory {
     }
   }
 
+  int getTailLength() {
+    return tailLength;
+  }
+
   /** Reads the memory that {@link #appendLocation} changes, and returns a value from it. */
   long prefetchTail() {
     return tailLength < tail.length ? tail[tailLength] : 0;

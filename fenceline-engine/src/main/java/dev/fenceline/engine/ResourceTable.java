@@ -233,15 +233,6 @@ final class ResourceTable {
     checksum += sum;
   }
 
-  /** Reads the memory that a new version of each effect's resource changes. */
-  void prefetchHistories(List<ResolvedEffect> effects) {
-    long sum = 0;
-    for (int index = 0; index < effects.size(); index++) {
-      sum += effects.get(index).resource.history.prefetchTail();
-    }
-    checksum += sum;
-  }
-
   Resource findResource(ResolvedEffect effect) {
     int hash = effect.nameHash;
     for (int probe = 0; probe < PROBE_LENGTH; probe++) {

@@ -72,14 +72,8 @@ public interface StateMachine {
     boolean isCleared();
   }
 
-  /**
-   * The result of running a part early.
-   *
-   * @param failure null if the part is feasible
-   * @param resourceHashes for each effect, the low bits of {@code EffectCursor.getResourceHash}
-   */
-  @SuppressWarnings("ArrayRecordComponent")
-  record Speculation(@Nullable EffectFailure failure, Barrier barrier, int[] resourceHashes) {}
+  /** The result of running a part early; {@code failure} is null if it is feasible. */
+  record Speculation(@Nullable EffectFailure failure, Barrier barrier) {}
 
   /** A reservation that awaits its home group's verdict. */
   record Reservation(ParsedAttempt attempt, long ageMs, List<String> resources) {}

@@ -85,7 +85,7 @@ class CalendarTest {
     }
     search.setLookup(0, calendar, start);
     search.runLookups(1);
-    search.prefetchChange(0);
+    search.prefetchChanges(1);
     if (search.isKnownFree(0, end)) {
       assertThat(isFree).as("start=%s is free", start).isTrue();
       knownFreeCount++;

@@ -61,14 +61,6 @@ public final class Calendar extends PageDirectory {
     cursorPageIndex = pageIndex;
   }
 
-  /** Reads the memory that a change at {@code time} in that page needs, and returns a sum of it. */
-  public long prefetchChange(int pageIndex, long time) {
-    return pageIndex < pageCount
-        ? LeaseArrays.prefetchChange(contents[pageIndex], time)
-            + occupancy.prefetchEntry(occupancy.locateEntry(occupancyKey, time))
-        : 0;
-  }
-
   /** Moves the cursor to the first lease that ends after {@code time}; false if there is none. */
   public boolean seekLease(long time) {
     for (long after = time; after != Long.MAX_VALUE; after = highestEnds[cursorPageIndex]) {

@@ -39,6 +39,7 @@ final class LeaseArrays {
   private static final int SLOT_BYTES = 19;
 
   private static final int CACHE_LINE_BYTES = 64;
+  private static final int PREFETCHED_LINE_COUNT = 8;
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
   private static final VarHandle INTS =
@@ -140,14 +141,14 @@ final class LeaseArrays {
         + page[Math.min(offset + CACHE_LINE_BYTES / 2, page.length - 1)];
   }
 
-  /** Reads the memory that an insertion or removal at {@code time} changes, and returns a sum. */
-  static int prefetchChange(byte[] page, long time) {
+  /** Reads the memory that an insertion or removal near {@code index} changes; returns a sum. */
+  static int prefetchChange(byte[] page, int index) {
     int sum = page[getHoldersOffset(page) - 1];
-    int endOffset = getSlotOffset(getLeaseCount(page));
-    for (int offset = getSlotOffset(estimateIndex(page, time));
-        offset < endOffset;
-        offset += CACHE_LINE_BYTES) {
-      sum += page[offset];
+    int firstOffset = getSlotOffset(index);
+    int lastOffset = getSlotOffset(getLeaseCount(page)) - 1;
+    // A fixed count avoids a mispredicted branch. The processor prefetches the rest of a long move.
+    for (int line = 1; line <= PREFETCHED_LINE_COUNT; line++) {
+      sum += page[Math.min(firstOffset + line * CACHE_LINE_BYTES, lastOffset)];
     }
     return sum;
   }

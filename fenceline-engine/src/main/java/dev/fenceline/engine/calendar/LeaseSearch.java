@@ -69,9 +69,13 @@ public final class LeaseSearch {
             content, LeaseArrays.findLease(content, starts[index], leaseIndexes[index]));
   }
 
-  /** Reads the memory that a change of the looked-up lease needs. */
-  public void prefetchChange(int index) {
-    checksum += calendars[index].prefetchChange(pageIndexes[index], starts[index]);
+  /** Reads the memory that inserting or removing a lease at each lookup changes. */
+  public void prefetchChanges(int count) {
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += LeaseArrays.prefetchChange(contents[index], leaseIndexes[index]);
+    }
+    checksum += sum;
   }
 
   private long prefetchCalendars(int count) {
