@@ -55,6 +55,23 @@ final class CommitTest extends ScriptedTestBase {
   }
 
   @Test
+  void skipsTheReserveOfABranchThatFailsAtHomeUntilTheHintProvesStale() {
+    var outcome = client.commit(ID, List.of(createBranch("a", 0, 1), createBranch("b", 0)));
+    Runnable answerLaunches =
+        () -> {
+          remote.acknowledge(QUORUM);
+          home.answerLaunches(
+              index -> PartHint.newBuilder().setFailure(createFailure(0, 0)).build(), QUORUM);
+        };
+    answerLaunches.run();
+    assertThat(remote.takeBatches(0)).isEmpty();
+    home.answerBatch(attempt -> createReleased(attempt, ReleaseReason.INVALID_ATTEMPT));
+    answerLaunches.run();
+    assertThat(remote.takeBatches(0)).hasSize(1);
+    assertThat(outcome).isNotDone();
+  }
+
+  @Test
   void collectsTheFailuresOfAllAttemptsInARejection() {
     startCluster(ClientOptions.DEFAULTS.withFallbackPolicy(ClientOptions.FallbackPolicy.BEST_ONLY));
     var outcome = startCommit(createBranch("a", 0), createBranch("b", 0));
