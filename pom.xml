@@ -15,6 +15,7 @@
   </licenses>
   <modules>
     <module>fenceline-protocol</module>
+    <module>fenceline-doubles</module>
     <module>fenceline-consensus</module>
     <module>fenceline-engine</module>
     <module>fenceline-transport</module>

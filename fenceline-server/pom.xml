@@ -32,5 +32,11 @@
       <artifactId>rocksdbjni</artifactId>
       <classifier>linux64</classifier>
     </dependency>
+    <dependency>
+      <groupId>dev.fenceline</groupId>
+      <artifactId>fenceline-doubles</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

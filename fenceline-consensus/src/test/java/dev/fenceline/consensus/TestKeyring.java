@@ -1,8 +1,8 @@
 package dev.fenceline.consensus;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.doubles.DigestKeyring;
 import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.ReplicaSignature;
 import java.util.Arrays;
@@ -21,8 +21,7 @@ final class TestKeyring implements Keyring {
   }
 
   static ByteString computeSignature(int index, Domain domain, ByteString message) {
-    ByteString prefix = ByteString.copyFromUtf8(domain.name() + index);
-    return Digests.computeDigest(Digests.Domain.PROOF, prefix.concat(message));
+    return new DigestKeyring(Principal.ofReplica(0, index)).sign(domain, message);
   }
 
   static List<ReplicaSignature> signAs(Domain domain, ByteString message, int... indexes) {

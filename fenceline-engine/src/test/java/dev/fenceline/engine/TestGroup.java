@@ -3,6 +3,7 @@ package dev.fenceline.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.doubles.DigestKeyring;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.StateReader;
@@ -100,7 +101,7 @@ final class TestGroup {
     return ParsedBatch.parseBatch(
         cluster.config,
         group,
-        Batches.signBatch(new FakeKeyring(sender), group, List.of(requests)).batch());
+        Batches.signBatch(new DigestKeyring(sender), group, List.of(requests)).batch());
   }
 
   /** Executes a block one millisecond after the last, and returns the reply to each request. */
@@ -178,7 +179,7 @@ final class TestGroup {
     CommitProof.Builder proof = CommitProof.newBuilder().addReceipts(receipt);
     for (int index = 0; index < Quorums.QUORUM; index++) {
       ByteString signature =
-          new FakeKeyring(Principal.ofReplica(group, index)).sign(Keyring.Domain.COMMIT, receipt);
+          new DigestKeyring(Principal.ofReplica(group, index)).sign(Keyring.Domain.COMMIT, receipt);
       proof.addSignatures(
           ReplicaSignature.newBuilder().setReplicaIndex(index).setSignature(signature));
     }
@@ -203,7 +204,7 @@ final class TestGroup {
   }
 
   private Engine createEngine(ClusterConfig config, StateReader reader) {
-    Keyring keyring = new FakeKeyring(Principal.ofReplica(group, 0));
+    Keyring keyring = new DigestKeyring(Principal.ofReplica(group, 0));
     return new Engine(config, group, new CertificateVerifier(config, keyring), reader);
   }
 }

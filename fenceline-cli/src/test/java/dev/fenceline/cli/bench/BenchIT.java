@@ -33,7 +33,7 @@ class BenchIT {
     assertThat(report.path("is_check_passed").asBoolean()).isTrue();
     assertThat(report.path("faults")).hasSize(1);
     // Without a quorum a client may refuse new decisions, but each one that it admits must end.
-    assertThat(report.path("unknown").asInt()).isZero();
+    assertThat(report.path("unknown").asInt(-1)).isZero();
     assertThat(report.path("error_counts").fieldNames())
         .toIterable()
         .allMatch(error -> error.endsWith("RESOURCE_EXHAUSTED"));

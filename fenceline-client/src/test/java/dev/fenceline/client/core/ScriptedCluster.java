@@ -5,11 +5,11 @@ import dev.fenceline.client.Branch;
 import dev.fenceline.client.ClientEndpoint;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.DecisionId;
+import dev.fenceline.doubles.DigestKeyring;
+import dev.fenceline.doubles.ManualScheduler;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.config.ClusterConfig;
-import dev.fenceline.protocol.crypto.Digests;
-import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Network;
@@ -38,22 +38,6 @@ final class ScriptedCluster {
   static final DecisionId ID = new DecisionId("T01/g0", 0, "call-1");
   static final Principal COORDINATOR = Principal.ofCoordinator(0);
   static final ClusterConfig CONFIG = createConfig();
-
-  /** Signs with a digest of the signer's name, which tells signers apart at no cost. */
-  record DigestKeyring(Principal getPrincipal) implements Keyring {
-    @Override
-    public ByteString sign(Domain domain, ByteString message) {
-      return Digests.computeDigest(
-          Digests.Domain.PROOF,
-          ByteString.copyFromUtf8(getPrincipal + domain.getTag()).concat(message));
-    }
-
-    @Override
-    public boolean verify(
-        Principal signer, Domain domain, ByteString message, ByteString signature) {
-      return new DigestKeyring(signer).sign(domain, message).equals(signature);
-    }
-  }
 
   final ManualScheduler scheduler = new ManualScheduler();
   final List<ScriptedGroup> groups;

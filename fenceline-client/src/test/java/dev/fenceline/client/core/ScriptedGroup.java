@@ -3,6 +3,7 @@ package dev.fenceline.client.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.doubles.DigestKeyring;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.batch.ParsedAttempt;
@@ -194,7 +195,7 @@ final class ScriptedGroup {
     SubmitReply.Builder reply = SubmitReply.newBuilder().setBatchDigest(batch.digest());
     reply.getProofBuilder().addReceipts(receipt);
     for (int index : QUORUM) {
-      Keyring keyring = new ScriptedCluster.DigestKeyring(Principal.ofReplica(group, index));
+      Keyring keyring = new DigestKeyring(Principal.ofReplica(group, index));
       reply
           .getProofBuilder()
           .addSignaturesBuilder()

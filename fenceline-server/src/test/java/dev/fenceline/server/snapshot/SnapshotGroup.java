@@ -1,18 +1,18 @@
 package dev.fenceline.server.snapshot;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.doubles.DigestKeyring;
+import dev.fenceline.doubles.ManualScheduler;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
-import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Network;
-import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.Frame;
@@ -20,17 +20,15 @@ import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.SnapshotMessage;
 import dev.fenceline.server.storage.MemoryStateStore;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Seven {@link SnapshotTransfer}s on simulated time. Replica 0 is the recipient. */
-final class SnapshotGroup implements Scheduler {
+final class SnapshotGroup {
   static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final ByteString CLUSTER_ID = ByteString.copyFromUtf8("cluster");
@@ -39,8 +37,6 @@ final class SnapshotGroup implements Scheduler {
   interface Filter {
     @Nullable SnapshotMessage filterMessage(int sender, int recipient, SnapshotMessage message);
   }
-
-  private record Event(long timeNanos, long order) {}
 
   final List<MemoryStateStore> stores = new ArrayList<>();
   final List<SnapshotTransfer> transfers = new ArrayList<>();
@@ -53,15 +49,12 @@ final class SnapshotGroup implements Scheduler {
   private final ClusterConfig config =
       new ClusterConfig(
           CLUSTER_ID, "", 1, Map.of(), Map.of(), Map.of(Setting.SNAPSHOT_CHUNK_BYTES, 256L));
-  private final TreeMap<Event, Runnable> events =
-      new TreeMap<>(Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::order));
-  private long nowNanos;
-  private long eventCount;
+  final ManualScheduler scheduler = new ManualScheduler();
 
   SnapshotGroup(long seed) {
     random = new Random(seed);
     for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
-      stores.add(new MemoryStateStore(this, random));
+      stores.add(new MemoryStateStore(scheduler, random));
       transfers.add(createTransfer(index));
     }
   }
@@ -69,7 +62,8 @@ final class SnapshotGroup implements Scheduler {
   SnapshotTransfer createTransfer(int index) {
     Network network = peer -> new Link(index, peer);
     return new SnapshotTransfer(
-        new Environment(config, new DigestKeyring(index), this, network, random),
+        new Environment(
+            config, new DigestKeyring(Principal.ofReplica(0, index)), scheduler, network, random),
         stores.get(index),
         installedSequences::add);
   }
@@ -113,7 +107,9 @@ final class SnapshotGroup implements Scheduler {
       proof
           .addSignaturesBuilder()
           .setReplicaIndex(index)
-          .setSignature(new DigestKeyring(index).sign(Keyring.Domain.COMMIT, receipt));
+          .setSignature(
+              new DigestKeyring(Principal.ofReplica(0, index))
+                  .sign(Keyring.Domain.COMMIT, receipt));
     }
     return proof.build();
   }
@@ -131,58 +127,11 @@ final class SnapshotGroup implements Scheduler {
 
   /** Runs until {@code condition} holds or {@code durationNanos} have passed. */
   void runUntil(BooleanSupplier condition, long durationNanos) {
-    long deadlineNanos = nowNanos + durationNanos;
-    schedule(durationNanos, () -> {});
-    while (!condition.getAsBoolean() && nowNanos < deadlineNanos) {
-      Map.Entry<Event, Runnable> next = events.pollFirstEntry();
-      nowNanos = next.getKey().timeNanos;
-      next.getValue().run();
-    }
+    scheduler.runUntil(condition, durationNanos);
   }
 
   void runSeconds(int secondCount) {
     runUntil(() -> false, secondCount * SECOND_NANOS);
-  }
-
-  @Override
-  public long getMonotonicNanos() {
-    return nowNanos;
-  }
-
-  @Override
-  public long getWallClockMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(nowNanos);
-  }
-
-  @Override
-  public Timer schedule(long delayNanos, Runnable task) {
-    Event event = new Event(nowNanos + delayNanos, eventCount++);
-    events.put(event, task);
-    return () -> events.remove(event);
-  }
-
-  @Override
-  public void execute(Runnable task) {
-    schedule(0, task);
-  }
-
-  private record DigestKeyring(int index) implements Keyring {
-    @Override
-    public Principal getPrincipal() {
-      return Principal.ofReplica(0, index);
-    }
-
-    @Override
-    public ByteString sign(Domain domain, ByteString message) {
-      return Digests.computeDigest(
-          Digests.Domain.PROOF, message.concat(ByteString.copyFromUtf8("" + index)));
-    }
-
-    @Override
-    public boolean verify(
-        Principal signer, Domain domain, ByteString message, ByteString signature) {
-      return new DigestKeyring(signer.index()).sign(domain, message).equals(signature);
-    }
   }
 
   private final class Link implements Connection {
@@ -203,7 +152,7 @@ final class SnapshotGroup implements Scheduler {
     public boolean send(Frame frame) {
       SnapshotMessage message = filter.filterMessage(sender, peer.index(), frame.getSnapshot());
       if (message != null) {
-        schedule(
+        scheduler.schedule(
             random.nextLong(2_000_000),
             () -> transfers.get(peer.index()).onMessage(sender, message));
       }

@@ -132,7 +132,7 @@ class SnapshotTransferTest {
     group.filter =
         (_, _, message) -> {
           group.isWritable &=
-              !message.hasChunkRequest() || group.getMonotonicNanos() > 4 * SECOND_NANOS;
+              !message.hasChunkRequest() || group.scheduler.getMonotonicNanos() > 4 * SECOND_NANOS;
           if (message.hasChunk()) {
             chunks.add(message);
           }

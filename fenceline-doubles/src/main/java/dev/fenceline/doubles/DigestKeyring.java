@@ -1,12 +1,12 @@
-package dev.fenceline.engine;
+package dev.fenceline.doubles;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Keyring;
 
-/** Signs with a digest of the signer and the message. */
-record FakeKeyring(Principal principal) implements Keyring {
+/** Signs with a digest of the signer, the domain and the message, so a test can sign as anyone. */
+public record DigestKeyring(Principal principal) implements Keyring {
   @Override
   public Principal getPrincipal() {
     return principal;
@@ -20,6 +20,6 @@ record FakeKeyring(Principal principal) implements Keyring {
 
   @Override
   public boolean verify(Principal signer, Domain domain, ByteString message, ByteString signature) {
-    return new FakeKeyring(signer).sign(domain, message).equals(signature);
+    return new DigestKeyring(signer).sign(domain, message).equals(signature);
   }
 }
