@@ -53,7 +53,7 @@ more cores help only the history and further groups. Two shards of 6,000 decisio
 ## A shard on one core
 
 A shard of the largest run has about 520,000 decisions of its own, and replays 8 or 9 groups with about 900,000. The machines of
-the whole cluster wait for it. I expected a hot spot, but the profile is flat: no Java method has over 3%, and SHA-256 has 9%.
+the whole cluster wait for it. I expected a hot spot, but the profile is flat: no Java method has over 3%, and intrinsics such as SHA-256 have 9%.
 The largest item was not the checker at all: the JIT compilers took 38% of the CPU time, and the collector 8%.
 
 All runs are on one CPU of a busy host, with `--signature-interval 16`, on 2 groups with 3.2 `Applied` results a decision.
