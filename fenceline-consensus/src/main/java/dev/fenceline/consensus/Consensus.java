@@ -28,6 +28,9 @@ public interface Consensus {
   /** Returns how long a forwarded request may wait before {@link #suspectLeader}. It adapts. */
   long getRequestTimeoutNanos();
 
+  /** Reports a small forwarded request's time to commit. A sustained delay deposes the leader. */
+  void recordRequestLatency(long latencyNanos);
+
   /** Suspects the current leader for a short time; call it again while the cause persists. */
   void suspectLeader(String reason);
 

@@ -109,6 +109,13 @@ public final class ConsensusNode implements Consensus {
   }
 
   @Override
+  public void recordRequestLatency(long latencyNanos) {
+    if (epoch.monitor.recordRequestLatency(latencyNanos)) {
+      suspectLeader("requests are persistently slow");
+    }
+  }
+
+  @Override
   public void suspectLeader(String reason) {
     if (!isLeader()) {
       epoch.suspicion.addCause(reason);

@@ -11,11 +11,15 @@ final class LeaderMonitor {
 
   private static final int SLOW_SCORE_LIMIT = 80;
 
-  private record SeenBlock(long sequence, long seenNanos) {}
+  /** {@code seenNanos} is on the detector's clock, which advances in ticks. */
+  private record SeenBlock(long sequence, long seenNanos, long seenMonotonicNanos) {}
 
   private final NodeContext context;
   private final long graceNanos;
   private final Deque<SeenBlock> uncommittedBlocks = new ArrayDeque<>();
+  private final DelayScore blockScore;
+  private final DelayScore requestScore;
+  private boolean isBlockDelaySustained;
   private long startNanos;
   private long catchUpNanos;
   private int slowScore;
@@ -24,12 +28,15 @@ final class LeaderMonitor {
   LeaderMonitor(NodeContext context, long graceNanos) {
     this.context = context;
     this.graceNanos = graceNanos;
+    blockScore = new DelayScore(context.getNowNanos());
+    requestScore = new DelayScore(context.getNowNanos());
     startNanos = context.timeouts.getActiveNanos();
   }
 
   void onBlockSeen(long sequence) {
     if (uncommittedBlocks.isEmpty() || sequence > uncommittedBlocks.getLast().sequence()) {
-      uncommittedBlocks.add(new SeenBlock(sequence, context.timeouts.getActiveNanos()));
+      uncommittedBlocks.add(
+          new SeenBlock(sequence, context.timeouts.getActiveNanos(), context.getNowNanos()));
     }
   }
 
@@ -43,7 +50,13 @@ final class LeaderMonitor {
     catchUpNanos = context.timeouts.getActiveNanos();
   }
 
+  /** Records a forwarded request's time to commit, and returns whether the leader is at fault. */
+  boolean recordRequestLatency(long latencyNanos) {
+    return recordLatency(requestScore, latencyNanos);
+  }
+
   void onTick() {
+    isBlockDelaySustained = false;
     onBlockSeen(context.chain.getHighest().getSequence());
     boolean isSlow = getOldestBlockAgeNanos() > context.timeouts.getSlowBlockNanos();
     slowScore = Math.clamp(slowScore + (isSlow ? 2 : -1), 0, SLOW_SCORE_LIMIT + 10);
@@ -76,14 +89,22 @@ final class LeaderMonitor {
     if (getOldestBlockAgeNanos() > timeouts.getCommitTimeoutNanos(0)) {
       return "a block is not committed";
     }
-    return slowScore > SLOW_SCORE_LIMIT ? "blocks are persistently slow" : null;
+    return slowScore > SLOW_SCORE_LIMIT || isBlockDelaySustained
+        ? "blocks are persistently slow"
+        : null;
+  }
+
+  private boolean recordLatency(DelayScore score, long latencyNanos) {
+    return score.addSample(
+        latencyNanos > context.timeouts.getSustainedDelayNanos(), context.getNowNanos());
   }
 
   private long getOldestBlockAgeNanos() {
     long committedSequence = context.chain.getCommitted().getSequence();
     while (!uncommittedBlocks.isEmpty()
         && uncommittedBlocks.getFirst().sequence() <= committedSequence) {
-      uncommittedBlocks.removeFirst();
+      long seenNanos = uncommittedBlocks.removeFirst().seenMonotonicNanos();
+      isBlockDelaySustained = recordLatency(blockScore, context.getNowNanos() - seenNanos);
     }
     return uncommittedBlocks.isEmpty()
         ? 0

@@ -22,6 +22,7 @@ final class Timeouts {
   private final long maximumNanos;
   private final long slowMarginNanos;
   private final long pacingNanos;
+  private final long proofDelayNanos;
   private final List<Peer> peers;
   private long lastTickNanos;
   private long activeNanos;
@@ -36,6 +37,7 @@ final class Timeouts {
     slowMarginNanos = config.getSetting(Setting.SLOW_LEADER_MARGIN_MS) * 1_000_000;
     // A commit gets 6 rounds, and its proof may wait for one interval.
     pacingNanos = config.getSetting(Setting.MAX_BLOCK_INTERVAL_US) * 1_000 / 6;
+    proofDelayNanos = config.getSetting(Setting.COMMIT_PROOF_DELAY_US) * 1_000;
     this.peers = peers;
   }
 
@@ -87,6 +89,11 @@ final class Timeouts {
   /** Returns the age above which an uncommitted block counts toward a slow leader's score. */
   long getSlowBlockNanos() {
     return scaleForWarmUp(slowMarginNanos) + 6 * getRoundNanos();
+  }
+
+  /** Returns the commit latency that a leader must not exceed for most of the time. */
+  long getSustainedDelayNanos() {
+    return scaleForWarmUp(slowMarginNanos / 4) + 6 * getRoundNanos() + proofDelayNanos;
   }
 
   long getFetchTimeoutNanos() {

@@ -35,6 +35,7 @@ final class SentBatch {
   boolean isOverdue;
 
   boolean isRefused;
+  boolean isProbe;
 
   private @Nullable Frame frameWithParts;
 

@@ -45,6 +45,7 @@ final class Submitter {
    */
   private final long maxFirstTimeoutNanos;
 
+  private final LeaderProbe probe;
   private final RequestQueue queue = new RequestQueue();
   private final Map<ByteString, SentBatch> sentBatches = new LinkedHashMap<>();
   private long smoothedLatencyNanos;
@@ -69,6 +70,9 @@ final class Submitter {
         Math.min(
             ClientContext.toNanos(AttemptRun.computeLifetimeMs(context.config, 0)) / 4,
             MAX_TIMEOUT_NANOS);
+    this.probe =
+        new LeaderProbe(
+            context.getSettingNanos(Setting.SLOW_LEADER_MARGIN_MS), context.getNowNanos());
     this.finalizeLingerNanos = context.getSettingNanos(Setting.FINALIZE_LINGER_MS);
   }
 
@@ -145,6 +149,7 @@ final class Submitter {
 
   void onEpochChanged() {
     witnessIndex = -1;
+    probe.onEpochChanged(context.getNowNanos());
     resendBatches(Quorums.getLeaderIndex(link.getEpoch()));
   }
 
@@ -232,7 +237,13 @@ final class Submitter {
     sentBatches.put(signed.digest(), batch);
     context.requestTick();
     int leaderIndex = Quorums.getLeaderIndex(link.getEpoch());
-    if (!isLeader(leaderIndex) || !link.send(leaderIndex, batch.createFrame(leaderIndex))) {
+    LeaderProbe.Mode mode =
+        probe.selectMode(
+            sentBatches.size() * batch.countRequests(), smoothedLatencyNanos, lastFlushNanos);
+    batch.isProbe = mode == LeaderProbe.Mode.PROBE;
+    if (mode != LeaderProbe.Mode.DIRECT
+        || !isLeader(leaderIndex)
+        || !link.send(leaderIndex, batch.createFrame(leaderIndex))) {
       broadcastBatch(batch);
     } else if (witnessIndex >= 0 && lastFlushNanos - witnessEndNanos < 0) {
       sendWithParts(witnessIndex, batch);
@@ -309,6 +320,9 @@ final class Submitter {
 
   private void recordLatency(int replicaIndex, SentBatch batch) {
     long nowNanos = context.getNowNanos();
+    if (batch.isProbe) {
+      probe.recordProbe(nowNanos - batch.sentAtNanos, smoothedLatencyNanos, nowNanos);
+    }
     if (batch.isOverdue && !isLeader(replicaIndex)) {
       witnessIndex = replicaIndex;
       witnessEndNanos = nowNanos + WITNESS_NANOS;

@@ -37,6 +37,10 @@ final class PendingBatch {
   int byteCount;
 
   boolean isForwarded;
+
+  /** Whether so little was forwarded before it that its latency shows the leader's own delay. */
+  boolean isLatencySample;
+
   long firstForwardNanos;
   long lastForwardNanos;
 

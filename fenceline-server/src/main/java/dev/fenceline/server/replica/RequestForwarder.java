@@ -16,6 +16,7 @@ import java.util.List;
 final class RequestForwarder {
   private static final int MAX_BATCHES_PER_SOURCE = 4;
   private static final int MAX_FORWARDED_BYTES = 2 << 20;
+  private static final int MAX_SAMPLED_BYTES = 64 << 10;
   private static final int MAX_FORWARDED_REQUESTS = BlockValidator.MAX_REQUESTS_PER_BLOCK;
 
   private final Environment environment;
@@ -62,9 +63,17 @@ final class RequestForwarder {
         byteCount += pending.blockByteCount;
         requestCount += pending.batch.requests().size();
         pending.isForwarded = true;
+        pending.isLatencySample = byteCount <= MAX_SAMPLED_BYTES;
         pending.firstForwardNanos = now;
         sendToLeader(pending, now);
       }
+    }
+  }
+
+  void onBatchCommitted(PendingBatch pending) {
+    if (pending.isForwarded && pending.isLatencySample) {
+      consensus.recordRequestLatency(
+          environment.scheduler().getMonotonicNanos() - pending.firstForwardNanos);
     }
   }
 

@@ -126,6 +126,7 @@ final class SubmitService {
       PendingBatch pending = pool.removeBatch(range.digest());
       if (pending != null) {
         pending.waiters.forEach(connection -> sendReply(connection, block, range));
+        forwarder.onBatchCommitted(pending);
         long latencyMicros =
             (environment.scheduler().getMonotonicNanos() - pending.arrivalNanos) / 1000;
         latencySamplesMicros[(int) (latencySampleCount++ % LATENCY_SAMPLE_COUNT)] =

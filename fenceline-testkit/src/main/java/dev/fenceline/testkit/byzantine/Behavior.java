@@ -30,6 +30,12 @@ public enum Behavior {
   REFUSE_CLIENTS,
   /** Delays agreement by less than the leader timeout. */
   SLOW,
+  /** Adds a little less than {@code slow_leader_margin_ms} to each block. */
+  DELAY_BLOCKS,
+  /** Holds every batch for a little less than the leader timeout. */
+  DELAY_REQUESTS,
+  /** Holds each batch for less than a client's timeout, unless a follower forwards it. */
+  DELAY_DIRECT_REQUESTS,
   /** Drops, delays, reorders, repeats and corrupts the frames that it relays. */
   TAMPER_RELAYED,
   /** Delays relayed requests by less than the client's timeout for the relay. */

@@ -2,10 +2,12 @@ package dev.fenceline.testkit.byzantine;
 
 import dev.fenceline.consensus.WriteAheadLog;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.Submit;
 import dev.fenceline.server.replica.Replica;
 import dev.fenceline.server.replica.ReplicaObserver;
 import dev.fenceline.server.storage.MemoryStateStore;
@@ -108,7 +110,12 @@ public final class FaultyReplica implements Endpoint {
       case PICK_WINNER -> new LeaderLies.PickWinner(environment);
       case CENSOR -> new LeaderLies.Censorship();
       case REFUSE_CLIENTS -> new LeaderLies.FalseOverload();
-      case SLOW -> new LeaderLies.Slowness(environment);
+      case SLOW ->
+          new LeaderLies.Slowness(
+              environment.scheduler(), getSettingNanos(Setting.LEADER_TIMEOUT_MS) / 3);
+      case DELAY_BLOCKS ->
+          new LeaderLies.Slowness(
+              environment.scheduler(), getSettingNanos(Setting.SLOW_LEADER_MARGIN_MS) * 2 / 5);
       case TAMPER_RELAYED -> new RelayLies.Tampering(environment);
       case DELAY_RELAYED -> new RelayLies.Delay(environment.scheduler());
       case FORGE_RELAYED -> new RelayLies.Impersonation();
@@ -117,7 +124,7 @@ public final class FaultyReplica implements Endpoint {
       case FLOOD -> new Flood(environment, behavior.floodVotesPerSecond());
       case REPLAY -> new DeliveryLies.Replay(environment);
       case CORRUPT -> new DeliveryLies.Corruption(environment);
-      case TWINS -> new Lie() {};
+      case TWINS, DELAY_REQUESTS, DELAY_DIRECT_REQUESTS -> new Lie() {};
     };
   }
 
@@ -128,7 +135,29 @@ public final class FaultyReplica implements Endpoint {
 
   @Override
   public void onFrame(Connection connection, Frame frame) {
-    relayTerminator.onFrame(connection, frame);
+    long delayNanos = frame.hasSubmit() ? getSubmitDelayNanos(frame.getSubmit()) : 0;
+    if (delayNanos > 0) {
+      environment
+          .scheduler()
+          .schedule(delayNanos, () -> relayTerminator.onFrame(connection, frame));
+    } else {
+      relayTerminator.onFrame(connection, frame);
+    }
+  }
+
+  private long getSubmitDelayNanos(Submit submit) {
+    long timeoutNanos = getSettingNanos(Setting.LEADER_TIMEOUT_MS);
+    if (behavior.behaviors().contains(Behavior.DELAY_REQUESTS)) {
+      return timeoutNanos * 4 / 5;
+    }
+    boolean isDelayed =
+        behavior.behaviors().contains(Behavior.DELAY_DIRECT_REQUESTS)
+            && submit.getForwardedAtSequence() == 0;
+    return isDelayed ? timeoutNanos / 3 : 0;
+  }
+
+  private long getSettingNanos(Setting setting) {
+    return environment.config().getSetting(setting) * 1_000_000;
   }
 
   @Override

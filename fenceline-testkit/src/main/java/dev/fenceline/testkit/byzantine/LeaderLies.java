@@ -2,7 +2,6 @@ package dev.fenceline.testkit.byzantine;
 
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.Batches;
-import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
@@ -19,7 +18,6 @@ import dev.fenceline.protocol.wire.RequestBatch;
 import dev.fenceline.protocol.wire.SignedBatch;
 import dev.fenceline.protocol.wire.SubmitReply;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Abuses of the leader's power over what is ordered, and when. */
@@ -126,18 +124,8 @@ final class LeaderLies {
     }
   }
 
-  /** Delays its agreement messages by less than the leader timeout. */
-  static final class Slowness implements Lie {
-    private final Scheduler scheduler;
-    private final long delayNanos;
-
-    Slowness(Environment environment) {
-      this.scheduler = environment.scheduler();
-      this.delayNanos =
-          TimeUnit.MILLISECONDS.toNanos(environment.config().getSetting(Setting.LEADER_TIMEOUT_MS))
-              / 3;
-    }
-
+  /** Delays each of its agreement messages. */
+  record Slowness(Scheduler scheduler, long delayNanos) implements Lie {
     @Override
     public @Nullable Frame rewriteOutbound(Connection connection, Frame frame) {
       if (!frame.hasConsensus()) {

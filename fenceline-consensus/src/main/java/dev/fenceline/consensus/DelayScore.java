@@ -1,0 +1,27 @@
+package dev.fenceline.consensus;
+
+/**
+ * Detects a delay that lasts: the time covered by slow samples minus the time covered by the
+ * others. Stalls that take up less than half of the time never reach the limit.
+ */
+final class DelayScore {
+  private static final long LIMIT_NANOS = 10_000_000_000L;
+
+  /** A sample covers the time since the last one, but no more than this. */
+  private static final long MAX_WEIGHT_NANOS = 500_000_000;
+
+  private long scoreNanos;
+  private long lastSampleNanos;
+
+  DelayScore(long nowNanos) {
+    lastSampleNanos = nowNanos;
+  }
+
+  /** Returns whether the score is above the limit. */
+  boolean addSample(boolean isSlow, long nowNanos) {
+    long weightNanos = Math.min(nowNanos - lastSampleNanos, MAX_WEIGHT_NANOS);
+    lastSampleNanos = nowNanos;
+    scoreNanos = Math.clamp(scoreNanos + (isSlow ? weightNanos : -weightNanos), 0, 2 * LIMIT_NANOS);
+    return isSlow && scoreNanos > LIMIT_NANOS;
+  }
+}

@@ -1,0 +1,76 @@
+package dev.fenceline.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.testkit.byzantine.Behavior;
+import dev.fenceline.testkit.byzantine.FaultyBehavior;
+import dev.fenceline.testkit.simulation.world.NetworkProfile;
+import dev.fenceline.testkit.simulation.world.SimulatedProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Leaders that stay below every timeout, at 50 decisions a second. */
+final class SlowLeaderScenarioTest {
+  private static final Duration INTERVAL = Duration.ofMillis(20);
+
+  @ParameterizedTest
+  @EnumSource(names = {"DELAY_BLOCKS", "DELAY_REQUESTS", "DELAY_DIRECT_REQUESTS"})
+  void returnsToTwiceTheHealthyLatency(Behavior behavior) {
+    Duration healthy = measureWorstLatency(new Scenario(ClusterPlan.createDefault(1)));
+    Scenario scenario =
+        new Scenario(
+            ClusterPlan.createDefault(1)
+                .withLiar(Principal.ofReplica(0, 0), FaultyBehavior.of(behavior)));
+    runLoad(scenario, 900);
+    assertThat(measureWorstLatency(scenario)).isLessThan(healthy.multipliedBy(2));
+  }
+
+  @Test
+  void keepsHonestLeaderThatStallsForAThirdOfTheTime() {
+    NetworkProfile network = new NetworkProfile(1_000_000, 500_000, 1, 5_000_000_000L, 4096);
+    Scenario scenario =
+        new Scenario(
+            new ClusterPlan(
+                1,
+                2,
+                Map.of(Setting.MAX_BLOCK_INTERVAL_US, 16_000L),
+                network,
+                2_000_000,
+                Map.of(),
+                Set.of()));
+    SimulatedProcess leader = scenario.cluster.getLeader(0).getProcess();
+    for (int cycle = 0; cycle < 100; cycle++) {
+      runLoad(scenario, 10);
+      leader.pause();
+      runLoad(scenario, 5);
+      leader.resume();
+    }
+    assertThat(scenario.cluster.getEpoch(0)).isZero();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private static void runLoad(Scenario scenario, int decisionCount) {
+    for (int count = 0; count < decisionCount; count++) {
+      scenario.startCommand(0);
+      scenario.cluster.runFor(INTERVAL);
+    }
+  }
+
+  private static Duration measureWorstLatency(Scenario scenario) {
+    List<Duration> latencies = new ArrayList<>();
+    for (int count = 0; count < 50; count++) {
+      scenario.cluster.runFor(INTERVAL);
+      latencies.add(scenario.measureCommit(0));
+    }
+    return Collections.max(latencies);
+  }
+}
