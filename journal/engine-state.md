@@ -1,8 +1,8 @@
 # The engine's state and its cost
 
 The budget at saturation is 7 us to speculate on a decision's 4.5 parts, 4 us to execute it and 7 us for
-the decision index. **The engine misses it: about 31 + 26 us on the event loop and 18 us in the
-background**, which caps one replica near 17,000 decisions/s on the EPYC VM below.
+the decision index. **The engine misses it.** The versions below ended at about 31 + 26 us on the event loop and 18 us
+in the background; `engine-cache-misses.md` continues from there.
 
 ## Method
 

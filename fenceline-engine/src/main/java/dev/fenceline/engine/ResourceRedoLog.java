@@ -23,7 +23,7 @@ import java.util.List;
  */
 final class ResourceRedoLog {
   /** These limits bound the work of a restart, and the memory that cannot be evicted. */
-  private static final int MAX_PART_BYTES = 128 << 20;
+  private static final int MAX_PART_BYTES = 64 << 20;
 
   private static final int MAX_DIRTY_PAGES = 80_000;
   private static final int MAX_DIRTY_RESOURCES = 16_000;

@@ -50,7 +50,16 @@ final class Windows {
     return nextIndex % 2 == 1 || (nextIndex < bounds.length && bounds[nextIndex] < end);
   }
 
+  private static long getEnd(ResolvedEffect effect) {
+    return effect.isAcquire() ? effect.second : effect.first + 1;
+  }
+
   private static Windows collectWindows(ResolvedEffect chain, int operation) {
+    if (chain.next == null) {
+      return chain.operation == operation
+          ? new Windows(new long[] {chain.first, getEnd(chain)})
+          : EMPTY;
+    }
     List<ResolvedEffect> effects = new ArrayList<>();
     for (ResolvedEffect effect = chain; effect != null; effect = effect.next) {
 
@@ -65,7 +74,7 @@ final class Windows {
     long[] bounds = new long[effects.size() * 2];
     int length = 0;
     for (ResolvedEffect effect : effects) {
-      long end = effect.isAcquire() ? effect.second : effect.first + 1;
+      long end = getEnd(effect);
       if (length > 0 && effect.first <= bounds[length - 1]) {
         bounds[length - 1] = Math.max(bounds[length - 1], end);
       } else {

@@ -32,12 +32,15 @@ import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadTest {
   private static final String HOME_BERTH = "T01/z0/berth";
@@ -149,11 +152,26 @@ class ReadTest {
   }
 
   @Test
-  void keepsResourcesWithEqualHashesApart() {
+  void refusesAResourceThatIsSplitAtItsFirstSlash() throws RefusalException {
+    String header = "0300" + "0000";
+    byte[] canonical =
+        HexFormat.of().parseHex("0a00" + header + "0800" + "0162" + "06005430312f7a31" + "0000");
+    byte[] split =
+        HexFormat.of().parseHex("0d00" + header + "0500" + "047a312f62" + "0300543031" + "0000");
+    assertThat(PartCodec.decodePart(split)).isEqualTo(PartCodec.decodePart(canonical));
+    assertThat(participant.engine.speculate(COORDINATOR, canonical).failure()).isNull();
+    assertThatThrownBy(() -> participant.engine.speculate(COORDINATOR, split))
+        .hasMessageContaining("not terminal/zone");
+  }
+
+  /** The longer names differ only between their first and last 8 bytes. */
+  @ParameterizedTest
+  @ValueSource(strings = {"-%d", "-leading-%08d-trailing"})
+  void keepsResourcesWithEqualHashesApart(String suffixFormat) {
     // Only the low bits of a hash select a slot, so these names overflow one probe sequence.
     List<Effect> colliding = new ArrayList<>();
     for (int index = 0; colliding.size() < 12; index++) {
-      Effect line = postLine(HOME_BERTH + index, colliding.size() + 1);
+      Effect line = postLine(HOME_BERTH + suffixFormat.formatted(index), colliding.size() + 1);
       EffectCursor cursor = new EffectCursor(PartCodec.encodePart(List.of(line)));
       if (cursor.advance() && (cursor.getResourceHash() & 0xfff) == 0) {
         colliding.add(line);
