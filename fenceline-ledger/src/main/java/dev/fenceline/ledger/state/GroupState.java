@@ -1,6 +1,5 @@
 package dev.fenceline.ledger.state;
 
-import com.google.protobuf.ByteString;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.client.stream.StreamPosition;
@@ -19,6 +18,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +27,7 @@ import java.util.TreeMap;
 /** The service's state for one group: a deterministic function of the journal's entries. */
 public final class GroupState {
   private static final int MAX_VIOLATION_MESSAGES = 16;
+  private static final int PREFETCHED_BRANCH_COUNT = 12;
   private static final int MAX_REFUSALS = 65_536;
 
   private final ResourceTable resources;
@@ -55,8 +56,14 @@ public final class GroupState {
       return entry;
     }
     LedgerEntry.Builder completed = entry.toBuilder().clearBranchIdPrefixes().clearRefusals();
-    for (ByteString result : entry.getResultsList()) {
-      applyBranch(StreamBlock.parseResult(result).getApplied(), completed);
+    List<Applied> branches = new ArrayList<>(PREFETCHED_BRANCH_COUNT);
+    for (int index = 0; index < entry.getResultsCount(); index++) {
+      branches.add(StreamBlock.parseResult(entry.getResults(index)).getApplied());
+      if (branches.size() == PREFETCHED_BRANCH_COUNT || index == entry.getResultsCount() - 1) {
+        resources.prefetchBranches(branches);
+        branches.forEach(applied -> applyBranch(applied, completed));
+        branches.clear();
+      }
     }
     status.setSequence(entry.getSequence()).clearProof();
     if (entry.hasProof()) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One resource's disjoint leases, in sorted chunks. A copy shares the chunks, and a shared chunk is
@@ -81,6 +82,16 @@ final class LeaseCalendar {
       }
     }
     return leases;
+  }
+
+  /** Reads the cache lines at which a search starts. */
+  long prefetchIndex() {
+    return chunkCount == 0 ? 0 : chunkEnds[chunkCount - 1] + chunks.length;
+  }
+
+  /** Returns the chunk for a lease from {@code start}, or null if the calendar is empty. */
+  @Nullable LeaseChunk findChunk(long start) {
+    return chunkCount == 0 ? null : chunks[Math.min(findChunkIndex(start), chunkCount - 1)];
   }
 
   /** Makes this calendar a copy of {@code original}. */

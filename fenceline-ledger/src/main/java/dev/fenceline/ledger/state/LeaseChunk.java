@@ -17,6 +17,7 @@ import java.util.Arrays;
 final class LeaseChunk {
   static final int MAX_CAPACITY = 2048;
 
+  private static final int CACHE_LINE_BYTES = 64;
   private static final int END_OFFSET = Long.BYTES;
   private static final int HOLDER_OFFSET = 2 * Long.BYTES;
   private static final int ENTRY_BYTES = HOLDER_OFFSET + Character.BYTES;
@@ -94,6 +95,15 @@ final class LeaseChunk {
       index++;
     }
     return index;
+  }
+
+  /** Reads each cache line that a search or an insertion needs. */
+  long prefetchEntries() {
+    long sum = bytes[Math.max(0, holdersOffset - 1)];
+    for (int offset = 0; offset < size * ENTRY_BYTES; offset += CACHE_LINE_BYTES) {
+      sum += bytes[offset];
+    }
+    return sum;
   }
 
   /** Requires room. The holder is {@code length} bytes of {@code source}. */

@@ -98,6 +98,11 @@ public final class LedgerResource {
             || name.equals(cursor.getResource()));
   }
 
+  /** Reads both ends of the object. */
+  long prefetchFields() {
+    return version + nameTail;
+  }
+
   boolean isLastCommitBefore(CommitPosition commit) {
     return lastTimestamp < commit.timestamp() || lastCommit.compareTo(commit) < 0;
   }

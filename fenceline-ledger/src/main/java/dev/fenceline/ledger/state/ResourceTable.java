@@ -7,6 +7,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ public final class ResourceTable {
   /** A direct-mapped cache of {@code resources}, which spares most effects a string. */
   private @Nullable LedgerResource[] recentResources = new LedgerResource[1 << 8];
 
+  private final LeasePrefetcher prefetcher = new LeasePrefetcher();
   private final boolean isPrefixMissing;
 
   /** If {@code isPrefixMissing}, a resource may start at any version, with an unknown state. */
@@ -44,6 +46,11 @@ public final class ResourceTable {
   public LedgerResource getResource(String name) {
     LedgerResource resource = resources.get(name);
     return resource == null ? LedgerResource.createEmpty(name) : resource;
+  }
+
+  /** Speeds up {@link #applyBranch} for a few branches that follow at once. */
+  public void prefetchBranches(List<Applied> branches) {
+    prefetcher.prefetchBranches(branches, recentResources);
   }
 
   /** Applies the effects that have a version, and returns their number. */

@@ -4,8 +4,8 @@ import dev.fenceline.client.FencelineClient;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.testkit.workload.DecisionSource;
 import dev.fenceline.testkit.workload.PlannedDecision;
+import dev.fenceline.testkit.workload.TimeQueue;
 import java.util.ArrayDeque;
-import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +26,7 @@ final class CoordinatorDriver {
   /** Decisions are generated in bursts, during which the generator stays in the CPU's caches. */
   private static final int READ_AHEAD_COUNT = 8;
 
-  private record Thinking(long choiceNanos, DecisionDriver driver, boolean isReadAfterwards)
-      implements Comparable<Thinking> {
-    @Override
-    public int compareTo(Thinking other) {
-      return Long.compare(choiceNanos, other.choiceNanos);
-    }
-  }
+  private record Thinking(DecisionDriver driver, boolean isReadAfterwards) {}
 
   private final FencelineClient client;
   private final Scheduler scheduler;
@@ -40,7 +34,7 @@ final class CoordinatorDriver {
   private final DecisionSource source;
   private final boolean isSpeculationEnabled;
   private final ReadDriver reads;
-  private final PriorityQueue<Thinking> thinking = new PriorityQueue<>();
+  private final TimeQueue<Thinking> thinking = new TimeQueue<>();
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
   private final ArrayDeque<PlannedDecision> upcoming = new ArrayDeque<>();
   private boolean isSourceEnded;
@@ -74,14 +68,14 @@ final class CoordinatorDriver {
     long turnStartNanos = run.clock().getNanos();
     for (int count = 0; count < MAX_EVENTS_PER_TURN; count++) {
       long nowNanos = run.clock().getNanos();
-      long choiceNanos = thinking.isEmpty() ? Long.MAX_VALUE : thinking.element().choiceNanos();
+      long choiceNanos = thinking.getFirstTime();
       PlannedDecision plan = upcoming.peek();
       if (choiceNanos <= nowNanos) {
-        makeChoice(thinking.remove());
+        makeChoice(thinking.removeFirst());
       } else if (plan != null && plan.launchNanos() <= nowNanos) {
         launchDecision(upcoming.remove());
         readAhead();
-      } else if (plan == null && thinking.isEmpty()) {
+      } else if (plan == null && thinking.getSize() == 0) {
         endCall(null);
         return;
       } else {
@@ -117,7 +111,7 @@ final class CoordinatorDriver {
         readPhase == DECISIONS_PER_READ
             ? launch.thenCompose(_ -> driver.startRead(reads))
             : launch);
-    thinking.add(new Thinking(plan.getChoiceNanos(), driver, readPhase == 0));
+    thinking.addElement(plan.getChoiceNanos(), new Thinking(driver, readPhase == 0));
   }
 
   private void makeChoice(Thinking entry) {

@@ -4,7 +4,6 @@ import dev.fenceline.client.Branch;
 import dev.fenceline.protocol.effect.Effect;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code port} mix. docs/benchmarking.md lists its parameters. */
@@ -27,15 +26,13 @@ final class PortGenerator extends Generator {
 
   /** The first choice of an earlier decision. It has usually, but not always, committed. */
   private static final class Booking {
-    final long revisableAtNanos;
     final List<Zone> zones;
     // Bookings live for seconds, so they hold arrays instead of an object for each lease.
     private final String holder;
     private final String[] berths;
     private final long[] starts;
 
-    Booking(long revisableAtNanos, List<Zone> zones, List<Effect.AcquireLease> leases) {
-      this.revisableAtNanos = revisableAtNanos;
+    Booking(List<Zone> zones, List<Effect.AcquireLease> leases) {
       this.zones = zones;
       holder = leases.getFirst().holder();
       berths = new String[leases.size()];
@@ -58,9 +55,9 @@ final class PortGenerator extends Generator {
   private final ProfileOptions.@Nullable MillisRange thinkTime;
   private final double abandonedShare;
   private final BookingHorizon horizon;
-  private final PriorityQueue<Booking> bookings =
-      new PriorityQueue<>(
-          (first, second) -> Long.compare(first.revisableAtNanos, second.revisableAtNanos));
+
+  /** By the time from which each may be revised. */
+  private final TimeQueue<Booking> bookings = new TimeQueue<>();
 
   PortGenerator(
       Context context, ProfileOptions.@Nullable MillisRange thinkTime, double abandonedShare) {
@@ -89,22 +86,21 @@ final class PortGenerator extends Generator {
       branches[rank] = createBranch(name, zones, null, acquired);
       if (rank == 0 && !isAbandoned && !acquired.isEmpty()) {
         long revisableAtNanos = getNowNanos() + thinkNanos + REVISION_DELAY_NANOS;
-        rememberBooking(new Booking(revisableAtNanos, zones, acquired));
+        rememberBooking(revisableAtNanos, new Booking(zones, acquired));
       }
     }
     return createDecision(name, home, thinkNanos, isAbandoned, List.of(branches));
   }
 
   private @Nullable Booking takeBooking() {
-    Booking oldest = bookings.peek();
-    return oldest != null && oldest.revisableAtNanos <= getNowNanos() ? bookings.poll() : null;
+    return bookings.getFirstTime() <= getNowNanos() ? bookings.removeFirst() : null;
   }
 
-  private void rememberBooking(Booking booking) {
-    bookings.add(booking);
-    while (bookings.size() > MIN_REMEMBERED_BOOKINGS
-        && bookings.element().revisableAtNanos < getNowNanos() - BOOKING_MEMORY_NANOS) {
-      bookings.remove();
+  private void rememberBooking(long revisableAtNanos, Booking booking) {
+    bookings.addElement(revisableAtNanos, booking);
+    while (bookings.getSize() > MIN_REMEMBERED_BOOKINGS
+        && bookings.getFirstTime() < getNowNanos() - BOOKING_MEMORY_NANOS) {
+      bookings.removeFirst();
     }
   }
 
