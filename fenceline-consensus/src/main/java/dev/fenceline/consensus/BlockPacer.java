@@ -1,6 +1,5 @@
 package dev.fenceline.consensus;
 
-
 /**
  * Spaces a busy leader's blocks, because every replica and client pays for each block in signature
  * checks, messages and syncs. The interval is a multiple of the time to a prepare certificate, so

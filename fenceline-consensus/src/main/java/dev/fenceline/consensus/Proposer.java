@@ -206,7 +206,8 @@ final class Proposer {
       HashedBlock hashed = HashedBlock.fromBlock(createBlock(parent, content));
       tip = context.chain.appendBlock(parent, hashed, content);
       message.setProposal(createProposal(hashed));
-      pacer.recordBlock(tip.getSequence(), context.application.hasPendingRequests(), context.getNowNanos());
+      pacer.recordBlock(
+          tip.getSequence(), context.application.hasPendingRequests(), context.getNowNanos());
       collector.addProposedBlock(tip);
       voter.addCandidate(tip);
     }

@@ -39,8 +39,10 @@ final class NormalPathTests {
     int checkpointCount = blockCount / 8;
     assertThat(blockCount).isBetween(615, 630);
     assertThat(follower.sentMessageCount).isBetween(2 * blockCount - 2, 2 * blockCount + 20);
-    assertThat(follower.disk.syncCount - checkpointCount).isBetween(2 * blockCount - 2, 2 * blockCount + 5);
-    assertThat(leader.disk.syncCount - checkpointCount).isBetween(2 * blockCount - 2, 2 * blockCount + 5);
+    assertThat(follower.disk.syncCount - checkpointCount)
+        .isBetween(2 * blockCount - 2, 2 * blockCount + 5);
+    assertThat(leader.disk.syncCount - checkpointCount)
+        .isBetween(2 * blockCount - 2, 2 * blockCount + 5);
     assertThat(follower.keyring.verificationCount).isLessThanOrEqualTo(10 * blockCount);
     assertThat(leader.keyring.verificationCount).isLessThanOrEqualTo(8 * (blockCount + 2));
   }

@@ -151,7 +151,8 @@ class AdmissionTest {
             cluster.createDecision(),
             List.of(
                 List.of(acquireLease(BERTH, 0, 10)), List.of(acquireLease("T01/z0/berth", 0, 10))));
-    assertThat(cluster.commitAttempt(attempt, cluster.reserveAttempt(1, attempt)).getReleaseReason())
+    assertThat(
+            cluster.commitAttempt(attempt, cluster.reserveAttempt(1, attempt)).getReleaseReason())
         .isEqualTo(ReleaseReason.CONTENDED);
   }
 

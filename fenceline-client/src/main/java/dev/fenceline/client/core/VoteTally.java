@@ -1,13 +1,13 @@
 package dev.fenceline.client.core;
 
-import java.util.ArrayList;
 import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.Certificate;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.fenceline.protocol.wire.Release;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Vote;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The participants' certified votes on one attempt. */
 final class VoteTally {
