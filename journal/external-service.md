@@ -48,3 +48,22 @@ heap: one that was forced took 0.6 s with 146 MB live. None occurred by itself i
 Two real groups ran the port profile at 300 decisions a second for 380 s, with 60 s of retention. The shard got SIGKILL at 40 s and was started 300 s later. It had delivered
 the backlog 6.0 s after its start, of which 2.9 s passed before the first delivery. The exported record was compared with the history: 1,694,198 effects of 113,275
 commits, each exactly once, with consecutive versions on every resource. The groups had pruned most of those blocks by the end of the run.
+
+## Leases without objects, and prefetching
+
+A holder string for each decision made every collection long, and applying an effect was a chain of cache misses. A benchmark fed `GroupLedger` the
+960,000 winners of 20 s of the port profile at 50,000 decisions/s, on 10,000 resources, in pages of 500, with the journal and snapshots on. The table gives the second half of each
+run on a busy machine, with the serial collector and 48 MB of young generation.
+
+| change, each added to the last | worker's CPU time a decision | young pauses in all | forced full collection | live heap | runs |
+| --- | --- | --- | --- | --- | --- |
+| none | 23 to 27 us | 8.5 to 9.6 s | 1,060 to 1,140 ms | 211 MB | 3 |
+| A chunk is one byte array with its holders; a cache of resources by hash; `-Xms1500m` | 22 to 24 us | 2.9 to 4.1 s | 260 to 300 ms | 390 MB | 3 |
+| The cache compares words inside the resource, and grows with the table | 18 to 21 us | 3.0 to 4.4 s | 180 to 240 ms | 385 MB | 3 |
+| Staged prefetching for 12 branches at a time | 14 to 15 us | 5.4 s (one run, a busier machine) | 240 ms | 388 MB | 3 |
+
+The price is memory: each lease repeats its holder, and chunks are 60% full. The first cache gained nothing, since it compared a separate name array, which was one more miss.
+Neither a tenuring threshold of 1 nor 16 MB of young generation reduced the total pause time. At 14 us, one worker needs 0.7 of a core for 50,000 decisions/s, and
+collections take another 0.15 to 0.3 of its time, so that rate is at the limit. This benchmark omits the network thread.
+
+The poll interval grew from 3 to 5 ms for each group of a shard, to spare the replicas' packets. That was not measured by itself.

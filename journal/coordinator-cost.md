@@ -1,0 +1,84 @@
+# The coordinator's CPU time, collections and warm-up
+
+## Problem
+
+A one-core coordinator needed its whole core for 750 decisions/s, against a target of 70%, of which the network takes 25 to 30 points.
+On one pinned CPU of a 32-core EPYC VM, the event loop took 36% of the core, the optimizing compiler 12% (a minute after the start), the
+history thread 7% and the collector 6%, in three pauses of 25 ms a second. The driver's lag at p99 was 35 ms.
+
+The machine was shared and busy, and its memory is slow: a collection costs 100 to 300 ns an object. Unless a row says otherwise, a figure
+is **one run**. Variants in one table ran at the same time, on separate CPUs, against the same two groups. "CPU" is a share of one core.
+
+## Each change by itself
+
+| change | before | after |
+| --- | --- | --- |
+| History as plain JSON instead of gzip | 7.0% | 2.3% |
+| History in a binary form, which copies the encoded parts and certificates | 2.3% | 1.3 to 2.1% |
+| A young generation of 1.2 GB | 5.7%; 63 pauses of 25 ms in 20 s | 0.3 to 0.6%; one pause in 20 s |
+| Fewer survivors: the driver drops its effect objects (`Decision.getBranch`), bookings are arrays, fork detection keeps serialized certificates. Not separated; the first figure is from an overloaded cluster. | pauses of 88 to 144 ms | 51 to 61 ms (serial), 40 to 55 ms (parallel) |
+| Less inlining | 27 s of compiling in the first 80 s | 16 s |
+| A reused part writer, and routing by the zone's bytes (microbenchmark, same bytes) | 25 us and 17.5 kB a decision | 19 us and 9.1 kB |
+| That writer, generating 8 decisions at a time, and at most one wake-up of the driver a millisecond | 34.5% | 35.0%: **no measurable gain** at 750/s |
+
+The binary history is larger than gzip: 2.2 kB a decision against 1.2 kB. A compact history now takes the winner's effects from the
+client's encoding, so it no longer shows that the client encoded what the planner asked for. A full history, the simulator and the
+encoder's tests still do.
+
+What remains is flat. No Java method has 3% of the process. Signatures take 14%, the kernel 16%, the generator 7% and encoding 8%.
+The generator and the encoder run 2 to 3 times slower than in a loop, because the caches are cold at each wake-up.
+A decision allocates about 50 kB, a quarter of it in parsing the replicas' replies.
+
+## The collector
+
+The plan was a small young generation with pauses of 1 to 3 ms. **That failed.** A decision thinks for a second, so with any small young
+generation every decision survives, and the copying only moves into more pauses.
+
+| collector | CPU | pauses | driver's lag, p99 |
+| --- | --- | --- | --- |
+| parallel, 1.2 GB young (**chosen** for a small host) | 39% | 56 ms every 22 s | 2.6 ms |
+| serial, 5 MB young, immediate promotion | 44% | 5.5 ms, 10 a second; promotes 11 MB/s, so a full collection is due every 2 minutes | 6.0 ms |
+| in another run: parallel, 1.2 GB young | 41% | 71 ms every 22 s | 7.1 ms |
+| ZGC, the same sizes | 44% | none | 7.4 ms |
+
+The first two pauses of a process took up to 150 ms, probably because they touch new pages. `-XX:+AlwaysPreTouch` kept them near 50 ms. It is
+not a default, since it costs every short run 1.5 GB. On a 4 GiB host, `-Xmn2g -Xms2400m -XX:+AlwaysPreTouch` should halve the number of pauses.
+
+At saturation the answer differs. With 40,000 decisions/s thinking (measured by accident with every commit refused), the parallel collector
+paused for 100 to 500 ms with 1.2 GB and for 84 to 120 ms with 8 GB, and the lag at p99 was 414 and 54 ms. With ZGC it was 1.2 ms, for half a core.
+A host with 4 CPUs and 24 GiB therefore gets ZGC.
+
+A first design made `Branch` itself one byte array, which the client would split by copying ranges. It was dropped unmeasured: a part now has a string
+table, so splitting would have meant encoding twice.
+
+## Saturation
+
+Six coordinators in one process on 7 CPUs drove a mock group, which signs real receipts, executes nothing and refuses reads. With the history on they
+committed 39,600 decisions/s on 6.6 cores, which is 168 us each, and fell behind. The generator took 14%, encoding 12%, commit replies 14%,
+launch replies 8%, the history 8% and ZGC 8%. The locks that the coordinators share were not visible. Two heaps of objects took 4 to 5% in cache misses,
+and now keep their keys in an array (`TimeQueue`); that gain was not measured by itself.
+
+## Compiler options for one core
+
+Seven replicas of one group ran on seven CPUs, each with other options. Each cell is the event loop's CPU, then the compilers', in percent.
+All have the inlining limits of `compiler.options`, and "low" means its thresholds.
+
+| a follower at 300 decisions/s | 0-20 s | 20-40 s | 40-60 s | 140-160 s |
+| --- | --- | --- | --- | --- |
+| default thresholds | 40, 27 | 34, 17 | 29, 2 | 29, 1 |
+| low (**chosen**) | 33, 44 | 30, 8 | 29, 3 | 31, 0 |
+| half the inlining again | 42, 22 | 36, 11 | 32, 2 | 33, 1 |
+| C1 alone | 37, 2 | 42, 0 | 45, 0 | 48, 0 |
+| C1, and C2 only for SHA-256 | 40, 10 | 41, 1 | 43, 0 | 48, 0 |
+
+| a follower at 150 decisions/s | 0-20 s | 20-40 s | 40-60 s | 80-100 s | the loop's wait for the CPU, 0-20 s |
+| --- | --- | --- | --- | --- | --- |
+| default thresholds | 34, 23 | 27, 12 | 21, 6 | 21, 1 | 17% |
+| low | 28, 38 | 23, 9 | 20, 2 | 21, 2 | 21% |
+| low, compilers at nice 10 | 30, 37 | 22, 9 | 20, 1 | 21, 1 | 9% |
+| low, no uncommon traps | 28, 44 | 22, 9 | 21, 3 | 22, 1 | 23% |
+| low, no loop optimizations | 28, 37 | 21, 7 | 21, 2 | 21, 1 | 21% |
+| no tiers, `CompileThreshold=1500` | 38, 27 | 23, 5 | 22, 1 | 21, 1 | 39% |
+
+Low thresholds bring the steady state about 20 s closer, for a fifth more compiling in all. Without tiers there is the least compiling, but cold code is
+interpreted, and a follower that becomes the leader runs much cold code; that cost was not measured. I had expected SHA-256 to be what C1 lacks most, and it is not.
