@@ -38,13 +38,24 @@ final class Claims {
   /** Funds that are kept for a claim are idle until its retry, so the first retries go without. */
   private static final long FUNDS_GRACE_MICROSECONDS = 20_000;
 
+  /**
+   * On slow groups a claim lasts, and holds back credits, for this many intervals between its
+   * decision's attempts. With fixed times, slow retries would get no answer and add to the load.
+   */
+  private static final int LIFETIME_INTERVALS = 3;
+
+  private static final int CREDIT_DELAY_INTERVALS = 12;
+
+  /** The cap on that interval, in multiples of {@code claim_lifetime_ms}. */
+  private static final int MAX_INTERVAL_LIFETIMES = 3;
+
   private final long lifetimeMs;
   private final Authorizer authorizer;
   private final GroupClock clock;
   private final Quotas quotas;
   private final ResidentRows rows = new ResidentRows(KeySpace.CLAIM);
 
-  /** In order of creation, and so of expiry. */
+  /** In order of creation, which is nearly that of expiry. */
   private final LinkedHashMap<RowKey, Claim> claims = new LinkedHashMap<>();
 
   Claims(ClusterConfig config, Authorizer authorizer, GroupClock clock, Quotas quotas) {
@@ -89,13 +100,15 @@ final class Claims {
     Claim previous = claims.get(decisionId);
     removeClaim(decisionId);
     if (quotas.hasRoom(attempt.getCoordinator(), Quotas.computeCost(part))) {
+      long intervalMs = previous == null ? 0 : computeRetryIntervalMs(previous.terms);
       ClaimRow row =
           ClaimRow.newBuilder()
               .setDecision(attempt.getDecision())
               .setCoordinator(attempt.getCoordinator())
               .setCreatedTimestamp(clock.issueTimestamp())
               .setAge(age)
-              .setExpiryMs(clock.getNowMs() + lifetimeMs)
+              .setExpiryMs(clock.getNowMs() + computeLifetimeMs(intervalMs))
+              .setRetryIntervalMs(intervalMs)
               .setPart(part.toByteString())
               .build();
       Claim claim = new Claim(decisionId, part, row);
@@ -154,7 +167,8 @@ final class Claims {
 
   /** An older decision may be waiting for a stalled group, and then only a credit can help it. */
   boolean isDelayingCredits(Claim claim) {
-    return clock.getTimestamp() - claim.terms.getAge() < lifetimeMs * 1000;
+    long limitMs = Math.max(lifetimeMs, CREDIT_DELAY_INTERVALS * claim.terms.getRetryIntervalMs());
+    return clock.getTimestamp() - claim.terms.getAge() < limitMs * 1000;
   }
 
   void removeClaim(RowKey decisionId) {
@@ -181,6 +195,15 @@ final class Claims {
 
   void captureChanges(Checkpoint checkpoint) {
     rows.captureChanges(checkpoint);
+  }
+
+  private long computeLifetimeMs(long retryIntervalMs) {
+    return Math.max(lifetimeMs, LIFETIME_INTERVALS * retryIntervalMs);
+  }
+
+  private long computeRetryIntervalMs(ClaimRow previous) {
+    long createdMs = previous.getExpiryMs() - computeLifetimeMs(previous.getRetryIntervalMs());
+    return Math.min(clock.getNowMs() - createdMs, MAX_INTERVAL_LIFETIMES * lifetimeMs);
   }
 
   private void markChanged(Claim claim) {

@@ -281,10 +281,27 @@ class AdmissionTest {
     reserveEffects(postLine(ACCOUNT, -80, 0));
     Attempt waiting = cluster.createAttempt(postLine(ACCOUNT, -50, 0));
     Reply ageProof = cluster.reserveAttempt(1, waiting);
-    cluster.timeMs += 2 * Setting.CLAIM_LIFETIME_MS.getDefaultValue();
-    assertThat(retryAttempt(waiting, ageProof).listStatuses()).containsExactly(BLOCKED);
+    for (int retryCount = 0; retryCount < 15; retryCount++) {
+      cluster.timeMs += 50;
+      assertThat(retryAttempt(waiting, ageProof).listStatuses()).containsExactly(BLOCKED);
+    }
     cluster.commitRemotely(postLine(ACCOUNT, 30));
     assertThat(retryAttempt(waiting, ageProof).listStatuses()).containsExactly(RESERVED);
+  }
+
+  @Test
+  void extendsClaimOfDecisionWhoseRetriesAreSlow() {
+    Attempt holder = cluster.createAttempt(acquireLease(BERTH, 0, 10));
+    cluster.reserveAttempt(1, holder);
+    Attempt waiting = cluster.createAttempt(acquireLease(BERTH, 0, 20));
+    Reply ageProof = cluster.reserveAttempt(1, waiting);
+    cluster.timeMs += 400;
+    assertThat(retryAttempt(waiting, ageProof).listStatuses()).containsExactly(BLOCKED);
+    cluster.cancelAttempt(holder);
+    cluster.timeMs += 800;
+    assertThat(reserveEffects(acquireLease(BERTH, 0, 10))).isEqualTo(BLOCKED);
+    cluster.timeMs += 500;
+    assertThat(reserveEffects(acquireLease(BERTH, 10, 20))).isEqualTo(RESERVED);
   }
 
   @Test
