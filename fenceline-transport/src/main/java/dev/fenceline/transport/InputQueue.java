@@ -18,6 +18,16 @@ final class InputQueue {
   /** A smaller frame costs less than two thread wake-ups, so a sparse load stays on one thread. */
   static final int MIN_PREPARED_BYTES = 4 << 10;
 
+  /**
+   * The minimum on a busy session, whose loop has no time to spare. It excludes votes and reads.
+   */
+  private static final int MIN_BUSY_PREPARED_BYTES = 384;
+
+  /** A session is busy if it delivered more than 1 MB/s in the last interval. */
+  private static final long BUSY_BYTES_PER_MILLISECOND = 1000;
+
+  private static final long RATE_INTERVAL_NANOS = 200_000_000;
+
   static final int MAX_QUEUED_BYTES = 1 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 128;
   private static final long WORKER_TIMEOUT_NANOS = 10_000_000;
@@ -32,6 +42,7 @@ final class InputQueue {
     volatile byte @Nullable [] content;
 
     volatile @Nullable Consumer<Connection> action;
+    boolean isSubmitted;
   }
 
   private final AbstractConnection connection;
@@ -41,6 +52,9 @@ final class InputQueue {
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private long byteCount;
   private boolean isTimerSet;
+  private boolean isBusy;
+  private long intervalStartNanos = System.nanoTime();
+  private long intervalByteCount;
 
   InputQueue(AbstractConnection connection, Session session, Worker worker) {
     this.connection = connection;
@@ -55,16 +69,20 @@ final class InputQueue {
 
   /** Copies a serialized frame into the queue, or returns false if the caller must deliver it. */
   boolean offerContent(ByteBuffer content) {
-    if (entries.isEmpty() && content.remaining() < MIN_PREPARED_BYTES) {
+    updateRate(content.remaining());
+    boolean isSubmitted =
+        content.remaining() >= (isBusy ? MIN_BUSY_PREPARED_BYTES : MIN_PREPARED_BYTES);
+    if (entries.isEmpty() && !isSubmitted) {
       return false;
     }
     byte[] bytes = new byte[content.remaining()];
     content.get(bytes);
     Entry entry = new Entry();
     entry.content = bytes;
+    entry.isSubmitted = isSubmitted;
     entries.add(entry);
     byteCount += ENTRY_OVERHEAD_BYTES + bytes.length;
-    if (bytes.length >= MIN_PREPARED_BYTES) {
+    if (isSubmitted) {
       worker.executor.execute(() -> prepareEntry(entry));
     }
     deliverReadyEntries();
@@ -76,6 +94,18 @@ final class InputQueue {
     while (!entries.isEmpty()) {
       deliverFirstEntry();
     }
+  }
+
+  private void updateRate(int frameBytes) {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - intervalStartNanos > RATE_INTERVAL_NANOS) {
+      isBusy =
+          intervalByteCount
+              > (nowNanos - intervalStartNanos) / 1_000_000 * BUSY_BYTES_PER_MILLISECOND;
+      intervalStartNanos = nowNanos;
+      intervalByteCount = 0;
+    }
+    intervalByteCount += frameBytes;
   }
 
   /** Runs on the worker. */
@@ -114,7 +144,7 @@ final class InputQueue {
 
   private boolean isReady(Entry entry) {
     return entry.action != null
-        || Objects.requireNonNull(entry.content).length < MIN_PREPARED_BYTES
+        || !entry.isSubmitted
         || (byteCount > MAX_QUEUED_BYTES && entries.size() > 1)
         || System.nanoTime() - entry.deadlineNanos >= 0;
   }

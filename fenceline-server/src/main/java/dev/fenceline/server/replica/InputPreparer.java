@@ -49,8 +49,8 @@ final class InputPreparer {
         prepareLaunches(frame.getLaunch(), prepared);
       } else if (frame.hasSubmit()) {
         prepareSubmit(frame.getSubmit(), prepared);
-      } else if (frame.getConsensus().hasProposal() && peer.isReplicaOf(self.group())) {
-        prepareProposal(frame.getConsensus(), prepared);
+      } else if (frame.hasConsensus() && peer.isReplicaOf(self.group())) {
+        prepareConsensus(frame.getConsensus(), prepared);
       }
     } catch (IllegalArgumentException
         | InvalidProtocolBufferException
@@ -74,7 +74,7 @@ final class InputPreparer {
     verifyBatch(prepared.batch);
   }
 
-  private void prepareProposal(ConsensusMessage message, InputParser.Prepared prepared)
+  private void prepareConsensus(ConsensusMessage message, InputParser.Prepared prepared)
       throws InvalidProtocolBufferException, InvalidCertificateException {
     PrepareCertificate certificate = message.getPrepareCertificate();
     verifyVotes(
@@ -84,6 +84,9 @@ final class InputPreparer {
     CommitProof proof = message.getCommitProof();
     if (proof.getReceiptsCount() == 1) {
       verifyVotes(Keyring.Domain.COMMIT, proof.getReceipts(0), proof.getSignaturesList());
+    }
+    if (!message.hasProposal()) {
+      return;
     }
     prepared.payload =
         parser.parsePayload(
