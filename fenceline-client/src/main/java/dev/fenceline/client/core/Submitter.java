@@ -197,8 +197,8 @@ final class Submitter {
 
   /**
    * Flushes after {@code lingerNanos}. While a batch is in flight, the next one also waits for a
-   * sixth of the latency, so that under load one signature covers many requests. A client short of
-   * CPU waits longer, because each batch costs it two messages and 5 signature checks.
+   * quarter of the latency, so that under load one signature covers many requests. A client short
+   * of CPU waits longer, because each batch costs it two messages and 5 signature checks.
    */
   private void requestFlush(long lingerNanos) {
     if (isFlushPending) {
@@ -206,7 +206,7 @@ final class Submitter {
     }
     long nowNanos = context.getNowNanos();
     long gapNanos =
-        Math.min(smoothedLatencyNanos / 6, MAX_BATCH_GAP_NANOS)
+        Math.min(smoothedLatencyNanos / 4, MAX_BATCH_GAP_NANOS)
             + Math.min(2 * context.getLagNanos(), MAX_BATCH_GAP_NANOS);
     long delayNanos =
         sentBatches.isEmpty()

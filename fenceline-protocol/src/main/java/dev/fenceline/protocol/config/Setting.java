@@ -35,7 +35,7 @@ public enum Setting {
   /** A leader whose blocks persistently take this much longer than expected is suspected. */
   SLOW_LEADER_MARGIN_MS(100, 10, 600_000),
   /** The cap on the interval between a busy leader's blocks, which adapts to the hosts. */
-  MAX_BLOCK_INTERVAL_US(12_000, 0, 100_000),
+  MAX_BLOCK_INTERVAL_US(16_000, 0, 100_000),
   /** How long a commit proof waits for a round that can carry it to the followers. */
   COMMIT_PROOF_DELAY_US(2_000, 0, 50_000),
   /** The most blocks without a prepare certificate that a saturated leader has in flight. */
