@@ -76,7 +76,9 @@ final class RecoveryScenarioTest {
 
   @Test
   void reclaimsOrphansOfLeaderChange() {
-    Scenario scenario = new Scenario(ClusterPlan.createDefault(1));
+    // The orphans are launched at 20,000/s, which the default limit refuses as a flood.
+    Scenario scenario =
+        new Scenario(ClusterPlan.createDefault(1).withSetting(Setting.LAUNCH_RATE_FLOOR, 100_000));
     scenario.commitCommands(0, 1, Duration.ofMillis(100));
     Duration healthyLatency = scenario.measureCommit(0);
     List<Branch> branches =
