@@ -26,8 +26,8 @@ With the driver of `engine-state.md`, at 50,000 decisions/s, one run each:
 | before | 3,552 | 2,604 |
 | after | 1,882 | 2,400 |
 
-By itself it did not make the engine faster: 37 us to speculate against 30, in runs under different load from other
-processes, with a name comparison that was still in two pieces. The gain is in everything around the engine.
+By itself it did not make the engine faster. In three simultaneous pairs, speculation went from 31.3, 30.2 and 31.2 us to 33.4,
+34.5 and 30.3, with a name comparison that was still in two pieces. The gain is in everything around the engine.
 
 ## Traps
 

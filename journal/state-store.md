@@ -37,9 +37,21 @@ of a core, but in one burst, and it shared the core equally with the event loop.
 | 0 | 31.8 | 69.3 | 79, 73, 31, 49 | 20, 20, 29, 16 |
 | 8 | 28.1 | 41.4 | 46, 48, 27, 42 | 32, 23, 24, 19 |
 
-About 20 ms remain. The engine's capture of the rows on the event loop and the resulting garbage collection are
-the suspects; neither was isolated. 19 was not chosen because a saturated core would starve the writer until
-back-pressure stalls the loop.
+About 20 ms remained. 19 was not chosen because a saturated core would starve the writer until back-pressure stalls
+the loop.
+
+The larger cause of pauses is the garbage collector. At 300 decisions/s a flush takes about 2 ms on the loop and 50 ms on its own
+thread. I planned to pace that thread or lengthen its time slice, but a test in C on Linux 7.3 showed nothing to gain: five
+wake-ups with 0.3 ms of work each had a p99 of 8.7 ms alone, and 8.6 ms beside a busy thread at nice 8. The safepoint log
+showed young collections of 10 to 30 ms every 2.7 s instead. With one replica on each core, one run of 60 s each:
+
+| young generation | pauses | commit p50, ms | p99, ms | p99.9, ms | peak memory, MiB |
+| --- | --- | --- | --- | --- | --- |
+| 48 MiB | 0.6% of the time | 8.4 | 26.8 | 65.1 | 263 |
+| 256 MiB, `MaxTenuringThreshold=1`, pre-touched | 16 to 25 ms every 15 s: 0.13% | 6.8 | 21.8 | 62.3 | 691 |
+
+Other work shared the machine, and the medians show that it differed between the runs. In neither run do the seconds with a
+flush stand out in the p99 by second. They did slightly in one earlier run, with the old lease pages and unpinned replicas.
 
 ## Restart
 
