@@ -53,6 +53,12 @@ showed young collections of 10 to 30 ms every 2.7 s instead. With one replica on
 Other work shared the machine, and the medians show that it differed between the runs. In neither run do the seconds with a
 flush stand out in the p99 by second. They did slightly in one earlier run, with the old lease pages and unpinned replicas.
 
+At saturation a spike remains, and it is not fixed. At 14,000 decisions/s each resource flush raises the p99 from 87 ms to
+110-170 ms. In one run at 12,000/s the disk, which the 7 replicas share, took about 270 MiB/s in most seconds, and 1,550 and 1,030 MiB
+in two consecutive ones, at about the time of the worst stall. The likely cause is that the changed pages push every replica over the
+64 MiB threshold at the same checkpoint, which defeats the staggering, and that RocksDB's writes then delay the log's syncs. A rate limit
+on those writes is the next thing to measure.
+
 ## Restart
 
 The log was first meant to hold the history. A restart would then read all of it, so the history moved into the
