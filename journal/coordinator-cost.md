@@ -7,7 +7,7 @@ On one pinned CPU of a 32-core EPYC VM, the event loop took 36% of the core, the
 history thread 7% and the collector 6%, in three pauses of 25 ms a second. The driver's lag at p99 was 35 ms.
 
 The machine was shared and busy, and its memory is slow: a collection costs 100 to 300 ns an object. Unless a row says otherwise, a figure
-is **one run**. Variants in one table ran at the same time, on separate CPUs, against the same two groups. "CPU" is a share of one core.
+is **one run**. The variants of a collector or compiler comparison ran at the same time, on separate CPUs; most rows of the first table compare separate runs. "CPU" is a share of one core.
 
 ## Each change by itself
 
@@ -17,7 +17,7 @@ is **one run**. Variants in one table ran at the same time, on separate CPUs, ag
 | History in a binary form, which copies the encoded parts and certificates | 2.3% | 1.3 to 2.1% |
 | A young generation of 1.2 GB | 5.7%; 63 pauses of 25 ms in 20 s | 0.3 to 0.6%; one pause in 20 s |
 | Fewer survivors: the driver drops its effect objects (`Decision.getBranch`), bookings are arrays, fork detection keeps serialized certificates. Not separated; the first figure is from an overloaded cluster. | pauses of 88 to 144 ms | 51 to 61 ms (serial), 40 to 55 ms (parallel) |
-| Less inlining | 27 s of compiling in the first 80 s | 16 s |
+| Less inlining | 17 s of compiling in the first 80 s | 8 s |
 | A reused part writer, and routing by the zone's bytes (microbenchmark, same bytes) | 25 us and 17.5 kB a decision | 19 us and 9.1 kB |
 | That writer, generating 8 decisions at a time, and at most one wake-up of the driver a millisecond | 34.5% | 35.0%: **no measurable gain** at 750/s |
 
@@ -26,7 +26,7 @@ client's encoding, so it no longer shows that the client encoded what the planne
 encoder's tests still do.
 
 What remains is flat. No Java method has 3% of the process. Signatures take 14%, the kernel 16%, the generator 7% and encoding 8%.
-The generator and the encoder run 2 to 3 times slower than in a loop, because the caches are cold at each wake-up.
+The generator and the encoder run up to 3 times slower than in a loop, because the caches are cold at each wake-up.
 A decision allocates about 50 kB, a quarter of it in parsing the replicas' replies.
 
 ## The collector
@@ -41,7 +41,7 @@ generation every decision survives, and the copying only moves into more pauses.
 | in another run: parallel, 1.2 GB young | 41% | 71 ms every 22 s | 7.1 ms |
 | ZGC, the same sizes | 44% | none | 7.4 ms |
 
-The first two pauses of a process took up to 150 ms, probably because they touch new pages. `-XX:+AlwaysPreTouch` kept them near 50 ms. It is
+The first two pauses of a process took up to 150 ms, probably because they touch new pages. `-XX:+AlwaysPreTouch` kept them at 50 to 75 ms. It is
 not a default, since it costs every short run 1.5 GB. On a 4 GiB host, `-Xmn2g -Xms2400m -XX:+AlwaysPreTouch` should halve the number of pauses.
 
 At saturation the answer differs. With 40,000 decisions/s thinking (measured by accident with every commit refused), the parallel collector
