@@ -31,8 +31,27 @@ was last received. Two liars that always suspect still lower the threshold to on
 A leader that keeps every block just under the timeout never trips it. A score gains 2 for each
 tick on which the oldest uncommitted block is older than `slow_leader_margin_ms` plus 6 estimated
 rounds, and loses 1 otherwise; above 80 the leader is suspected. A leader that delays its messages by
-100 ms is replaced within 4 s in simulation. One that holds requests before it proposes them is
-seen only by the request timer, so it can add up to that timeout to every commit.
+100 ms is replaced within 4 s in simulation.
+
+That left two holes: just under 100 ms on every block, and holding requests before proposing them,
+which followers see only once a client resends. `SlowLeaderScenarioTest` has three such leaders.
+
+| behavior | worst commit after 18 s, undetected | what detects it now |
+| --- | --- | --- |
+| `delay_blocks` | 171 ms | A second score, by time: blocks slower than a quarter of the margin plus 6 rounds add their share, the others subtract it, and 10 s deposes. |
+| `delay_requests` | 308 ms | The client sends 4 batches a second to all replicas. Followers forward them, and keep the same kind of score. |
+| `delay_direct_requests` | 135 ms | This leader orders forwarded batches at once. The client sees that its samples are fast, and sends everything to all replicas for a minute. |
+
+Each now returns to under twice the healthy latency. An honest leader that stalls for 100 ms in every 300 is not
+deposed. Stalls never reach the limit unless they fill half of the time, and a noisy follower raises its own threshold.
+Seven replicas on 4 cores under a tenfold overload for 25 s changed no leader.
+
+Options that were not built:
+
+- Timing requests by the expiry in their attempts. A coordinator chooses that value, so it could depose any leader.
+- Probes that followers create. The leader can tell them from clients' requests.
+- A bound on the tail. A leader that delays 2% of its blocks by 300 ms decides p99, and looks like a host that
+  collects garbage. Only a comparison between leaders could tell them apart. So the 2x bound still fails against it.
 
 ## Measured stalls
 
