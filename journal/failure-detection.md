@@ -44,7 +44,11 @@ which followers see only once a client resends. `SlowLeaderScenarioTest` has thr
 
 Each now returns to under twice the healthy latency. An honest leader that stalls for 100 ms in every 300 is not
 deposed. Stalls never reach the limit unless they fill half of the time, and a noisy follower raises its own threshold.
-Seven replicas on 4 cores under a tenfold overload for 25 s changed no leader.
+
+On real processes (`bin/measure-liars BEHAVIOR 1 150 40`, one run each), both lying leaders in a row were deposed after 31 s
+for `delay_blocks` and 26 s for `delay_requests`. The median fell from 127 to 11-18 ms, and from 295 to 8-12 ms. No leader
+changed with 7 replicas on 4 cores under a tenfold overload for 25 s, nor in 80 s with 7 replicas on 7 cores that each also
+ran 100 ms busy loops for 30% of the time.
 
 Options that were not built:
 

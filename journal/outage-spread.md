@@ -40,10 +40,26 @@ nothing for 150 ms. It then reserves nothing until that group acknowledges again
 
 ## Measurements
 
-Seed 1, three replicas killed for 30 s: the unrelated decisions that took over 500 ms or had no outcome fell from 94.9% to 1.7%.
+Windows and probing together, for seeds 1, 2 and 3. The shares are of the unrelated decisions chosen during the failure.
+
+| failure | figure | before | after |
+| --- | --- | --- | --- |
+| 3 replicas killed for 30 s | over 500 ms, or no outcome | 94.9, 95.0, 94.6% | 1.7, 1.3, 1.6% |
+| | no outcome | 85.9, 86.4, 85.7% | 1.5, 1.3, 1.4% |
+| | reservations at the end | 113, 126, 111 | 5, 1, 0 |
+| 3 replicas paused for 30 s, seed 1 | over 500 ms, or no outcome | 94.6% | 1.7% |
+| | reservations at the end | 113 | 19 |
+| the leader paused | over 50 ms, in the next second | 2.6, 4.0, 3.0% | 1.0, 3.1, 2.5% |
+
+The fall in reservations is the gain of probing. The two changes were not run separately. The remaining 1.5% is about the share
+whose first choice is infeasible and whose next branch needs the failed group; the study does not classify them.
+
+**A wrong guess:** that the barrier also adds to the normal p99. With it removed, `LatencyStudy` has the same single-group p99
+(16.2 ms) and a multi-group p99 of 24.8 instead of 25.0 ms (seed 1). The think time hides it.
 
 ## What still waits
 
 Skeen's rule is unchanged. A commit on a resource with a reservation in doubt is certified, but reads and the external service
 see it only after that reservation is settled, because the reservation may come first. Such commits count toward
-`reservation_quota_bytes`, so a long outage ends with `QUOTA_EXCEEDED` on those resources.
+`reservation_quota_bytes`, so a long outage ends with `QUOTA_EXCEEDED` on those resources. With a quarter of the default
+quota, the share of delayed decisions in the 30 s outage is 14% (seed 1).

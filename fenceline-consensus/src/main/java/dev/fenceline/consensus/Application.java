@@ -61,6 +61,9 @@ public interface Application {
   /** Called when the replica enters an epoch, and when {@link Consensus#isActive} changes. */
   void onStatusChanged();
 
+  /** Reports a leader change and its cause, before the state changes. */
+  default void onEnteringEpoch(long epoch, String cause) {}
+
   /**
    * Asks for a snapshot, because peers have discarded blocks that this replica lacks. Repeated
    * calls are harmless. It ends with {@link Consensus#onSnapshotInstalled}.

@@ -1,6 +1,5 @@
 package dev.fenceline.consensus;
 
-import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.ConsensusMessage;
@@ -329,12 +328,7 @@ public final class ConsensusNode implements Consensus {
   }
 
   private void enterEpoch(EpochProof proof, String cause) {
-    LOGGER.info(
-        "Group {} enters epoch={} with leader {}: {}.",
-        context.group,
-        proof.getEpoch(),
-        Quorums.getLeaderIndex(proof.getEpoch()),
-        cause);
+    context.application.onEnteringEpoch(proof.getEpoch(), cause);
     context.state.raiseEpoch(proof);
     context.chain.pruneForksBefore(proof.getEpoch() - FORK_LIFETIME_EPOCHS);
     inbox.clearDeferred();

@@ -2,6 +2,7 @@ package dev.fenceline.server.process;
 
 import dev.fenceline.consensus.WriteAheadLog;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ConfigException;
@@ -40,6 +41,23 @@ public final class ReplicaProcess {
   public interface NodeFactory {
     Node createNode(
         Environment environment, WriteAheadLog log, StateStore store, ReplicaObserver observer);
+  }
+
+  private record Observer(int group, EvidenceStore evidenceStore) implements ReplicaObserver {
+    @Override
+    public void onEvidence(Evidence evidence) {
+      evidenceStore.onEvidence(evidence);
+    }
+
+    @Override
+    public void onEnteringEpoch(long epoch, String cause) {
+      LOGGER.info(
+          "Group {} enters epoch={} with leader {}: {}.",
+          group,
+          epoch,
+          Quorums.getLeaderIndex(epoch),
+          cause);
+    }
   }
 
   private final NettyNode network;
@@ -87,6 +105,7 @@ public final class ReplicaProcess {
           new ReplicaMetrics(principal, storage));
     }
     Runtime.getRuntime().addShutdownHook(new Thread(process::stopGracefully, "shutdown"));
+    WarmUpGroup.runHandovers();
     new CountDownLatch(1).await();
   }
 
@@ -98,8 +117,12 @@ public final class ReplicaProcess {
     CompletableFuture<Replica> started = new CompletableFuture<>();
     network.start(
         environment -> {
-          Node node = factory.createNode(environment, storage.log(), storage.store(), evidence);
-
+          Node node =
+              factory.createNode(
+                  environment,
+                  storage.log(),
+                  storage.store(),
+                  new Observer(environment.keyring().getPrincipal().group(), evidence));
           if (node.endpoint instanceof FramePreparer preparer
               && Runtime.getRuntime().availableProcessors() > 1) {
             network.enableWorker(preparer);

@@ -384,6 +384,11 @@ public final class Replica implements Endpoint, FramePreparer {
     }
 
     @Override
+    public void onEnteringEpoch(long newEpoch, String cause) {
+      observer.onEnteringEpoch(newEpoch, cause);
+    }
+
+    @Override
     public void requestSnapshot() {
       snapshots.requestSnapshot(chain.getCommittedSequence());
     }

@@ -10,4 +10,6 @@ public interface ReplicaObserver {
 
   /** Called once for each group that verified evidence shows to have forked. */
   default void onEvidence(Evidence evidence) {}
+
+  default void onEnteringEpoch(long epoch, String cause) {}
 }
