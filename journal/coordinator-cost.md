@@ -29,6 +29,10 @@ What remains is flat. No Java method has 3% of the process. Signatures take 14%,
 The generator and the encoder run up to 3 times slower than in a loop, because the caches are cold at each wake-up.
 A decision allocates about 50 kB, a quarter of it in parsing the replicas' replies.
 
+All changes together, with the relay of launches, against `ed3f540`: one coordinator on one CPU at 750/s and four groups on nine others, seconds 45 to 70 of a cold start, **one pair**.
+CPU fell from 64% to 42%, the driver's lag at p99 from 21 to 4 ms, and pauses from 78 of 19 ms to one of 29 ms. The core was full for 15 s after the start instead of 35 s. Commit p99 did not
+improve (199 ms, then 232 ms); 28 replicas under C1 shared nine CPUs, so it probably measured them. Two further pairs ran at once in one directory by mistake, and are void.
+
 ## The collector
 
 The plan was a small young generation with pauses of 1 to 3 ms. **That failed.** A decision thinks for a second, so with any small young
@@ -57,6 +61,10 @@ Six coordinators in one process on 7 CPUs drove a mock group, which signs real r
 committed 39,600 decisions/s on 6.6 cores, which is 168 us each, and fell behind. The generator took 14%, encoding 12%, commit replies 14%,
 launch replies 8%, the history 8% and ZGC 8%. The locks that the coordinators share were not visible. Two heaps of objects took 4 to 5% in cache misses,
 and now keep their keys in an array (`TimeQueue`); that gain was not measured by itself.
+
+That run had a pre-touched heap of 10 GB. With the default `-Xms2g`, a run at 30,000/s took 203 us a decision. Its calm seconds had a p99 of 35 to 60 ms, of which the mock
+adds up to 17, but the driver twice fell a second behind, so p99 was 1.1 s overall and 0.3% were refused. The stalls came while the heap grew to 5.8 GB, so first touches of
+its pages are the likely cause. That is not confirmed.
 
 ## Compiler options for one core
 
