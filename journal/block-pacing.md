@@ -17,7 +17,7 @@ With a round of 4 ms, by arithmetic from the unit costs:
 | a block every 12 ms, and its certificate at once | 167 / 83 | 15% | 14 / 20 |
 
 The third also gives clients, consumers and other groups a third fewer proofs to verify. **Chosen**, with the interval at 3 times the
-measured time to a prepare certificate, and at most 12 ms. On loopback that is about 3 ms. A token bucket of 2 blocks lets an idle group
+measured time to a prepare certificate, and at most 16 ms (12 at first; see below). On loopback that is about 3 ms. A token bucket of 2 blocks lets an idle group
 commit without a wait, and a full block is followed by the next at once. When a round is longer than the interval, the phases overlap as before.
 
 Not built: a common time grid for the groups of a terminal, so that a `Commit` arrives just before its block. It needs clocks that agree within
@@ -35,3 +35,14 @@ about 1.3 of 23 ms, but a replica that restarts in an idle group could then not 
 | + syncs on the event loop, a cap of 14 ms, flat calendars, and JVMs 4 to 6 minutes old | 25 / 63; 24 / 61 | 49 / 106; 47 / 98 |
 
 The changes in a row were not separated on these machines.
+
+## The cap
+
+100 machines, seconds 150 to 210, one run each. The first also sent client batches after a sixth of the latency instead of a quarter.
+
+| cap | blocks/s | single-group p50 / p99 of each coordinator | busy: a leader / two followers / a coordinator |
+| --- | --- | --- | --- |
+| 12 ms | 82 | 25 / 70; 27 / 86; 24 / 86; 25 / 115 | 57% / 67% / 71% |
+| 17 ms | 63 | 26 / 74; 31 / 115; 26 / 86; 30 / 90 | 51% / 58% / 65%, over seconds 150 to 420 |
+
+I had expected the shorter waits to lower the p99. They lower the median by 3 ms, and the busier hosts take that back in the tail. The cap is 16 ms.

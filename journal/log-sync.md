@@ -46,6 +46,9 @@ and would return at the following restart; `LogRecoveryTest` uses equal sizes fo
 
 A first pair of cluster runs was disturbed by other load (p99 119 against 52 ms) and is omitted from the table.
 The loop saves 80 us a sync and 5% of the CPU, but loses 5 ms at p99, probably because a slow sync also holds
-back launches and reads. p99 is the goal, so the thread is the default and `log_inline_sync_bytes` selects the
-loop. After this measurement, the loop path was changed to leave the next sync to the thread once one takes over
-2 ms; that variant has not been measured.
+back launches and reads. p99 is the goal, so the thread was the default. After this measurement, the loop path was changed to leave the next sync to the
+thread once one takes over 2 ms.
+
+On one-core hosts the loop is now the default. There, every switch to another thread waits behind the host's other
+replica, and relayed launches and reads wait for the vote anyway. It was adopted together with other changes
+([block pacing](block-pacing.md)), so its gain by itself is not known: the sync thread had used 2 to 3% of a core.

@@ -33,13 +33,43 @@ I expected the replicas to be the limit. Their hosts were 26 to 56% busy on aver
 | --- | --- | --- |
 | First run | not measured | Three coordinators fell 20 to 55 s behind. The event loop got 32% of the core, and the network 55%. |
 | + launch linger up to 80 ms, reads to 5 replicas, a slower start | 25 to 40 MB/s out, 1,800 packets/s each way | Still saturated; stopped early. Packets were fewer than I had assumed, and bytes far more. |
-| + zlib on launch frames | 9 to 11 MB/s out | Still saturated; stopped early. I had expected the bytes to be the whole cost. **Kept**, for the threefold saving. |
+| + zlib on launch frames | 9 to 11 MB/s out | Still saturated; stopped early. I had expected the bytes to be the whole cost. Later [removed](relay.md). |
 | + bounded repeats of `Finalize`, no nice on the coordinator's compiler, a slower start again | not measured | 3,000/s carried. Two coordinators at p50 61 and 74 ms, and two up to 10 s behind. |
 
 A low compiler priority is a trap on a saturated core: the code stays slow, so the core stays saturated. It is not a default.
 
-A packet costs about 120 us here, and a coordinator that uses 7 to 9 groups needs about 3,700 a second. Not built: sending
-a launch to one replica that relays it and returns a signed aggregate. That moves the cost to hosts that have room.
+A packet costs about 120 us here, and a coordinator that uses 7 to 9 groups needs about 3,700 a second. [The relay](relay.md)
+removed half of them, and [block pacing](block-pacing.md) half of the replicas' rounds.
+
+## What is left in the tail
+
+With both, a round of a commit takes about 25 ms: 3 in the client's batch, 3 on the network, 8 until the next block, and 11 for
+two voting phases. A phase is a round trip of 2.7 ms, a sync of 1.1 to 1.6 ms, about 0.5 ms of signatures, and run queues.
+
+A single-group p99 is really the time of two rounds. About 5% of such decisions need two: a higher-ranked branch must first be
+rejected in another group, or a hint was stale (2%). The client now skips the `Reserve` when the home can reject that branch alone.
+
+`perf` on a leader's host for 45 s found 5.6% of the 20 ms windows with no idle time. By the thread that dominated them:
+
+| windows | cause |
+| --- | --- |
+| 50 | the event loop, often just after one of the others |
+| 19 | the compilers, 4 minutes after the start |
+| 17 | time that the hypervisor took |
+| 16 | the host's own memory monitor, a kernel thread |
+| 16 | RocksDB's flush, about 0.2 s in every 30 |
+| 9 | young collections, log segments, checkpoints and a metrics scrape |
+
+A warm follower's process is 42% compiled Java with no method above 1.5%, 29% Ed25519 and 18% the kernel. A coordinator's is 46%, 30% and 15%.
+Both run in bursts of a millisecond with cold caches, so the Java code is several times slower than at saturation.
+
+The p99 keeps falling for about 6 minutes. In one run on 100 machines, the four coordinators' multi-group p99 was 111 to 188 ms in seconds 150 to 210,
+106 to 119 in seconds 210 to 300, and 86 to 111 in seconds 330 to 420. That run also had three spikes of 2 to 4 s, to between 260 ms and 1 s, at the same
+instant on several coordinators. No leader changed, and the cause was not found.
+
+Three changes were made together and not measured alone: relayed launches run after the vote instead of before it, other groups' proofs are verified while the
+prepare vote is in flight, and the young generation is 224 MiB instead of 48. Their run on 100 machines had a higher p99 than the run before it on 50, but was 90 s younger.
+
 
 ## Client options, on 2 groups and 9 hosts at 300 decisions/s
 
