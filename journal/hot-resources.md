@@ -2,7 +2,7 @@
 
 Targets: a hot resource commits at least 95% of what the serial reference commits, at p99 <= 100 ms, nobody
 starves, and unrelated decisions slow by under 10%. The hot berth and the hot account meet the first two. **The
-nearly exhausted account misses the latency target, at about 120 ms.**
+nearly exhausted account misses the latency target, at 125 to 266 ms on real processes**; see the last section.
 
 ## Method
 
@@ -88,8 +88,8 @@ Checking that balance before admission, rather than only for a blocked part, nar
 Keeping funds for each claim alone still had a bad mode: beside port traffic one seed in three reached a p99 of
 644 ms. Adding the older claims' debits together serves them in order of age and removed it.
 
-Not built: blocking new credits until waiting debits have their answer. Each credit would be a barrier of two round
-trips, which 75 credits/s cannot sustain.
+I first ruled out blocking new credits until waiting debits have their answer, reasoning that each credit would be a barrier
+of two round trips. That was wrong: one low balance answers all waiting debits, and the blocked credits then enter together.
 
 ## Collapse on real processes
 
@@ -113,3 +113,49 @@ run each:
 | and repeats bounded | 87.2% / 86.9% | 0 | 14 s | 332 MiB |
 
 The last run had a p50 of 50 ms and a p99 of 421 ms on the account, and a p99 of 100 ms elsewhere.
+
+## Fewer rounds, and a bound on the doubt
+
+Warm real processes still gave the exhausted account a p99 of 579 ms, beside 101 ms for other decisions. A credit can be spent only
+once it is finalized, and by then the next one has usually committed. So the longer a reservation lasts, the rarer is a version
+with a low balance, and only such a version lets a debit be rejected.
+
+| change | what it does |
+| --- | --- |
+| skip | If the votes imply a release, the client omits the home round. A blocked vote is a proof of age. |
+| stop | A participant reserves nothing below a blocked rank. Those reservations were nearly always released, and added doubt. |
+| all | A blocked decision names all its ranks, as it did after a stale hint. |
+| barrier | A claimed debit that the reserved credits cannot cover blocks younger credits. |
+| scaled times | The claim's lifetime and the barrier's grow with the decision's retry interval. |
+
+Virtual time, 3 groups, 750 decisions/s on the account and 50 elsewhere, seed 1. Cells are p99 in ms / the most attempts.
+
+| variant | 2 ms round trip | 6 ms | 30 ms | 60 ms |
+| --- | --- | --- | --- | --- |
+| before | 89 / 9 | 499 / 14 | | |
+| skip | 81 / 10 | | | |
+| barrier, with no grace | 91 / 8 | | | |
+| skip, stop | 67 / 8 | | | |
+| skip, all | 72 / 8 | | | |
+| skip, stop, all | 59 / 7 | 224 / 9 | | |
+| and the barrier, with no grace | 59 / 7 | 190 / 8 | | |
+| and the barrier, after 20 ms | | 161 / 8 | 3,019 / 24; 17% time out | 2,909 / 12; 0.3% time out |
+| and scaled times | | | 1,618 / 13; none | 2,350 / 13; 0.9% |
+
+The barrier gains nothing on a fast network and, without the grace, cost 1.7 points of first choices there. At 60 ms the scaled times
+lower the commits from 95% to 92% of the reference's in a 14 s run; the likely cause is credits that are still waiting when it ends.
+
+The scaled times came from a real collapse. With 14 replicas on 8 busy CPUs, retries took longer than the fixed 250 ms, so the barrier
+never applied, the excess debits were never rejected, and their retries kept the groups slow (6 attempts a decision, p50 4 s).
+The 30 ms column reproduces that. The fix was not rerun on those 8 CPUs.
+
+| tried and dropped | result |
+| --- | --- |
+| Send every `Finalize` at once | 61 against 58 ms, and 9% more batches |
+| Wait one attempt's duration before a retry | On real processes, 1.4 attempts against 1.5 to 1.7, but p99 159 and 179 ms against 116 and 157 |
+| Reject a debit while credits are reserved, if the committed debits alone exhaust the balance | Not built. A credit that is certified but not finalized would be ignored, which is a wrong answer. |
+| Let the account's group vote last and decide | Not built. It removes the reservations, and so the doubt, but moves the commit point out of the home group. |
+
+Real processes, 2 groups on 16 CPUs of a busy machine, three runs of 20 s: p99 266, 160 and 125 ms, beside 87, 56 and 49 ms for other decisions,
+with at most 10, 7 and 7 attempts. **That is still a miss.** The tail is 8 to 10 rounds: a credit settles (2), older debits reserve and settle (3), and the
+waiting debit is told and rejected (3). A round took 10 to 15 ms there, so 100 ms needs rounds of under 10 ms or the last option above.

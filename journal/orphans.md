@@ -47,3 +47,26 @@ so the difference is probably cold caches. Reclaiming took 37 calls of at most 4
 
 With `--profile abandon` (5,000 decisions/s beside 300, default quotas, one run), the store levelled off at 73 MiB and 1.05 million entries. 78% of that coordinator's launches
 were refused, and none of its neighbours'. Their p99 was 98 ms before (still warming up), 148 ms in the first 7 s and 45 ms afterwards, which is too noisy to test a 20% bound.
+
+## Warm processes, pinned apart
+
+The earlier runs were cold, and shared CPUs with the generator. These have 7 warm replicas on 7 CPUs, 300 decisions/s with think times of 3 to 7 s
+on 2 others, and the filler in its own process. The leader is paused for 0.7 s, so that no cold JVM joins. Windows last 10 s; cells are p50 / p99 in ms.
+
+| entries, millions | MiB | empty store | full store | after the leader change |
+| --- | --- | --- | --- | --- |
+| 9.5 | 315 | 12.3 / 24 | 11.8 / 24 | 12.3 / 31 |
+| 10.0 | 332 | 13.8 / 64 | 12.3 / 57 | 12.8 / 28 |
+| 11.5 | 380 | 11.8 / 31 | 12.3 / 24 | 14.8 / 30 |
+| 6.6 | 218 | 12.3 / 24 | 11.3 / 35 | 14.8 / 30 |
+| 9.0 | 296 | 13.3 / 41 | 12.8 / 49 | 12.3 / 23 |
+| 10.1 | 333 | 13.3 / 41 | 11.8 / 24 | 12.8 / 23 |
+
+The store was under 6 MiB within 4 s of each change. A full store costs nothing at the median. The p99 of an empty store varies from 24 to 64 ms on this
+machine, so single windows cannot test a 20% bound; the medians of the six are 36 (empty), 29 (full) and 29 ms (after).
+
+## The memory limit
+
+Each replica ran in a memory cgroup of 1,536 MiB with its whole heap touched, about 12 million leases and a full provisional store of 11 million entries. The highest
+resident size was 1,307 MiB with a 640 MiB heap and 1,374 and 1,459 MiB with the default of 736 MiB, and nothing was killed. So all but the heap takes 640 to 720 MiB,
+and a heap of 850 MiB, which shortens the pauses further, may not fit.

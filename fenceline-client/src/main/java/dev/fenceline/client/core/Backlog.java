@@ -55,6 +55,11 @@ final class Backlog {
     oldestAgeNanos = Math.max(oldestAgeNanos, ageNanos);
   }
 
+  /** Returns whether a request counted since the last {@link #computeAllowance} is queueing. */
+  boolean isSlow() {
+    return oldestAgeNanos > WINDOW_NANOS / 2;
+  }
+
   /**
    * Returns how many decisions and reads may start before the next call, or {@link #UNLIMITED}.
    *
@@ -65,8 +70,7 @@ final class Backlog {
     recentAnswerCount *= Math.max(0, 1 - (double) elapsedNanos / TARGET_NANOS);
     int minimumLimit = oldestAgeNanos > STALL_AGE_NANOS ? STALLED_LIMIT : BURST_LIMIT;
     boolean isOverloaded =
-        requestCount > Math.max(minimumLimit, recentAnswerCount)
-            || (wasExhausted && oldestAgeNanos > WINDOW_NANOS / 2);
+        requestCount > Math.max(minimumLimit, recentAnswerCount) || (wasExhausted && isSlow());
     remainingThrottleNanos =
         isOverloaded ? THROTTLE_NANOS : Math.max(0, remainingThrottleNanos - elapsedNanos);
     int window = MIN_WINDOW + (int) (recentAnswerCount * WINDOW_NANOS / TARGET_NANOS);

@@ -127,7 +127,12 @@ final class ClientContext {
 
   /** An idle group has no limit, since no tick would renew its allowance. */
   void renewAllowance(int group, Backlog backlog, long nowNanos, boolean isIdle) {
-    int allowance = backlog.computeAllowance(nowNanos, allowances.get(group) == 0);
+    boolean wasExhausted = allowances.get(group) == 0 || pacers[group].isPacing();
+    if (backlog.isSlow()) {
+      // The window follows a slow group's capacity, which a pace set at one refusal would miss.
+      pacers[group].stopPacing();
+    }
+    int allowance = backlog.computeAllowance(nowNanos, wasExhausted);
     allowances.set(group, isIdle ? Backlog.UNLIMITED : allowance);
   }
 

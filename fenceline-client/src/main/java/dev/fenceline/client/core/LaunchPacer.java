@@ -41,6 +41,10 @@ final class LaunchPacer {
     isPacing = true;
   }
 
+  synchronized void stopPacing() {
+    isPacing = false;
+  }
+
   boolean isPacing() {
     return isPacing;
   }

@@ -230,6 +230,36 @@ final class SpeculationTest extends ScriptedTestBase {
     assertThat(client.launch(ID, List.of(createBranch("a", 1))).getBranchIds()).hasSize(1);
   }
 
+  @Test
+  void pacesLaunchesAfterARefusalByAFastGroup() {
+    refuseOneLaunch();
+    assertThatThrownBy(() -> launchDecisions("excess-", 100))
+        .hasMessageContaining("refused launches of this coordinator as excess");
+  }
+
+  @Test
+  void replacesThePaceWithTheWindowOnceTheGroupIsSlow() {
+    refuseOneLaunch();
+    launchDecisions("unanswered-", 1);
+    cluster.scheduler.advance(300);
+    assertThatThrownBy(() -> launchDecisions("excess-", 100))
+        .hasMessageContaining("group=0 is overloaded");
+  }
+
+  private void refuseOneLaunch() {
+    var outcome = client.commit(ID, List.of(createBranch("a", 0)));
+    home.answerLaunches(
+        (launch, answer) -> answer.getRefusalBuilder().setCode(ErrorCode.RESOURCE_EXHAUSTED),
+        QUORUM);
+    assertThat(getFailureCode(outcome)).isEqualTo(FencelineException.Code.RESOURCE_EXHAUSTED);
+  }
+
+  private void launchDecisions(String namePrefix, int count) {
+    for (int index = 0; index < count; index++) {
+      client.launch(new DecisionId("T01/g0", 0, namePrefix + index), List.of(createBranch("a", 0)));
+    }
+  }
+
   private int countLaunches() {
     return home.takeFrames(0, Frame.KindCase.LAUNCH).stream()
         .mapToInt(frame -> frame.getLaunch().getLaunchesCount())
