@@ -159,3 +159,16 @@ The 30 ms column reproduces that. The fix was not rerun on those 8 CPUs.
 Real processes, 2 groups on 16 CPUs of a busy machine, three runs of 20 s: p99 266, 160 and 125 ms, beside 87, 56 and 49 ms for other decisions,
 with at most 10, 7 and 7 attempts. **That is still a miss.** The tail is 8 to 10 rounds: a credit settles (2), older debits reserve and settle (3), and the
 waiting debit is told and rejected (3). A round took 10 to 15 ms there, so 100 ms needs rounds of under 10 ms or the last option above.
+
+## The hot berth on warm processes
+
+Two groups on 8 CPUs of a busy machine, beside 100 port decisions/s; 11 s measured. Every commit share is within 0.1 point of the reference's.
+
+| branches/s, role | p99, ms | worst wait, ms | attempts, mean / max | p99 of the rest |
+| --- | --- | --- | --- | --- |
+| 500, home | 76, 48, 44 | 153 | 1.25 / 2 | 74, 40, 42 |
+| 500, remote | 84, 90, 88 | 137 | 1.27 / 4 | 62, 66, 71 |
+| 5,000, home | **257, 163, 258** | 437 | 1.19 / 2 | 265, 200, 255 |
+| 5,000, remote | **272, 422** | 716 | 1.24 / 6 | 294, 369 |
+
+At 5,000/s the attempts do not grow and all decisions are equally slow, which points to the CPUs and not to contention. One group on 7 CPUs gave 82, 74 and 48 ms.

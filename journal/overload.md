@@ -92,7 +92,7 @@ The two versions ran 15 minutes apart against the same replicas, not alternately
 at about 800/s for the 5 s that it takes to recover. The window is clocked by the answers and has no such memory, so it now takes over as soon as a request is 125 ms old. The pace remains for a
 fast group that limits one coordinator.
 
-With that, at 10x: no unknown outcome, refusals in 0.6 ms at the median and 170 to 215 ms at p99 (the generator's own lag), the coordinators' commits within 4 to 19% of each other, and no refusal from 3 s after the burst.
+With that, at 10x: no unknown outcome, refusals in 0.6 ms at the median and 170 to 215 ms at p99 (the generator's own lag), the coordinators' commits within 4 to 19% of each other, and a normal p99 from 3 s after the burst.
 In the 2x run the followers found the leader silent. Its cause is unknown; that build had the 48 MiB young generation, with full collections of 200 ms on a whole core.
 
 A first attempt used 2 CPUs and replicas that were still compiling, with the first client. Goodput was 320 to 790/s at 10x and about 1,000/s at 2x, against a noisy peak of 1,855/s, and 2 leaders were deposed in 7 runs.
