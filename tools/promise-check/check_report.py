@@ -23,6 +23,7 @@ CHECKS: dict[str, Callable[[RunRecord], Iterator[str]]] = {
     "P4 read_freshness": resource_checks.check_read_freshness,
     "P4 real_time_order": resource_checks.check_real_time_order,
     "P5 statuses": decision_checks.check_statuses,
+    "P5 hints": decision_checks.check_hints,
     "P5 no_quorum": decision_checks.check_no_quorum,
     "P5 progress": decision_checks.check_progress,
     "P6 no_alarm": decision_checks.check_no_alarm,
@@ -44,6 +45,13 @@ def count_coverage(record: RunRecord) -> Json:
         "multi_group_commits": sum(
             len({find_group(record.cluster, effect["resource"]) for effect in effects}) > 1
             for effects in winning_branches
+        ),
+        "hints": dict(
+            Counter(
+                hint["feasibility"]
+                for call in record.select_calls("launch")
+                for hint in call["response"]["branches"]
+            )
         ),
         "certificates": sum(map(len, record.answers.values())),
         "deliveries": len(record.final_state["deliveries"]),

@@ -2,7 +2,14 @@
 
 from collections.abc import Iterator
 
-from reference_model import Json, apply_effects, find_group, group_by_resource, select_writes
+from reference_model import (
+    Effects,
+    Json,
+    apply_effects,
+    find_group,
+    group_by_resource,
+    select_writes,
+)
 from run_record import FINAL_OUTCOMES, RunRecord, find_certificate_errors
 
 OUTCOME_FIELDS = ("outcome", "branch_id", "commit_timestamp")
@@ -75,6 +82,27 @@ def check_choice(record: RunRecord) -> Iterator[str]:
     for name, answers in record.answers.items():
         if not any(explains_outcome(record, c, answers[0]) for c in record.decision_calls[name]):
             yield f"decision={name}: no request explains {answers[0]['response']['outcome']}"
+
+
+def find_constant_feasibility(record: RunRecord, effects: Effects) -> str | None:
+    """Returns the feasibility of `effects` if it is the same on every state of the run."""
+    if any(e.get("version", 0) > len(record.histories[e["resource"]]) for e in effects):
+        return "INFEASIBLE"
+    is_unconditional = all(
+        e["op"] in ("external_command", "post_ledger_line") and "min_balance" not in e
+        for e in effects
+    )
+    return "FEASIBLE" if is_unconditional else None
+
+
+def check_hints(record: RunRecord) -> Iterator[str]:
+    """A hint may be stale or undetermined, but 2 liars cannot invert it."""
+    for call in record.select_calls("launch"):
+        for hint in call["response"]["branches"]:
+            effects = record.branches.get(hint["branch_id"])
+            expected = find_constant_feasibility(record, effects) if effects else None
+            if expected and hint["feasibility"] not in (expected, "UNDETERMINED"):
+                yield f"the launch at {call['start_us']} has the hint {hint}, expected {expected}"
 
 
 def check_durability(record: RunRecord) -> Iterator[str]:

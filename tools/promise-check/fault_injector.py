@@ -19,7 +19,9 @@ BEHAVIORS = [
     *("equivocate", "twins", "hide_certificates", "forge_certificates", "pick_winner", "censor"),
     *("slow", "refuse_clients", "claim_effects", "hide_effects", "false_hints", "false_replies"),
     *("stale_reads", "false_snapshots", "omit_results", "selective", "flood", "replay", "corrupt"),
+    *("delay_blocks", "delay_requests", "delay_direct_requests"),
 ]
+RELAY_BEHAVIORS = ["tamper_relayed", "delay_relayed", "forge_relayed"]
 REJOIN_TIMEOUT_SECONDS = 60
 
 
@@ -71,6 +73,8 @@ class FaultInjector:
 
     def assign_behaviors(self, replica: str) -> None:
         behaviors = ",".join(self.generator.sample(BEHAVIORS, 3))
+        if self.cluster.settings.get("relay_threshold_decisions") == 0:
+            behaviors += f",{self.generator.choice(RELAY_BEHAVIORS)}"
         self.cluster.liar_options[replica] = ["--behavior", behaviors, "--flood-rate", "2000"]
         with self.record_fault("liar", member=replica, behaviors=behaviors):
             pass

@@ -42,11 +42,12 @@ def run_nftables(script: str) -> str:
 
 
 class LocalCluster:
-    def __init__(self, directory: Path, group_count: int) -> None:
-        self.directory = directory
-        sizes = ["--groups", group_count, "--terminals", 2, "--coordinators", 3]
+    def __init__(self, directory: Path, group_count: int, settings: dict[str, int]) -> None:
+        self.directory, self.settings = directory, settings
+        options = ["--groups", group_count, "--terminals", 2, "--coordinators", 3]
+        options += [f"--set={key}={value}" for key, value in settings.items()]
         result = run_command(
-            "cluster", "init", "--directory", directory, "--base-port", 19000, *sizes
+            "cluster", "init", "--directory", directory, "--base-port", 19000, *options
         )
         if result.returncode != 0:
             raise RuntimeError(f"cluster init failed: {result.stderr}")

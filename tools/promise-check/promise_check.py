@@ -9,8 +9,9 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 from check_report import print_report
@@ -18,9 +19,16 @@ from fault_injector import FaultInjector
 from final_state import FinalStateCollector
 from fork_scenario import COLLUDERS, check_fork
 from local_cluster import FAKETIME_LIBRARY, GATEWAY_URLS, LocalCluster
+from outage_scenario import OUTAGE_BEHAVIORS, OUTAGE_SETTINGS, OutageScenario
 from recording_client import LAUNCHER, CommandLineClient, Gateway, JsonLinesLog
 from run_record import load_record
 from workload import Workload
+
+# By default only a client with hundreds of live decisions uses the relay and assigned hints.
+LAUNCH_PATH_SETTINGS = {
+    "relay": {"relay_threshold_decisions": 0, "assigned_hint_launches": 1},
+    "direct": {},
+}
 
 
 class RecordingSession:
@@ -42,8 +50,24 @@ class RecordingSession:
         FinalStateCollector(self.directory, self.gateways[0]).collect_state(self.output_directory)
 
 
-def run_fault_scenario(seed: int, output_directory: Path) -> bool:
-    cluster = LocalCluster(output_directory / "cluster", group_count=2)
+@contextmanager
+def record_cluster(
+    cluster: LocalCluster, output_directory: Path, fault_log: JsonLinesLog
+) -> Iterator[RecordingSession]:
+    """Starts `cluster`. On exit, collects its final state and kills it."""
+    try:
+        cluster.start_all()
+        session = RecordingSession(cluster.directory, output_directory, GATEWAY_URLS)
+        yield session
+        session.collect_final_state()
+    finally:
+        cluster.kill_members(cluster.processes)
+        for failure in cluster.failures:
+            fault_log.append_row({"kind": "failure", "failure": failure})
+
+
+def run_fault_scenario(seed: int, settings: dict[str, int], output_directory: Path) -> bool:
+    cluster = LocalCluster(output_directory / "cluster", 2, settings)
     fault_log = JsonLinesLog(output_directory / "faults.jsonl")
     injectors = [FaultInjector(cluster, group, seed, fault_log) for group in range(2)]
 
@@ -53,20 +77,28 @@ def run_fault_scenario(seed: int, output_directory: Path) -> bool:
                 if error := future.exception():
                     cluster.failures.append(f"the fault schedule stopped: {error!r}")
 
-    try:
-        cluster.start_all()
-        session = RecordingSession(cluster.directory, output_directory, GATEWAY_URLS)
+    with record_cluster(cluster, output_directory, fault_log) as session:
         session.run_load(seed, inject_faults)
-        session.collect_final_state()
-    finally:
-        cluster.kill_members(cluster.processes)
-        for failure in cluster.failures:
-            fault_log.append_row({"kind": "failure", "failure": failure})
     return print_report(load_record(output_directory))
 
 
+def run_outage_scenario(seed: int, settings: dict[str, int], output_directory: Path) -> bool:
+    cluster = LocalCluster(output_directory / "cluster", 2, settings | OUTAGE_SETTINGS)
+    fault_log = JsonLinesLog(output_directory / "faults.jsonl")
+    for replica in ("replica-0-0", "replica-0-1", "replica-1-5", "replica-1-6"):
+        cluster.liar_options[replica] = ["--behavior", OUTAGE_BEHAVIORS]
+    with record_cluster(cluster, output_directory, fault_log) as session:
+        OutageScenario(cluster, session.gateways, seed, fault_log).run_rounds()
+    record = load_record(output_directory)
+    counts = [fault["reservation_count"] for fault in record.faults if "reservation_count" in fault]
+    print(f"reservations in doubt, for each outage: {counts}")
+    if not any(counts):
+        print("FAIL no outage left a reservation in doubt")
+    return print_report(record) and any(counts)
+
+
 def run_fork_scenario(output_directory: Path) -> bool:
-    cluster = LocalCluster(output_directory / "cluster", group_count=1)
+    cluster = LocalCluster(output_directory / "cluster", 1, {})
     for replica in COLLUDERS:
         cluster.liar_options[replica] = ["--behavior", "twins", "--colluders", "0,1,2"]
     try:
@@ -95,14 +127,16 @@ def enter_namespaces() -> None:
     os.environ["FENCELINE_NO_BUILD"] = "1"
 
 
-def run_scenarios(seed: int, scenario: str) -> bool:
+def run_scenarios(seed: int, scenario: str, settings: dict[str, int]) -> bool:
     enter_namespaces()
     output_directory = Path(tempfile.mkdtemp(prefix=f"promise-check-{seed}-"))
     print(f"seed={seed}; {output_directory} is kept if a check fails", flush=True)
     has_passed = True
-    if scenario != "fork":
-        has_passed &= run_fault_scenario(seed, output_directory / "faults")
-    if scenario != "faults":
+    if scenario in ("all", "faults"):
+        has_passed &= run_fault_scenario(seed, settings, output_directory / "faults")
+    if scenario in ("all", "outage"):
+        has_passed &= run_outage_scenario(seed, settings, output_directory / "outage")
+    if scenario in ("all", "fork"):
         has_passed &= run_fork_scenario(output_directory / "fork")
     if has_passed:
         shutil.rmtree(output_directory)
@@ -118,7 +152,13 @@ def build_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", help="start a cluster, inject faults under load, and check")
-    run.add_argument("--scenario", choices=["all", "faults", "fork"], default="all")
+    run.add_argument("--scenario", choices=["all", "faults", "outage", "fork"], default="all")
+    run.add_argument(
+        "--launch-path",
+        choices=LAUNCH_PATH_SETTINGS,
+        default="relay",
+        help="relay: the relay and assigned hints at any load; direct: the default settings",
+    )
     load = commands.add_parser("load", help="record load on a running cluster")
     load.add_argument("--seconds", type=float, default=60)
     check = commands.add_parser("check", help="read the final state, once, and check the record")
@@ -141,7 +181,8 @@ def build_parser() -> argparse.ArgumentParser:
 def run_main() -> int:
     arguments = build_parser().parse_args()
     if arguments.command == "run":
-        has_passed = run_scenarios(arguments.seed, arguments.scenario)
+        settings = LAUNCH_PATH_SETTINGS[arguments.launch_path]
+        has_passed = run_scenarios(arguments.seed, arguments.scenario, settings)
     else:
         if arguments.command == "load" and (arguments.output / "calls.jsonl").exists():
             sys.exit(f"--output={arguments.output} already has a record.")

@@ -14,6 +14,8 @@ VECTOR_DIRECTORY = REPOSITORY_ROOT / "docs/certificate-vectors"
 CLUSTER = json.loads((VECTOR_DIRECTORY / "cluster.json").read_text())
 CERTIFICATE = json.loads((VECTOR_DIRECTORY / "vectors.json").read_text())["valid"]["committed"]
 ACCOUNT = "T01/quay-2/account"
+COMMAND = {"op": "external_command", "command": "lift"}
+DISTANT_VERSION = {"op": "expect_version", "version": 3}
 
 
 def build_call(kind: str, start_us: int, response: Json, **fields: object) -> Json:
@@ -55,9 +57,18 @@ class SampleRun:
             "lookup", 50, dict(self.debit["response"]), decision=self.debit["decision"]
         )
         self.calls = [self.credit, self.debit, self.rejected, self.read, history, self.lookup]
+        self.add_launch(COMMAND, "FEASIBLE")
+        self.add_launch(DISTANT_VERSION, "INFEASIBLE")
         self.calls.append(build_call("stream", 60, {"branches": self.deliveries}))
         self.faults: list[Json] = []
         self.audit = {"exit_code": 0, "output": ""}
+
+    def add_launch(self, effect: Json, feasibility: str) -> None:
+        decision, effects = self.credit["decision"], [effect | {"resource": ACCOUNT}]
+        branch_id = compute_branch_id(CLUSTER, decision, effects)
+        response = {"branches": [{"branch_id": branch_id, "feasibility": feasibility}]}
+        fields = {"decision": decision, "branches": [{"effects": effects}]}
+        self.calls.append(build_call("launch", 70, response, **fields))
 
     def find_violations(self, check_name: str) -> list[str]:
         final_state = {
@@ -97,6 +108,8 @@ ALTERATIONS: list[tuple[str, Callable[[SampleRun], object]]] = [
     ("P4 real_time_order", lambda run: run.credit.update(start_us=26, end_us=27, client="b")),
     ("P5 statuses", lambda run: run.rejected.update(status=504, response={"outcome": "ABORTED"})),
     ("P5 statuses", lambda run: run.read.update(status=500)),
+    ("P5 hints", lambda run: run.add_launch(COMMAND, "INFEASIBLE")),
+    ("P5 hints", lambda run: run.add_launch(DISTANT_VERSION, "FEASIBLE")),
     ("P5 no_quorum", lambda run: run.faults.append(NO_QUORUM)),
     ("P5 progress", lambda run: run.rejected.update(status=504, response={"outcome": "UNKNOWN"})),
     ("P6 no_alarm", lambda run: run.audit.update(exit_code=1)),

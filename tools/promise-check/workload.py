@@ -80,6 +80,10 @@ class Workload:
             else:
                 version = self.last_states.get(account, ResourceState()).version
                 effects.append({"op": "expect_version", "resource": account, "version": version})
+        if generator.random() < 0.03:
+            # No version satisfies this, so `check_hints` knows the branch's hint.
+            account = self.draw_resource(generator, zones, "account")
+            effects.append({"op": "expect_version", "resource": account, "version": 2**40})
         # The tag makes every branch, and so every branch id, unique.
         crane = self.draw_resource(generator, zones, "crane")
         return [*effects, {"op": "external_command", "resource": crane, "command": tag}]
