@@ -51,14 +51,20 @@ final class NormalPathTests {
   void overlapsPhasesOfSuccessiveBlocksWhenRoundIsLongerThanInterval() {
     TestGroup group = TestGroup.createWarm(Map.of(Setting.MAX_BLOCK_INTERVAL_US, 1_000L));
     TestReplica follower = group.getReplica(3);
+    TestReplica leader = group.getReplica(0);
     long firstSequence = group.checker.getCommittedSequence();
     follower.sentMessageCount = 0;
+    follower.disk.syncCount = 0;
+    leader.disk.syncCount = 0;
 
     group.runLoad(SECOND, MILLISECOND / 4);
 
     int blockCount = (int) (group.checker.getCommittedSequence() - firstSequence);
+    int checkpointCount = blockCount / 8;
     assertThat(blockCount).isGreaterThan(500);
     assertThat(follower.sentMessageCount).isBetween(blockCount, blockCount + 20);
+    assertThat(follower.disk.syncCount - checkpointCount).isBetween(blockCount, blockCount + 5);
+    assertThat(leader.disk.syncCount - checkpointCount).isBetween(blockCount, blockCount + 5);
   }
 
   @Test
