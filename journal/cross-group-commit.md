@@ -117,7 +117,7 @@ Not checked, or not built:
 - The monitor and `check` derive a bundle's verdict with the product's own `VoteTally`. The monitor's checks of
   reservations, ranking and feasibility are independent of it.
 - No model, no unit test of the new code, no scripted failure scenario and no black-box promise check. No fault
-  on real processes, no saturated run, and no run on separate one-core machines.
+  on real processes, and no saturated run.
 - Fork evidence (P6), the JSON form of a certificate and the Node.js verifier do not know bundles.
 - Refusals have no quota, and one with a far expiry is kept until then. A faulty principal could fill memory.
 - An abort can starve behind successive locks, and a lying leader can replay its "locked" answer.
@@ -129,6 +129,11 @@ about a second. The 7 ms that parallel voting saves do not bring the effects to 
 sooner. It adds 16% more signature checks on replicas that have half a core, and a participant's outage becomes
 as harmful as a home's. The certificate format, its verifiers and P2 also assume one certificate, and that cost of
 change counted in the decision.
+
+**One-core machines weaken that argument.** There home last misses the latency target, with a multi-group p99 of 88 to 131 ms, and parallel
+voting has [63 to 72 ms](one-core-hosts.md#the-trade-offs-again-with-the-relay-and-block-pacing). Home last stays for the outage, which
+[timestamp windows](outage-spread.md) now confine and which was not solved for parallel votes, and because of the gaps listed above. It is the
+largest known gain in latency that is not taken.
 
 Parallel voting is the better design where the time to a multi-group certificate matters most, for example with
 groups in different regions, where a round costs tens of milliseconds.

@@ -85,3 +85,26 @@ C1 alone, seconds 20 to 45, three runs each on different sets of hosts, without 
 
 The first-choice share was within 0.04 points of the reference in all 15 runs. Speculation cuts the median to a third or a half,
 for 12 points of a host's CPU time. All-to-all votes lose even at a 2 ms round trip. The defaults stand.
+
+## The trade-offs again, with the relay and block pacing
+
+The same 2 groups on 9 hosts, with a coordinator at 300 decisions/s and a ledger shard on hosts of their own. Seconds 110 to 160, with both compilers.
+Seven variants ran at once on seven sets of hosts, three times, and moved to the next set each time. **All 21 runs pass `check`.** The first five are `f42c82a`.
+The last two are `bec12f4`, which has [parallel voting](cross-group-commit.md) but neither the relay nor pacing.
+
+| variant | single-group p50 / p99, ms | multi-group | attempts | busy: a leader's host; one with two followers |
+| --- | --- | --- | --- | --- |
+| default | 27 / 60, 18 / 41, 30 / 79 | 53 / 104, 36 / 66, 60 / 134 | 1.009 | 37-45%; 65-76% |
+| all-to-all votes | 73 / 199, 63 / 147, 54 / 128 | 148 / 296, 128 / 243, 108 / 197 | 1.009 | 32-49%; 92-97% |
+| speculation off | 50 / 113, 75 / 162, 61 / 153 | 79 / 143, 113 / 207, 95 / 204 | 1.000 | 46-55%; 67-79% |
+| best candidate only | 27 / 71, 21 / 54, 29 / 81 | 53 / 111, 42 / 83, 58 / 114 | 1.033 | 46-55%; 54-74% |
+| all candidates | 43 / 271, 58 / 134, 45 / 89 | 49 / 310, 65 / 156, 51 / 93 | 1.002 | 43-56%; 65-81% |
+| `bec12f4`, home last | 24 / 74, 22 / 61, 27 / 91 | 47 / 112, 43 / 88, 54 / 131 | 1.009 | 66-73%; 74-76% |
+| `bec12f4`, parallel | 22 / 64, 23 / 56, 24 / 56 | 26 / 72, 26 / 66, 27 / 63 | 1.009 | 43-68%; 77-83% |
+
+In each round, the commit and first-choice shares of all variants are within 0.03 points of each other.
+
+- Speculation halves the median, at no visible cost in CPU time. It does not change which branch wins.
+- Votes through the leader and the adaptive fallback stand. The best candidate alone is as fast at the median, and needs 3.5 times as many second attempts.
+- **At this size the relay and pacing do not lower the latency.** They lower the leader's CPU time by a third. Their gain in latency came at full density, where the hosts had no slack.
+- **Parallel voting is the fastest**, by half of the multi-group median, and it is the only variant whose multi-group p99 met 100 ms in all three runs.
