@@ -4,6 +4,9 @@ The target is twice BFT-SMaRt's peak for one group on 14 cores at p99 <= 100 ms,
 in rate and 2 in CPU.** On an idle machine, p99 stays under 100 ms up to 13,800 to 15,600 decisions/s in a ramp, and goodput peaks at about 17,400.
 A commit costs about 650 us over the 7 replicas, as much as the peer's request. All runs use the port profile with TLS, signatures, fsync and external delivery.
 
+Constant rates on the machine that also ran the peer, with other work on its disk, gave worse tails. With a history recorded, p99 was 176 to 239 ms at 13,000/s
+and 117 to 294 ms at 10,000/s, in three runs each, while the peer peaked at 20,200/s. One pair at 9,000/s without a history gave 83 ms, against 710 ms for ed3f540.
+
 ## The problem
 
 At ed3f540 and 6,900/s, a follower's event loop took 126 us a decision (`perf`, on a busy machine), and its storage threads 35 more.
