@@ -7,6 +7,7 @@ import subprocess
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from itertools import product
 from pathlib import Path
 
 from local_cluster import LocalCluster, wait_until
@@ -15,6 +16,10 @@ from reference_model import Json
 from run_record import find_certificate_errors
 
 COLLUDERS = ["replica-0-0", "replica-0-1", "replica-0-2"]
+# Honest replicas forward resent requests and share blocks, so without a partition a slow side
+# adopts the other side's outcome.
+EVEN_SIDE = ["coordinator-0", "replica-0-4", "replica-0-6"]
+ODD_SIDE = ["coordinator-1", "replica-0-3", "replica-0-5"]
 
 
 def commit_rival_branches(gateways: list[Gateway]) -> list[Json]:
@@ -67,7 +72,9 @@ def check_evidence(directory: Path) -> dict[str, bool]:
 
 def check_fork(cluster: LocalCluster, gateways: list[Gateway]) -> bool:
     directory = cluster.directory
+    cluster.add_partition("sides", [*product(EVEN_SIDE, ODD_SIDE), *product(ODD_SIDE, EVEN_SIDE)])
     responses = commit_rival_branches(gateways)
+    cluster.remove_partition("sides")
     certificates = [response.get("certificate") or {} for response in responses]
     results = {
         "two valid certificates commit rival branches": (
