@@ -19,6 +19,8 @@ a promise could pass both. `tools/promise-check` was written from P1 to P6 and t
 | The external service and the effect stream get each effect once, in order, never early | `deliveries`, `effect_streams` |
 | Histories are in timestamp order; no overlapping lease, overdraft or wrong `expect_version` | `commit_order`, `feasibility` |
 | Reads, launches and a client's next commit follow earlier certificates | `read_freshness`, `real_time_order` |
+| Two liars cannot invert a hint | `hints`, for branches that are feasible on every state or on none |
+| Real-time order holds, and other decisions commit, while a reservation's home group is down | the outage scenario |
 | No decision without a quorum; only documented statuses; progress and rejoining after faults | `no_quorum`, `statuses`, `progress` |
 | No alarm with 2 faulty members; an alarm and verifiable evidence with 3 | `no_alarm`, and the fork scenario |
 
@@ -83,9 +85,55 @@ Two groups ran on 14 one-core machines, at `87d1f51`, with the gateway, the exte
 twice in 110 s, which dropped their unsynced writes. `check` passed all 17 checks on 44,236 calls and 7,903 commits, 2,382 of them in both groups.
 The external service did not lose power.
 
+## The relay, assigned hints and timestamp windows
+
+The check as it stood reached neither the relay nor assigned hints: its load is far below `relay_threshold_decisions` and `assigned_hint_launches`,
+and it did not look at hints. Timestamp windows matter only if a reservation has committed, its participant cannot learn that, and the home's clock is ahead.
+The random schedule does not arrange that, and its cross-group load keeps the two groups' hybrid clocks together.
+
+- `--launch-path relay`, the default, sets both thresholds to their minimum, and gives each liar a relay behavior too. Liars also draw the 3 delaying behaviors, so seeds 1 to 12 now have other schedules.
+- `hints` is the 18th check. 3% of the branches expect a version that no resource reaches.
+- The outage scenario has no other load. In each of 8 rounds, one gateway gets 4 certificates, and is then paused with the home group's 7 replicas. The other gateway
+  commits and reads on the same accounts in the participant. The home's clocks lead by 0, 1, 30 or 3,600 s. It fails if no round leaves a reservation in doubt.
+
+A planted bug in each path shows that the check reaches it (seed 13, one run each):
+
+| planted bug | scenario | failed checks, with their violation counts |
+| --- | --- | --- |
+| `no-timestamp-limit` | outage | `real_time_order` 11 |
+| `no-launch-barrier` | outage | `real_time_order` 16 |
+| `no-relay-tag-check` | outage | `atomicity` 132, `durability` 82, `deliveries` 20, `read_values` 12 |
+| `PartLaunch` accepts a single assigned hint | faults | `hints` 12 |
+
+These are all the full runs. Seed 13 had 4 busy cores, and the others ran in pairs on 14. The two commits have the same Java code. The counts are the fault
+scenario's, with 28 faults a run, except the reservations in doubt, which are the outage scenario's. All 18 checks passed in both scenarios of every run.
+
+| seed | commit | launch path | calls | `UNKNOWN` | decisions | committed | in 2 groups | liar starts | in doubt | result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 13 | abe82a4 | relay | 12,239 | 2,694 | 3,605 | 1,691 | 467 | 11 | 27 | the fork scenario failed |
+| 14 | 9ff4b8b | relay | 18,488 | 2,418 | 5,683 | 2,956 | 858 | 13 | 28 | passed |
+| 15 | 9ff4b8b | direct | 22,020 | 2,718 | 6,783 | 3,712 | 1,119 | 12 | 31 | passed |
+| 16 | 9ff4b8b | relay | 22,386 | 2,638 | 7,024 | 3,877 | 1,187 | 10 | 27 | passed |
+| 17 | 9ff4b8b | relay | 19,194 | 2,519 | 6,007 | 3,231 | 973 | 12 | 30 | passed |
+| 18 | 9ff4b8b | relay | 19,843 | 2,277 | 6,367 | 3,509 | 1,040 | 11 | 29 | passed |
+| 19 | 9ff4b8b | direct | 20,925 | 2,500 | 6,224 | 3,364 | 1,014 | 12 | 32 | passed |
+| all | | | 135,095 | 17,764 | 41,693 | 22,340 | 6,658 | 81 | 204 | |
+
+In seed 13 the group forked, the external service and `audit` raised the alarm, and the evidence verified. But both gateways got the same winner, and the scenario requires rivals.
+The scenario had a race: an honest replica forwards a resent request to its own side's leader, so a gateway whose side is slow gets the other side's outcome.
+Pausing replicas 3 and 5 for 1 s reproduces it.
+
+| partition during the two commits | runs that pass with that pause |
+| --- | --- |
+| none | 0 of 3 |
+| each gateway from the other side's honest replicas | 0 of 3: the slow replicas fetch the other side's block |
+| each side's gateway and honest replicas from the other side's | 3 of 3 |
+
+Seeds 14 to 19 ran with the last one, and with the same assertions. The simulator's seeds 700,000 to 711,999 also pass on `9ff4b8b`.
+
 ## Limits
 
 SIGKILL keeps the page cache, so these runs do not test syncing; that takes a power loss, with `load` and `check`. "Never early" means not
 before a commit request for the winner was sent, since a client cannot see the moment of the commit. Agreement among replicas rests on the
 certificates and on `fenceline audit`. The fork scenario checks the external service's alarm, not the gateway's. The load is about
-50 decisions a second, so each run has small states and no pruning.
+50 decisions a second, so each run has small states, small frames and no pruning. The power loss predates the relay and the current state format.
