@@ -66,7 +66,8 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
     }
     id = context.createMessageId();
     link.reads.put(id, this);
-    recipientMask = link.relay.isAvailable() ? GroupLink.ALL_REPLICAS : link.readMask;
+    boolean mayRelay = link.relay.isAvailable();
+    recipientMask = mayRelay ? GroupLink.ALL_REPLICAS : link.readMask;
     for (int offset = 0; offset < Quorums.GROUP_SIZE; offset++) {
       int index = Math.floorMod(id + offset, Quorums.GROUP_SIZE);
       if ((recipientMask & 1 << index) != 0
@@ -79,7 +80,8 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
       fullAnswerMask = -1;
     }
     isRelayed =
-        link.relay.send(fullAnswerMask, createRequest(false))
+        mayRelay
+            && link.relay.send(fullAnswerMask, createRequest(false))
             && link.relay.send(~fullAnswerMask, createRequest(true));
     if (!isRelayed) {
       sendRequests(recipientMask);
