@@ -10,37 +10,29 @@ import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
-import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.runtime.ManualScheduler;
 import dev.fenceline.protocol.wire.Frame;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 
 /** The clock, connections, logs and keys of a {@link WarmUpGroup}. All of them stay in memory. */
-final class WarmUpNetwork implements Scheduler {
+final class WarmUpNetwork {
   private static final long DELAY_NANOS = 200_000;
-
-  private record TaskKey(long dueNanos, long order) {}
 
   private record Route(Principal sender, Principal receiver) {}
 
-  private final TreeMap<TaskKey, Runnable> tasks =
-      new TreeMap<>(Comparator.comparingLong(TaskKey::dueNanos).thenComparingLong(TaskKey::order));
+  private final ManualScheduler scheduler = new ManualScheduler(0);
   private final Map<Principal, Endpoint> endpoints = new HashMap<>();
   private final Map<Route, Connection> connections = new HashMap<>();
-  private long nowNanos;
-  private long taskCount;
 
   Environment createEnvironment(ClusterConfig config, Principal self) {
     return new Environment(
         config,
         new NullKeyring(self),
-        this,
+        scheduler,
         peer -> getConnection(self, peer),
         new SplittableRandom(self.index()));
   }
@@ -57,35 +49,12 @@ final class WarmUpNetwork implements Scheduler {
     return connections.computeIfAbsent(new Route(sender, receiver), MemoryConnection::new);
   }
 
+  long getWallClockMillis() {
+    return scheduler.getWallClockMillis();
+  }
+
   void runFor(long durationNanos) {
-    long endNanos = nowNanos + durationNanos;
-    while (!tasks.isEmpty() && tasks.firstKey().dueNanos() <= endNanos) {
-      nowNanos = tasks.firstKey().dueNanos();
-      tasks.pollFirstEntry().getValue().run();
-    }
-    nowNanos = endNanos;
-  }
-
-  @Override
-  public long getMonotonicNanos() {
-    return nowNanos;
-  }
-
-  @Override
-  public long getWallClockMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(nowNanos);
-  }
-
-  @Override
-  public Timer schedule(long delayNanos, Runnable task) {
-    TaskKey key = new TaskKey(nowNanos + delayNanos, taskCount++);
-    tasks.put(key, task);
-    return () -> tasks.remove(key);
-  }
-
-  @Override
-  public void execute(Runnable task) {
-    schedule(0, task);
+    scheduler.runUntil(() -> false, durationNanos);
   }
 
   /** Its signatures are zeros, which no real verifier accepts. */
@@ -125,7 +94,7 @@ final class WarmUpNetwork implements Scheduler {
         Connection reverse =
             getConnection(/* sender= */ route.receiver(), /* receiver= */ route.sender());
         if (receiver != null) {
-          schedule(DELAY_NANOS, () -> receiver.onFrame(reverse, parsed));
+          scheduler.schedule(DELAY_NANOS, () -> receiver.onFrame(reverse, parsed));
         }
       } catch (InvalidProtocolBufferException exception) {
         throw new IllegalStateException(exception);
@@ -169,7 +138,7 @@ final class WarmUpNetwork implements Scheduler {
 
     @Override
     public void sync(Runnable onDurable) {
-      schedule(DELAY_NANOS, onDurable);
+      scheduler.schedule(DELAY_NANOS, onDurable);
     }
 
     @Override

@@ -2,7 +2,6 @@ package dev.fenceline.server.snapshot;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.doubles.DigestKeyring;
-import dev.fenceline.doubles.ManualScheduler;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Principal;
@@ -12,6 +11,7 @@ import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.ManualScheduler;
 import dev.fenceline.protocol.runtime.Network;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.CommitProof;

@@ -1,21 +1,31 @@
-package dev.fenceline.doubles;
+package dev.fenceline.protocol.runtime;
 
-import dev.fenceline.protocol.runtime.Scheduler;
 import java.util.Comparator;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
-/** A scheduler whose clock moves only when a test advances it. Tasks due together run in order. */
+/**
+ * A scheduler whose clock moves only when its owner advances it. Tasks due together run in order.
+ */
 public final class ManualScheduler implements Scheduler {
-  private static final long START_WALL_CLOCK_MS = 1_800_000_000_000L;
+  private static final long DEFAULT_START_WALL_CLOCK_MS = 1_800_000_000_000L;
 
   private record Key(long dueNanos, long order) {}
 
   private final TreeMap<Key, Runnable> tasks =
       new TreeMap<>(Comparator.comparingLong(Key::dueNanos).thenComparingLong(Key::order));
+  private final long startWallClockMs;
   private long nowNanos;
   private long taskCount;
+
+  public ManualScheduler() {
+    this(DEFAULT_START_WALL_CLOCK_MS);
+  }
+
+  public ManualScheduler(long startWallClockMs) {
+    this.startWallClockMs = startWallClockMs;
+  }
 
   /** Runs every task that is due within {@code millis}. */
   public void advance(long millis) {
@@ -53,7 +63,7 @@ public final class ManualScheduler implements Scheduler {
 
   @Override
   public long getWallClockMillis() {
-    return START_WALL_CLOCK_MS + TimeUnit.NANOSECONDS.toMillis(nowNanos);
+    return startWallClockMs + TimeUnit.NANOSECONDS.toMillis(nowNanos);
   }
 
   @Override
