@@ -283,7 +283,7 @@ final class GroupLink {
   }
 
   private void resendRequests(int replicaIndex) {
-    launcher.resendLaunches(replicaIndex, reportedEpochs[replicaIndex]);
+    launcher.retransmitter.resendLaunches(replicaIndex, reportedEpochs[replicaIndex]);
     submitter.resendBatches(replicaIndex);
     reads.values().forEach(read -> read.sendRequest(replicaIndex));
   }

@@ -104,7 +104,7 @@ final class Relay {
   }
 
   private void bypassRelay() {
-    link.launcher.bypassRelay();
+    link.launcher.retransmitter.bypassRelay();
     link.reads.values().forEach(QuorumRead::bypassRelay);
   }
 
