@@ -2,16 +2,16 @@ package dev.fenceline.consensus;
 
 /**
  * Spaces a busy leader's blocks, because every replica and client pays for each block in signature
- * checks, messages and syncs. The interval is a multiple of the time to a prepare certificate, so
- * slow hosts get larger blocks, and pacing adds a bounded share of the latency on any hardware. An
- * idle group does not wait. See journal/block-pacing.md.
+ * checks, messages and syncs. The interval is a multiple of the time to a commit proof, so slow
+ * hosts get larger blocks, and pacing adds a bounded share of the latency on any hardware. An idle
+ * group does not wait. See journal/block-pacing.md.
  */
 final class BlockPacer {
-  private static final int PREPARE_TIMES_PER_INTERVAL = 3;
+  private static final int INTERVAL_PERCENT_OF_COMMIT_TIME = 150;
   private static final int BURST_BLOCK_COUNT = 2;
 
   private final long maxIntervalNanos;
-  private long smoothedPrepareNanos;
+  private long smoothedCommitNanos;
   private long nextBlockNanos;
   private long sampledSequence = Long.MAX_VALUE;
   private long sampleStartNanos;
@@ -22,7 +22,7 @@ final class BlockPacer {
   }
 
   long getIntervalNanos() {
-    return Math.min(maxIntervalNanos, PREPARE_TIMES_PER_INTERVAL * smoothedPrepareNanos);
+    return Math.min(maxIntervalNanos, smoothedCommitNanos * INTERVAL_PERCENT_OF_COMMIT_TIME / 100);
   }
 
   long getDelayNanos(long nowNanos) {
@@ -40,12 +40,12 @@ final class BlockPacer {
     }
   }
 
-  void recordCertified(long highestSequence, long nowNanos) {
-    if (highestSequence >= sampledSequence) {
+  void recordCommitted(long committedSequence, long nowNanos) {
+    if (committedSequence >= sampledSequence) {
       sampledSequence = Long.MAX_VALUE;
       // The cap keeps one stall from slowing the blocks after it.
-      long sampleNanos = Math.min(nowNanos - sampleStartNanos, maxIntervalNanos / 2);
-      smoothedPrepareNanos += (sampleNanos - smoothedPrepareNanos) / 16;
+      long sampleNanos = Math.min(nowNanos - sampleStartNanos, maxIntervalNanos);
+      smoothedCommitNanos += (sampleNanos - smoothedCommitNanos) / 16;
     }
   }
 }

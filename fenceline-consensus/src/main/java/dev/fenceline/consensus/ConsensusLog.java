@@ -58,6 +58,11 @@ final class ConsensusLog {
     appendRecord(LogRecord.newBuilder().setPrepareVote(vote).build());
   }
 
+  void appendVoteCeiling() {
+    BlockId ceiling = state.getVoteCeiling().toBlockId(ByteString.EMPTY);
+    appendRecord(LogRecord.newBuilder().setVoteCeiling(ceiling).build());
+  }
+
   long appendCertificate(BlockCertificate certificate) {
     LogRecord.Builder record = LogRecord.newBuilder();
     switch (certificate) {

@@ -70,6 +70,7 @@ final class LogReplay {
       switch (record.getKindCase()) {
         case BLOCK -> visitBlock(record, new ConsensusLog.Location(position, bytes.size()));
         case PREPARE_VOTE -> context.state.raiseLastVote(record.getPrepareVote());
+        case VOTE_CEILING -> context.state.inheritCeiling(record.getVoteCeiling());
         case PREPARE_CERTIFICATE ->
             visitPrepared(BlockCertificate.parsePrepared(record.getPrepareCertificate()));
         case COMMIT_PROOF ->

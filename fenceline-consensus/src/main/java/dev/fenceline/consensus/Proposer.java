@@ -115,7 +115,7 @@ final class Proposer {
     long committedSequence = context.chain.getCommitted().getSequence();
     boolean isRelaying = !context.isAllToAll;
     long highestSequence = context.chain.getHighest().getSequence();
-    pacer.recordCertified(highestSequence, nowNanos);
+    pacer.recordCommitted(committedSequence, nowNanos);
     boolean hasRequests = hasWindowSpace() && context.application.hasPendingRequests();
     long delayNanos = pacer.getDelayNanos(nowNanos);
     if (hasRequests && delayNanos == 0) {

@@ -116,7 +116,7 @@ final class Recovery {
 
   private void checkPrepareVote(BlockId block, ByteString signature) {
     Rank rank = Rank.fromBlockId(block);
-    if (rank.isAbove(Rank.fromBlockId(context.state.getLastVote()))
+    if (context.state.isAboveAllVotes(rank)
         && context.signatures.isValid(
             context.ownIndex,
             Keyring.Domain.PREPARE,

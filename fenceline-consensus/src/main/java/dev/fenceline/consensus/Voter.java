@@ -13,13 +13,17 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Casts the votes of one epoch. Each vote is signed only after the sync that justifies it. */
+/**
+ * Casts the votes of one epoch. A commit vote is signed once its block and certificate are synced,
+ * and a prepare vote once it is synced or under the durable {@link VoteCeiling}.
+ */
 final class Voter {
   private static final int RESEND_TICKS = 2;
 
   private final NodeContext context;
   private final VoteCollector collector;
   private final Consumer<SignedPrepareVote> onPrepareVote;
+  private final VoteCeiling ceiling;
   private final long epoch;
 
   /** Accepted proposals that await a prepare vote, in order. */
@@ -35,6 +39,7 @@ final class Voter {
     this.context = context;
     this.collector = collector;
     this.onPrepareVote = onPrepareVote;
+    ceiling = new VoteCeiling(context);
     epoch = context.getEpoch();
     if (hasVoted()) {
       // The vote may have been logged but not sent before a restart.
@@ -49,7 +54,10 @@ final class Voter {
     candidates.add(block);
   }
 
-  /** Logs the prepare votes that are due, and sends them with the commit votes after one sync. */
+  /**
+   * Logs the prepare votes that are due, and sends them with the commit votes after at most one
+   * sync.
+   */
   void castVotes() {
     candidates.removeIf(block -> block.isCertified || !context.chain.containsBlock(block));
     if (!context.isActive) {
@@ -74,8 +82,12 @@ final class Voter {
     List<BlockId> prepareVotes = List.copyOf(unsyncedVotes);
     unsyncedVotes.clear();
     long preparedSequence = syncRequestedSequence;
+    if (!hasNewCertificate && ceiling.coversLastVote()) {
+      signVotes(prepareVotes, preparedSequence);
+      return;
+    }
     long startNanos = context.getNowNanos();
-    context.log.sync(
+    ceiling.raiseAndSync(
         () -> {
           if (context.getEpoch() == epoch && context.isActive) {
             signVotes(prepareVotes, preparedSequence);
@@ -86,6 +98,7 @@ final class Voter {
 
   /** Repeats the latest votes while they are undecided. They imply the earlier ones. */
   void onTick() {
+    ceiling.onTick();
     if (++ticksSinceSend < RESEND_TICKS || !context.isActive) {
       return;
     }
@@ -111,7 +124,7 @@ final class Voter {
     ChainBlock parent = block.parent;
     return parent != null
         && parent.rank.epoch() == epoch
-        && block.rank.isAbove(Rank.fromBlockId(lastVote))
+        && context.state.isAboveAllVotes(block.rank)
         && (parent.isCertified || parent.hash.equals(lastVote.getHash()));
   }
 

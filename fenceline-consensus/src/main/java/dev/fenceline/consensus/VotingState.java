@@ -10,6 +10,8 @@ final class VotingState {
   private EpochProof epochProof = EpochProof.getDefaultInstance();
   private BlockId lastVote = BlockId.getDefaultInstance();
   private Rank lock = Rank.GENESIS;
+  private Rank voteCeiling = Rank.GENESIS;
+  private Rank inheritedCeiling = Rank.GENESIS;
 
   long getEpoch() {
     return epochProof.getEpoch();
@@ -35,6 +37,27 @@ final class VotingState {
     return lock;
   }
 
+  /** Returns the highest rank at which this replica may sign a prepare vote before its sync. */
+  Rank getVoteCeiling() {
+    return voteCeiling;
+  }
+
+  /** Returns whether a prepare vote at {@code rank} would be above all that it may have signed. */
+  boolean isAboveAllVotes(Rank rank) {
+    return rank.isAbove(Rank.fromBlockId(lastVote)) && rank.isAbove(inheritedCeiling);
+  }
+
+  /** Keeps at least the inherited ceiling, which the next process must respect too. */
+  void setVoteCeiling(Rank ceiling) {
+    voteCeiling = ceiling.isAbove(inheritedCeiling) ? ceiling : inheritedCeiling;
+  }
+
+  /** Adopts an earlier process's ceiling. The last one in the log counts. */
+  void inheritCeiling(BlockId ceiling) {
+    inheritedCeiling = Rank.fromBlockId(ceiling);
+    voteCeiling = inheritedCeiling;
+  }
+
   void raiseEpoch(EpochProof proof) {
     if (proof.getEpoch() > getEpoch() || (proof.getEpoch() == getEpoch() && !hasEpochProof())) {
       epochProof = proof;
@@ -57,6 +80,7 @@ final class VotingState {
     raiseEpoch(record.getEpochProof());
     raiseLastVote(record.getLastVote());
     raiseLock(Rank.fromBlockId(record.getLock()));
+    inheritCeiling(record.getVoteCeiling());
   }
 
   VotingRecord toRecord() {
@@ -64,6 +88,7 @@ final class VotingState {
         .setEpochProof(epochProof)
         .setLastVote(lastVote)
         .setLock(lock.toBlockId(ByteString.EMPTY))
+        .setVoteCeiling(voteCeiling.toBlockId(ByteString.EMPTY))
         .build();
   }
 }

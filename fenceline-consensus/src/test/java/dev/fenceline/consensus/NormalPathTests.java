@@ -22,7 +22,7 @@ final class NormalPathTests {
   }
 
   @Test
-  void spacesBlocksAndCostsFollowerTwoMessagesAndTwoSyncsPerBlock() {
+  void spacesBlocksAndCostsFollowerTwoMessagesAndOneSyncPerBlock() {
     TestGroup group = TestGroup.createWarm(Map.of(Setting.MAX_BLOCK_INTERVAL_US, 3_200L));
     TestReplica follower = group.getReplica(3);
     TestReplica leader = group.getReplica(0);
@@ -39,10 +39,8 @@ final class NormalPathTests {
     int checkpointCount = blockCount / 8;
     assertThat(blockCount).isBetween(615, 630);
     assertThat(follower.sentMessageCount).isBetween(2 * blockCount - 2, 2 * blockCount + 20);
-    assertThat(follower.disk.syncCount - checkpointCount)
-        .isBetween(2 * blockCount - 2, 2 * blockCount + 5);
-    assertThat(leader.disk.syncCount - checkpointCount)
-        .isBetween(2 * blockCount - 2, 2 * blockCount + 5);
+    assertThat(follower.disk.syncCount - checkpointCount).isBetween(blockCount - 2, blockCount + 5);
+    assertThat(leader.disk.syncCount - checkpointCount).isBetween(blockCount - 2, blockCount + 5);
     assertThat(follower.keyring.verificationCount).isLessThanOrEqualTo(10 * blockCount);
     assertThat(leader.keyring.verificationCount).isLessThanOrEqualTo(8 * (blockCount + 2));
   }

@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class RecoveryTests {
   private final TestGroup group = TestGroup.createWarm(Map.of());
@@ -49,6 +51,20 @@ final class RecoveryTests {
 
   @Test
   void neverSignsRivalAfterPowerLoss() {
+    List<ConsensusMessage> votes = proposeRivalAfterPowerLosses(1);
+    assertThat(votes).hasSizeGreaterThan(1).containsOnly(votes.getFirst());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void neverSignsRivalOfUnsyncedVote(int powerLossCount) {
+    group.commitRequest(SECOND);
+    group.waitUntilAllActive();
+    assertThat(proposeRivalAfterPowerLosses(powerLossCount)).hasSize(1);
+  }
+
+  /** Returns the follower's prepare votes, the first of which precedes the power losses. */
+  private List<ConsensusMessage> proposeRivalAfterPowerLosses(int powerLossCount) {
     List<ConsensusMessage> votes = new ArrayList<>();
     group.filter =
         (senderIndex, _, message) -> {
@@ -60,9 +76,11 @@ final class RecoveryTests {
     Receipt parent = follower.application.committed;
     group.submitRequest(1);
     group.waitUntil("the follower votes", () -> !votes.isEmpty(), SECOND);
-    follower.losePower(0);
-    follower.start();
-    group.waitUntil("the follower is active", follower::isActive, SECOND);
+    for (int count = 0; count < powerLossCount; count++) {
+      follower.losePower(0);
+      follower.start();
+      group.waitUntil("the follower is active", follower::isActive, SECOND);
+    }
 
     Block rival =
         Block.newBuilder()
@@ -77,8 +95,30 @@ final class RecoveryTests {
                 Proposal.newBuilder()
                     .setData(BlockData.newBuilder().setBlock(rival.toByteString()))));
     group.runFor(200 * MILLISECOND);
+    return votes;
+  }
 
-    assertThat(votes).hasSizeGreaterThan(1).containsOnly(votes.getFirst());
+  @Test
+  void votesAtOnceAfterRestartInIdleGroup() {
+    for (TestReplica replica : group.replicas.subList(1, group.replicas.size())) {
+      replica.losePower(0);
+      replica.start();
+      group.waitUntilAllActive();
+    }
+    assertThat(group.commitRequest(SECOND)).isLessThan(8 * MILLISECOND);
+    assertThat(group.getHighestEpoch()).isZero();
+  }
+
+  @Test
+  void commitsInLaterEpochWhenThreeReplicasAreUnderTheirCeilings() {
+    group.commitRequest(SECOND);
+    for (TestReplica replica : group.replicas.subList(4, 7)) {
+      replica.losePower(0);
+      replica.start();
+    }
+    group.waitUntilAllActive();
+    group.commitRequest(2 * SECOND);
+    assertThat(group.getHighestEpoch()).isEqualTo(1);
   }
 
   @Test

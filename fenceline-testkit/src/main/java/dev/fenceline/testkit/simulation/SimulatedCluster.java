@@ -55,11 +55,7 @@ public final class SimulatedCluster {
     network =
         new SimulatedNetwork(
             queue, config.members().keySet(), plan.network(), random.split(), trace);
-    monitor =
-        new Monitor(
-            config,
-            plan.liars().keySet(),
-            (replica, record) -> getReplica(replica).getLog().isUnsynced(record));
+    monitor = new Monitor(config, plan.liars().keySet(), replica -> getReplica(replica).getLog());
     network.addFilter(monitor.getFrameObserver());
     signatures = new SignatureRegistry(monitor::observeStatement);
     for (Principal principal : config.getPrincipals(Principal.Role.REPLICA)) {

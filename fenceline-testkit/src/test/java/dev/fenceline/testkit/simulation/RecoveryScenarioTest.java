@@ -23,7 +23,7 @@ final class RecoveryScenarioTest {
   private static final long HOUR_MS = 3_600_000;
 
   @Test
-  void signsNothingOnFullDiskAndRejoins() {
+  void signsNothingThatNeedsSyncOnFullDiskAndRejoins() {
     Scenario scenario = new Scenario(SNAPSHOT_PLAN);
     ReplicaNode victim = scenario.cluster.getReplica(0, 3);
     scenario.commitCommands(0, 30, Duration.ofMillis(100));
@@ -42,7 +42,10 @@ final class RecoveryScenarioTest {
                             + frame.getConsensus().getCommitVotesCount()
                         > 0);
     scenario.commitCommands(0, 30, Duration.ofMillis(100));
-    assertThat(votes).isEmpty();
+    // VOTE_DISCIPLINE checks that a synced ceiling covers the prepare vote before the failed sync.
+    assertThat(votes)
+        .hasSizeLessThanOrEqualTo(1)
+        .allMatch(vote -> vote.frame().getConsensus().getCommitVotesCount() == 0);
     assertThat(victim.isRunning()).isFalse();
 
     stopObserving.run();

@@ -1,6 +1,5 @@
 package dev.fenceline.testkit.simulation.invariant;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.engine.state.StateReader;
@@ -10,6 +9,7 @@ import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.testkit.simulation.invariant.Violations.Invariant;
 import dev.fenceline.testkit.simulation.world.SignatureRegistry;
+import dev.fenceline.testkit.simulation.world.SimulatedLog;
 import dev.fenceline.testkit.simulation.world.SimulatedNetwork;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -18,7 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiPredicate;
+import java.util.function.Function;
 
 /** The invariants of one run. The simulated cluster reports every relevant event here. */
 public final class Monitor {
@@ -33,13 +33,12 @@ public final class Monitor {
   private int snapshotCount;
   private int prunedCheckpointCount;
 
-  /** {@code isUnsynced} tells whether a power loss would drop a record from a replica's log. */
   public Monitor(
-      ClusterConfig config, Set<Principal> liars, BiPredicate<Principal, ByteString> isUnsynced) {
+      ClusterConfig config, Set<Principal> liars, Function<Principal, SimulatedLog> logs) {
     requests = new RequestMonitor(config);
     state = new CommittedState(config, violations, requests);
     clients = new ClientMonitor(state, violations);
-    votes = new VoteMonitor(violations, liars, isUnsynced);
+    votes = new VoteMonitor(violations, liars, logs);
   }
 
   public Violations getViolations() {

@@ -8,14 +8,18 @@ import dev.fenceline.protocol.wire.LogRecord;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.testkit.simulation.invariant.Violations.Invariant;
 import dev.fenceline.testkit.simulation.world.SignatureRegistry;
+import dev.fenceline.testkit.simulation.world.SimulatedLog;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sees every signature as it is made. It finds an unsafe vote when it is cast, without needing the
@@ -42,17 +46,15 @@ public final class VoteMonitor {
 
   private final Violations violations;
   private final Set<Principal> liars;
-  private final BiPredicate<Principal, ByteString> isUnsynced;
+  private final Function<Principal, SimulatedLog> logs;
   private final Map<Principal, Signer> signers = new HashMap<>();
   private final Map<ByteString, BitSet> receiptSigners = new HashMap<>();
   private final Map<Position, ByteString> certifiableReceipts = new HashMap<>();
 
-  /** {@code isUnsynced} tells whether a power loss would drop a record from a replica's log. */
-  VoteMonitor(
-      Violations violations, Set<Principal> liars, BiPredicate<Principal, ByteString> isUnsynced) {
+  VoteMonitor(Violations violations, Set<Principal> liars, Function<Principal, SimulatedLog> logs) {
     this.violations = violations;
     this.liars = liars;
-    this.isUnsynced = isUnsynced;
+    this.logs = logs;
   }
 
   /** Excuses a replica from its earlier votes, after a disk rollback that it may not detect. */
@@ -81,18 +83,62 @@ public final class VoteMonitor {
     checkVote(replica, "prepare", getSigner(replica).prepareVotes, slot, hash);
     BlockId.Builder block =
         BlockId.newBuilder().setEpoch(slot.epoch()).setSequence(slot.sequence()).setHash(hash);
+    SimulatedLog log = logs.apply(replica);
+    List<ByteString> unsynced = log.listUnsyncedRecords();
+    ByteString voteRecord = LogRecord.newBuilder().setPrepareVote(block).build().toByteString();
+    int voteIndex = unsynced.indexOf(voteRecord);
     violations.check(
-        !isUnsynced.test(
-            replica, LogRecord.newBuilder().setPrepareVote(block).build().toByteString()),
+        voteIndex < 0 || isUnderEveryCeiling(slot, log, unsynced.subList(0, voteIndex)),
         Invariant.VOTE_DISCIPLINE,
-        "%s signed a prepare vote at %s before its log was synced",
+        "%s signed a prepare vote at %s before the vote or a ceiling above it was synced",
         replica,
         slot);
+    ByteString inherited = log.findLastInheritedRecord(record -> parseCeiling(record) != null);
+    Slot ceiling = inherited == null ? null : parseCeiling(inherited);
+    violations.check(
+        ceiling == null
+            || slot.compareTo(ceiling) > 0
+            || log.findLastInheritedRecord(voteRecord::equals) != null,
+        Invariant.VOTE_DISCIPLINE,
+        "%s signed a new prepare vote at %s, under the ceiling of its previous process",
+        replica,
+        slot);
+  }
+
+  /** Checks the last vote ceiling of each log prefix that a power loss could leave. */
+  private static boolean isUnderEveryCeiling(Slot slot, SimulatedLog log, List<ByteString> tail) {
+    ByteString synced = log.findLastSyncedRecord(record -> parseCeiling(record) != null);
+    return synced != null
+        && Stream.concat(Stream.of(synced), tail.stream())
+            .map(VoteMonitor::parseCeiling)
+            .allMatch(
+                ceiling ->
+                    ceiling == null
+                        || (ceiling.epoch() == slot.epoch()
+                            && ceiling.sequence() >= slot.sequence()));
+  }
+
+  private static @Nullable Slot parseCeiling(ByteString bytes) {
+    LogRecord record = parseRecord(bytes);
+    BlockId ceiling =
+        record.hasVoting() ? record.getVoting().getVoteCeiling() : record.getVoteCeiling();
+    return record.hasVoting() || record.hasVoteCeiling()
+        ? new Slot(ceiling.getEpoch(), ceiling.getSequence())
+        : null;
+  }
+
+  private static LogRecord parseRecord(ByteString bytes) {
+    try {
+      return LogRecord.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IllegalStateException("a log record is malformed", exception);
+    }
   }
 
   private void observeCommitVote(Principal replica, ByteString message)
       throws InvalidProtocolBufferException {
     Receipt receipt = Receipt.parseFrom(message);
+    checkLockIsSynced(replica, new Slot(receipt.getEpoch(), receipt.getSequence()));
     checkVote(
         replica,
         "commit",
@@ -108,6 +154,28 @@ public final class VoteMonitor {
         == 5) {
       observeCertifiableReceipt(replica.group(), receipt.getSequence(), message);
     }
+  }
+
+  /**
+   * A commit vote needs a synced certificate at or above it, which follows its block in the log.
+   */
+  private void checkLockIsSynced(Principal replica, Slot slot) {
+    violations.check(
+        logs.apply(replica).findLastSyncedRecord(record -> parseLock(record).compareTo(slot) >= 0)
+            != null,
+        Invariant.VOTE_DISCIPLINE,
+        "%s signed a commit vote at %s before a certificate was synced",
+        replica,
+        slot);
+  }
+
+  private static Slot parseLock(ByteString bytes) {
+    LogRecord record = parseRecord(bytes);
+    BlockId lock =
+        record.hasVoting()
+            ? record.getVoting().getLock()
+            : record.getPrepareCertificate().getBlock();
+    return new Slot(lock.getEpoch(), lock.getSequence());
   }
 
   private void checkVote(

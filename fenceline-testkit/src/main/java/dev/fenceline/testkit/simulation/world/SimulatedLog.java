@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ public final class SimulatedLog implements WriteAheadLog {
   private int firstPosition;
   private int discardablePosition;
   private int durableCount;
+  private int inheritedCount;
   private int damagedPosition = -1;
   private boolean mayHaveLostRecords;
   private boolean isSyncRunning;
@@ -46,6 +48,7 @@ public final class SimulatedLog implements WriteAheadLog {
     }
     damagedPosition = -1;
     durableCount = records.size();
+    inheritedCount = durableCount;
   }
 
   /** Keeps a random prefix of the unsynced records, and deletes some discardable ones. */
@@ -84,9 +87,29 @@ public final class SimulatedLog implements WriteAheadLog {
     return copy;
   }
 
-  /** Returns whether a power loss could drop {@code record}. */
-  public boolean isUnsynced(ByteString record) {
-    return records.subList(durableCount, records.size()).contains(record);
+  /** Returns the records that a power loss could drop, in order. */
+  public List<ByteString> listUnsyncedRecords() {
+    return records.subList(durableCount, records.size()).stream().filter(Objects::nonNull).toList();
+  }
+
+  /** Returns the last retained, synced record that matches {@code condition}. */
+  public @Nullable ByteString findLastSyncedRecord(Predicate<ByteString> condition) {
+    return findLastRecord(durableCount, condition);
+  }
+
+  /** Returns the last retained record of an earlier process that matches {@code condition}. */
+  public @Nullable ByteString findLastInheritedRecord(Predicate<ByteString> condition) {
+    return findLastRecord(inheritedCount, condition);
+  }
+
+  private @Nullable ByteString findLastRecord(int endPosition, Predicate<ByteString> condition) {
+    for (int position = endPosition - 1; position >= firstPosition; position--) {
+      ByteString record = records.get(position);
+      if (record != null && condition.test(record)) {
+        return record;
+      }
+    }
+    return null;
   }
 
   private void truncateRecords(int count) {
