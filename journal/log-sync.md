@@ -52,3 +52,26 @@ thread once one takes over 2 ms.
 On one-core hosts the loop is now the default. There, every switch to another thread waits behind the host's other
 replica, and relayed launches and reads wait for the vote anyway. It was adopted together with other changes
 ([block pacing](block-pacing.md)), so its gain by itself is not known: the sync thread had used 2 to 3% of a core.
+
+With [one sync per block](vote-ceiling.md), hosts with several cores sync small writes on the loop too. One group at 150 decisions/s on 7 cores, three runs:
+
+| sync | replica CPU time a commit, ms | commit p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| thread | 10.0; 10.7; 10.4 | 4.7; 5.5; 5.2 | 11.8; 14.4; 13.6 |
+| event loop | 9.1; 9.9; 9.8 | 4.5; 5.3; 5.2 | 13.1; 12.0; 13.0 |
+
+The size limit applies to a decaying maximum. A saturated replica also makes a few small writes, of a certificate alone, and its loop must not wait for those.
+
+## Direct I/O, again
+
+A C program wrote 3,000 bytes every 5 ms to a zero-filled file, 400 times, in three alternating runs on a busy machine.
+
+| method | p50, us | CPU, us |
+| --- | --- | --- |
+| `pwrite` and `fdatasync` | 831; 743; 642 | 391; 356; 286 |
+| that, and the `sync-mark` write | 836; 833; 692 | 359; 414; 302 |
+| `O_DIRECT` and `fdatasync` | 873; 777; 774 | 358; 349; 356 |
+| `O_DIRECT` and `O_DSYNC` | 962; 623; 838 | 415; 338; 373 |
+| `O_DSYNC` | 898; 751; 853 | 397; 355; 379 |
+
+None is better. The virtual disk has a write cache and no FUA, so every method is a write and a flush, with a sleep for each.

@@ -180,6 +180,11 @@ public final class ConsensusNode implements Consensus {
     if (message.getEpoch() == getEpoch()) {
       dispatchEpochParts(sender, message);
     }
+    if (message.hasProposal() && !message.hasPrepareCertificate() && !isLeader()) {
+      // The prepare vote needs neither a sync nor the envelope's commit proof, so it leaves first.
+      acceptProposals();
+      epoch.voter.castVotes();
+    }
     boolean hasFetched = message.hasPage() && fetcher.onPage(sender, message);
     inbox.onEnvelope(sender, message);
     if (hasFetched) {

@@ -77,7 +77,7 @@ final class VoteCollector {
 
   private boolean formPrepareCertificate(ChainBlock block) {
     VoteSet votes = prepareVotes.get(block.getSequence());
-    if (votes == null || !votes.mayHaveQuorum() || !context.chain.containsBlock(block)) {
+    if (votes == null || !context.chain.containsBlock(block)) {
       return false;
     }
     BlockId id = block.rank.toBlockId(block.hash);
@@ -97,7 +97,7 @@ final class VoteCollector {
 
   private boolean formCommitProof(ChainBlock block) {
     VoteSet votes = commitVotes.get(block.getSequence());
-    if (votes == null || !votes.mayHaveQuorum() || block.rank.epoch() != context.getEpoch()) {
+    if (votes == null || block.rank.epoch() != context.getEpoch()) {
       return false;
     }
     List<ReplicaSignature> quorum =

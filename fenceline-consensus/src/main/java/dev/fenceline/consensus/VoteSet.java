@@ -20,14 +20,12 @@ final class VoteSet {
 
   private final ByteString[] signatures = new ByteString[Quorums.GROUP_SIZE];
   private final Validity[] validities = new Validity[Quorums.GROUP_SIZE];
-  private int candidateCount;
 
   /** Keeps each signer's first signature. */
   void addSignature(int signerIndex, ByteString signature, boolean isOwn) {
     if (!hasSigner(signerIndex) && signature.size() <= Signatures.MAX_SIGNATURE_BYTES) {
       signatures[signerIndex] = signature;
       validities[signerIndex] = isOwn ? Validity.VALID : Validity.UNVERIFIED;
-      candidateCount++;
     }
   }
 
@@ -35,22 +33,20 @@ final class VoteSet {
     return validities[signerIndex] != null;
   }
 
-  boolean mayHaveQuorum() {
-    return candidateCount >= Quorums.QUORUM;
-  }
-
-  /** Returns 5 valid signatures in ascending replica index, or null if there are fewer. */
+  /**
+   * Returns 5 valid signatures in ascending replica index, or null if there are fewer. It verifies
+   * votes as they arrive, so that the last one waits only for its own verification.
+   */
   @Nullable List<ReplicaSignature> findQuorum(
       Signatures verifier, Keyring.Domain domain, ByteString statement) {
     int validCount = Collections.frequency(Arrays.asList(validities), Validity.VALID);
     for (int index = 0; index < validities.length && validCount < Quorums.QUORUM; index++) {
-      if (validities[index] == Validity.UNVERIFIED && mayHaveQuorum()) {
+      if (validities[index] == Validity.UNVERIFIED) {
         if (verifier.isValid(index, domain, statement, signatures[index])) {
           validities[index] = Validity.VALID;
           validCount++;
         } else {
           validities[index] = Validity.INVALID;
-          candidateCount--;
         }
       }
     }

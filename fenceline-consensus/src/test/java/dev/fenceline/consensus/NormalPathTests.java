@@ -5,6 +5,8 @@ import static dev.fenceline.consensus.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.protocol.config.Setting;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +45,26 @@ final class NormalPathTests {
     assertThat(leader.disk.syncCount - checkpointCount).isBetween(blockCount - 2, blockCount + 5);
     assertThat(follower.keyring.verificationCount).isLessThanOrEqualTo(10 * blockCount);
     assertThat(leader.keyring.verificationCount).isLessThanOrEqualTo(8 * (blockCount + 2));
+  }
+
+  @Test
+  void sendsPrepareVoteBeforeVerifyingProofInSameMessage() {
+    TestGroup group = TestGroup.createWarm(Map.of());
+    TestReplica follower = group.getReplica(3);
+    group.scheduleLoad(SECOND, MILLISECOND, 1);
+    group.runFor(SECOND / 2);
+    List<Long> commitDistances = new ArrayList<>();
+    group.filter =
+        (senderIndex, _, message) -> {
+          if (senderIndex == follower.index && message.getPrepareVotesCount() > 0) {
+            commitDistances.add(
+                message.getPrepareVotes(0).getSequence()
+                    - follower.application.committed.getSequence());
+          }
+          return message;
+        };
+    group.runFor(SECOND / 4);
+    assertThat(commitDistances).isNotEmpty().containsOnly(2L);
   }
 
   @Test

@@ -55,7 +55,7 @@ public enum Setting {
   /** Checkpoints, flushes and compactions yield the core to the event loop by this nice value. */
   STATE_THREAD_NICE(8, 0, 19),
   MIN_FREE_DISK_BYTES(1 << 30, 0, 1L << 50),
-  /** On a one-core host, log writes up to this size are synced on the event loop. */
+  /** Log writes up to this size, or half of it on several cores, are synced on the event loop. */
   LOG_INLINE_SYNC_BYTES(64 << 10, 0, 1 << 20),
   // Checkpoints that stay available to a lagging peer, along with the blocks after them.
   SNAPSHOT_RETAINED_CHECKPOINTS(8, 2, 1024),

@@ -15,17 +15,21 @@ import java.util.function.Consumer;
 /** The open data directory of a replica, with its log and its state. */
 record ReplicaStorage(DataDirectory directory, FileLog log, RocksStateStore store)
     implements AutoCloseable {
+  /** With a spare core, the sync thread pays for its wake-ups at a lower load. */
+  private static final int MULTICORE_INLINE_SYNC_DIVISOR = 2;
+
   static ReplicaStorage open(Path path, Environment environment, Consumer<Throwable> onFailure)
       throws IOException {
     ClusterConfig config = environment.config();
     Principal replica = environment.keyring().getPrincipal();
     DataDirectory directory = DataDirectory.open(path, config.clusterId(), replica);
+    int inlineSyncBytes = (int) config.getSetting(Setting.LOG_INLINE_SYNC_BYTES);
     FileLog.Options logOptions =
         new FileLog.Options(
             FileLog.DEFAULT_SEGMENT_BYTES,
             Runtime.getRuntime().availableProcessors() == 1
-                ? (int) config.getSetting(Setting.LOG_INLINE_SYNC_BYTES)
-                : 0);
+                ? inlineSyncBytes
+                : inlineSyncBytes / MULTICORE_INLINE_SYNC_DIVISOR);
     RocksStateStore.Options storeOptions =
         new RocksStateStore.Options(
             config.getSetting(Setting.ROCKSDB_CACHE_BYTES),

@@ -41,7 +41,8 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
    * How a log is opened.
    *
    * @param segmentBytes the segment size of a newly created log; a power of two, at least 4,096
-   * @param inlineSyncBytes buffers up to this size are synced on the scheduler thread
+   * @param inlineSyncBytes while recent buffers are at most this size, they are synced on the
+   *     scheduler thread
    */
   public record Options(int segmentBytes, int inlineSyncBytes) {}
 
@@ -65,6 +66,10 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
   private long startPosition;
   private long requestedPosition;
   private long requestedAllocatedPosition;
+
+  /** A decaying maximum, so that a loaded event loop does not wait for its few small writes. */
+  private int peakWriteBytes;
+
   private boolean isFlushScheduled;
   private volatile boolean isDiskFast = true;
   private volatile long durablePosition;
@@ -233,7 +238,8 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
   /** Starts the next write unless one is in progress, and notifies the waiters that are done. */
   private void flushBuffer() {
     if (requestedPosition > durablePosition && durablePosition == openBuffer.getStartPosition()) {
-      if (openBuffer.getByteCount() <= options.inlineSyncBytes && isDiskFast) {
+      peakWriteBytes = Math.max(openBuffer.getByteCount(), peakWriteBytes - peakWriteBytes / 8);
+      if (peakWriteBytes <= options.inlineSyncBytes && isDiskFast) {
         writeBuffer(swapBuffers());
       } else {
         submitBuffer();
