@@ -33,6 +33,11 @@ public interface Application {
   /** Returns whether this replica, as leader, has requests that no block of this epoch holds. */
   boolean hasPendingRequests();
 
+  /** Returns whether a pending request asks for a block before the block interval ends. */
+  default boolean hasUrgentRequests() {
+    return false;
+  }
+
   /** Takes the next block's requests. The payload is empty if none is pending. */
   Content createContent(long epoch);
 

@@ -10,29 +10,45 @@ final class BlockPacer {
   private static final int INTERVAL_PERCENT_OF_COMMIT_TIME = 150;
   private static final int BURST_BLOCK_COUNT = 2;
 
+  /** Urgent requests raise the block rate by at most the inverse of this factor. */
+  private static final int EARLY_COST_FACTOR = 4;
+
+  private static final int EARLY_BURST_INTERVALS = 8;
+
   private final long maxIntervalNanos;
   private long smoothedCommitNanos;
   private long nextBlockNanos;
+  private long nextEarlyBlockNanos;
   private long sampledSequence = Long.MAX_VALUE;
   private long sampleStartNanos;
 
   BlockPacer(long maxIntervalNanos, long nowNanos) {
     this.maxIntervalNanos = maxIntervalNanos;
     nextBlockNanos = nowNanos;
+    nextEarlyBlockNanos = nowNanos;
   }
 
   long getIntervalNanos() {
     return Math.min(maxIntervalNanos, smoothedCommitNanos * INTERVAL_PERCENT_OF_COMMIT_TIME / 100);
   }
 
-  long getDelayNanos(long nowNanos) {
-    return Math.max(0, nextBlockNanos - nowNanos);
+  long getDelayNanos(long nowNanos, boolean isUrgent) {
+    long delayNanos = nextBlockNanos - nowNanos;
+    return Math.max(
+        0, isUrgent ? Math.min(delayNanos, nextEarlyBlockNanos - nowNanos) : delayNanos);
   }
 
   /** Records a proposal. The next one does not wait if requests did not fit ({@code isFull}). */
   void recordBlock(long sequence, boolean isFull, long nowNanos) {
     long intervalNanos = getIntervalNanos();
     long creditNanos = Math.min(nowNanos - nextBlockNanos, (BURST_BLOCK_COUNT - 1) * intervalNanos);
+    if (creditNanos < 0) {
+      // An early block pays for the skipped time from a second bucket, so the next one is not late.
+      long earlyCreditNanos =
+          Math.min(nowNanos - nextEarlyBlockNanos, EARLY_BURST_INTERVALS * intervalNanos);
+      nextEarlyBlockNanos = nowNanos - earlyCreditNanos - EARLY_COST_FACTOR * creditNanos;
+      creditNanos = 0;
+    }
     nextBlockNanos = isFull ? nowNanos : nowNanos - creditNanos + intervalNanos;
     if (sampledSequence == Long.MAX_VALUE) {
       sampledSequence = sequence;

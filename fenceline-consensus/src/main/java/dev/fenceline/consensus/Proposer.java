@@ -117,7 +117,7 @@ final class Proposer {
     long highestSequence = context.chain.getHighest().getSequence();
     pacer.recordCommitted(committedSequence, nowNanos);
     boolean hasRequests = hasWindowSpace() && context.application.hasPendingRequests();
-    long delayNanos = pacer.getDelayNanos(nowNanos);
+    long delayNanos = pacer.getDelayNanos(nowNanos, context.application.hasUrgentRequests());
     if (hasRequests && delayNanos == 0) {
       sendRound(context.application.createContent(context.getEpoch()));
     } else if (isRelaying && highestSequence > Math.max(sentPreparedSequence, committedSequence)) {

@@ -59,6 +59,7 @@ final class AttemptRun {
   private final long expiryNanos;
   private @Nullable Owner owner;
   private boolean maySkipHome;
+  private boolean isUrgent;
   private @Nullable Submission homeRequest;
 
   /** Why the client asked for the release, if it did. The home group's verdict would not say. */
@@ -122,8 +123,12 @@ final class AttemptRun {
         safeMs);
   }
 
-  /** With {@code isHomeOptional}, votes that imply a release end the attempt without a Commit. */
-  void start(Owner newOwner, boolean isHomeOptional) {
+  /**
+   * With {@code isHomeOptional}, votes that imply a release end the attempt without a Commit. With
+   * {@code isLate}, the call needs more than the usual rounds, and its requests are urgent.
+   */
+  void start(Owner newOwner, boolean isHomeOptional, boolean isLate) {
+    isUrgent = isLate;
     owner = newOwner;
     maySkipHome = isHomeOptional;
     if (participants.isEmpty()) {
@@ -188,7 +193,7 @@ final class AttemptRun {
             this::onVote,
             (failure, isCertified) -> onReserveRefused(failure));
     reserves.add(reserve);
-    participant.submitter.submit(reserve);
+    participant.submitter.submit(reserve, isUrgent);
   }
 
   private void onVote(Result result, Certificate certificate) {
@@ -203,6 +208,9 @@ final class AttemptRun {
     VoteTally.ImpliedRelease implied =
         maySkipHome ? votes.findImpliedRelease(candidates.size(), isLast) : null;
     if (implied == null) {
+      isUrgent |=
+          votes.isBestCandidateInfeasible()
+              || home.submitter.isSlowRound(context.getNowNanos() - startNanos);
       sendCommit();
       return;
     }
@@ -264,7 +272,7 @@ final class AttemptRun {
       List<EncodedBranch.Part> parts,
       Submission.FailureHandler onFailure) {
     homeRequest = new Submission(request, parts, this::isVerdict, this::onVerdict, onFailure);
-    home.submitter.submit(homeRequest);
+    home.submitter.submit(homeRequest, isUrgent);
   }
 
   private boolean isVerdict(Result result) {

@@ -13,7 +13,10 @@ final class CandidateSelector {
   /** Each candidate's part is written to the log, so even a fallback in the same group costs. */
   private static final int MAX_UNCONTENDED_FALLBACKS = 1;
 
+  private static final int NO_GROUP = -1;
+
   private final ClientOptions.FallbackPolicy policy;
+  private final RecentLeases recentLeases;
   private final boolean isContended;
   private final List<EncodedBranch> candidates = new ArrayList<>(4);
   private final BitSet groups = new BitSet();
@@ -21,14 +24,13 @@ final class CandidateSelector {
   private final int homeGroup;
   private final boolean isFirstAttempt;
   private @Nullable PartLaunch missingLaunch;
+  private @Nullable EncodedBranch expectedWinner;
 
   /** {@code isContended} says that an earlier attempt was blocked, or found a hint to be stale. */
   CandidateSelector(
-      ClientOptions.FallbackPolicy policy,
-      int homeGroup,
-      boolean isContended,
-      boolean isFirstAttempt) {
-    this.policy = policy;
+      ClientContext context, int homeGroup, boolean isContended, boolean isFirstAttempt) {
+    this.policy = context.options.fallbackPolicy();
+    this.recentLeases = context.recentLeases;
     this.isContended = isContended;
     this.homeGroup = homeGroup;
     this.isFirstAttempt = isFirstAttempt;
@@ -46,7 +48,10 @@ final class CandidateSelector {
       BitSet union = (BitSet) groups.clone();
       branch.parts.forEach(part -> union.set(part.group));
       BitSet votingUnion = (BitSet) votingGroups.clone();
-      if (!isExpectedToFailAtHome(branch)) {
+      int failingGroup = findFailingGroup(branch, feasibleCount > 0);
+      // The home group rejects such a branch without any vote, which often saves a round. If it
+      // does not, it releases the attempt for the missing vote, and the next one asks every group.
+      if (failingGroup != homeGroup || !isFirstAttempt) {
         branch.parts.forEach(part -> votingUnion.set(part.group));
       }
       if (union.cardinality() > Limits.MAX_GROUPS_PER_ATTEMPT
@@ -61,7 +66,9 @@ final class CandidateSelector {
       candidates.add(branch);
       groups.or(union);
       votingGroups.or(votingUnion);
-      feasibleCount += branch.isHintedInfeasible() ? 0 : 1;
+      if (failingGroup == NO_GROUP && feasibleCount++ == 0) {
+        expectedWinner = branch;
+      }
     }
     return true;
   }
@@ -80,17 +87,33 @@ final class CandidateSelector {
     return group != homeGroup && votingGroups.get(group);
   }
 
+  /** Returns whether the votes are expected only to rule out branches above the winner. */
+  boolean hasExtraRound() {
+    return votingGroups.cardinality() > 1
+        && expectedWinner != null
+        && expectedWinner.parts.size() == 1
+        && expectedWinner.parts.get(0).group == homeGroup;
+  }
+
   PartLaunch getMissingLaunch() {
     return Objects.requireNonNull(missingLaunch);
   }
 
-  /**
-   * The home group rejects such a branch without any vote, which often saves a round. If the hint
-   * is stale, it releases the attempt for the missing vote, and the next attempt asks every group.
-   */
-  private boolean isExpectedToFailAtHome(EncodedBranch branch) {
-    EncodedBranch.Part part = branch.findPart(homeGroup);
-    return isFirstAttempt && part != null && part.hintedFailure != null;
+  /** Returns a group in which the branch is expected to fail, the home group if possible. */
+  private int findFailingGroup(EncodedBranch branch, boolean isFallback) {
+    int failingGroup = NO_GROUP;
+    for (EncodedBranch.Part part : branch.parts) {
+      if (failingGroup != homeGroup
+          && (part.hintedFailure != null || (!isFallback && isHintStale(part)))) {
+        failingGroup = part.group;
+      }
+    }
+    return failingGroup;
+  }
+
+  private boolean isHintStale(EncodedBranch.Part part) {
+    PartLaunch launch = part.getLaunch();
+    return launch.isAcknowledged() && recentLeases.hasOverlap(part.bytes, launch.sentAtNanos);
   }
 
   private boolean isFallbackAllowed(BitSet union, int feasibleCount) {

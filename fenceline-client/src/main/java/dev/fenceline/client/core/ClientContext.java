@@ -38,6 +38,7 @@ final class ClientContext {
   final ClientOptions options;
   final CertificateVerifier verifier;
   final ForkDetector forkDetector;
+  final RecentLeases recentLeases;
 
   /** Decisions that hold launches, in launch order. */
   final Set<LiveDecision> decisions = new LinkedHashSet<>();
@@ -69,6 +70,10 @@ final class ClientContext {
     this.pacers = new LaunchPacer[config.groupCount()];
     Arrays.setAll(pacers, group -> new LaunchPacer());
     this.lastMessageId = environment.random().nextLong() >>> 2;
+    this.recentLeases =
+        new RecentLeases(
+            config.getSetting(Setting.PROVISIONAL_TTL_MS) * 1_000_000,
+            scheduler.getMonotonicNanos());
     this.forkDetector = new ForkDetector(verifier, this::onFork);
   }
 

@@ -8,6 +8,7 @@ import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.EffectFailure;
+import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Release;
 import dev.fenceline.protocol.wire.Verdict;
 import java.time.Duration;
@@ -124,10 +125,7 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
     }
     var selection =
         new CandidateSelector(
-            context.options.fallbackPolicy(),
-            decision.homeGroup,
-            firstOpenIndex > 0 || ageProof != null,
-            attemptCount == 0);
+            context, decision.homeGroup, firstOpenIndex > 0 || ageProof != null, attemptCount == 0);
     if (!decision.getHomeLaunch().isAcknowledged()) {
       awaitLaunch(decision.getHomeLaunch());
     } else if (!selection.selectCandidates(ranking.subList(firstOpenIndex, ranking.size()))) {
@@ -137,11 +135,12 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
     } else {
       areStalledGroupsProbed = false;
       boolean isLast = firstOpenIndex + selection.getCandidates().size() == ranking.size();
+      boolean isLate = attemptCount > 0 || missingLaunch != null || selection.hasExtraRound();
       missingLaunch = null;
       attemptCount++;
       attempt =
           new AttemptRun(context, decision, selection, isLast && isRejectionAllowed, ageProof);
-      attempt.start(this, !isBlockedAtHome && attemptCount % HOME_VISIT_INTERVAL != 0);
+      attempt.start(this, !isBlockedAtHome && attemptCount % HOME_VISIT_INTERVAL != 0, isLate);
     }
   }
 
@@ -151,6 +150,7 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
     DecisionOutcome outcome = verdict.getOutcome();
     if (ended.isNamedBy(outcome)) {
       addFailures(outcome.getFailuresList());
+      recordLeases(ended, outcome);
     } else {
       failures.clear();
     }
@@ -201,6 +201,19 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
       interrupt(failure);
     } else {
       fail(failure);
+    }
+  }
+
+  /** With one group, a stale hint costs no round unless the fallback fails too. */
+  private void recordLeases(AttemptRun ended, DecisionOutcome outcome) {
+    int index = outcome.getCandidateIndex();
+    if (outcome.getKind() == OutcomeKind.COMMITTED
+        && context.config.groupCount() > 1
+        && index >= 0
+        && index < ended.candidates.size()) {
+      for (EncodedBranch.Part part : ended.candidates.get(index).parts) {
+        context.recentLeases.recordCommit(part.bytes, context.getNowNanos());
+      }
     }
   }
 

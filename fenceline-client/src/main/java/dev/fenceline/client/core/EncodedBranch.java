@@ -30,7 +30,7 @@ final class EncodedBranch {
   /** A branch's effects in one group. Only the client's thread uses the mutable fields. */
   static final class Part {
     final int group;
-    private final byte[] bytes;
+    final byte[] bytes;
 
     ByteString branchId = ByteString.EMPTY;
     @Nullable PartLaunch launch;
@@ -107,15 +107,6 @@ final class EncodedBranch {
       }
     }
     return null;
-  }
-
-  boolean isHintedInfeasible() {
-    for (Part part : parts) {
-      if (part.hintedFailure != null) {
-        return true;
-      }
-    }
-    return false;
   }
 
   int countRivalHolds() {

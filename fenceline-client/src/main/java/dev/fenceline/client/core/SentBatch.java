@@ -36,6 +36,7 @@ final class SentBatch {
 
   boolean isRefused;
   boolean isProbe;
+  boolean isUrgent;
 
   private @Nullable Frame frameWithParts;
 
@@ -101,7 +102,7 @@ final class SentBatch {
   }
 
   private Frame createFrame(Predicate<EncodedBranch.Part> isIncluded) {
-    Submit.Builder submit = Submit.newBuilder().setBatch(signed.batch());
+    Submit.Builder submit = Submit.newBuilder().setBatch(signed.batch()).setIsUrgent(isUrgent);
     for (Submission submission : submissions) {
       for (EncodedBranch.Part part : submission.parts) {
         if (isIncluded.test(part)) {

@@ -32,6 +32,7 @@ final class Submitter {
   private static final long MIN_TIMEOUT_NANOS = ClientContext.toNanos(150);
   private static final long MAX_TIMEOUT_NANOS = ClientContext.toNanos(2000);
   private static final long MAX_BATCH_GAP_NANOS = ClientContext.toNanos(8);
+  private static final int SLOW_ROUND_PERCENT = 140;
   private static final int MIN_OVERLOAD_REQUESTS = 64;
   private static final long WITNESS_NANOS = ClientContext.toNanos(5000);
 
@@ -51,6 +52,7 @@ final class Submitter {
   private long smoothedLatencyNanos;
   private long lastFlushNanos;
   private boolean isFlushPending;
+  private boolean hasUrgentRequest;
   private Scheduler.@Nullable Timer flushTimer;
   private long flushAtNanos;
 
@@ -78,8 +80,19 @@ final class Submitter {
 
   /** Queues a request. Its callback never runs inside this call. */
   void submit(Submission submission) {
+    submit(submission, false);
+  }
+
+  /** An urgent request skips the gap between batches, and asks the leader for an early block. */
+  void submit(Submission submission, boolean isUrgent) {
     queue.addRequest(submission);
+    hasUrgentRequest |= isUrgent;
     requestFlush(0);
+  }
+
+  /** Returns whether a round of {@code roundNanos} is well above this group's mean. */
+  boolean isSlowRound(long roundNanos) {
+    return roundNanos > smoothedLatencyNanos * SLOW_ROUND_PERCENT / 100;
   }
 
   /** Carries a home group's verdict to this group. Unless urgent, it waits for another request. */
@@ -209,7 +222,7 @@ final class Submitter {
         Math.min(smoothedLatencyNanos / 4, MAX_BATCH_GAP_NANOS)
             + Math.min(2 * context.getLagNanos(), MAX_BATCH_GAP_NANOS);
     long delayNanos =
-        sentBatches.isEmpty()
+        sentBatches.isEmpty() || hasUrgentRequest
             ? lingerNanos
             : Math.max(lingerNanos, lastFlushNanos + gapNanos - nowNanos);
     if (delayNanos == 0) {
@@ -240,6 +253,8 @@ final class Submitter {
     LeaderProbe.Mode mode =
         probe.selectMode(
             sentBatches.size() * batch.countRequests(), smoothedLatencyNanos, lastFlushNanos);
+    batch.isUrgent = hasUrgentRequest;
+    hasUrgentRequest = false;
     batch.isProbe = mode == LeaderProbe.Mode.PROBE;
     if (mode != LeaderProbe.Mode.DIRECT
         || !isLeader(leaderIndex)

@@ -32,6 +32,10 @@ final class VoteTally {
         .anyMatch(candidate -> candidate.getStatus() == CandidateStatus.RESERVED);
   }
 
+  boolean isBestCandidateInfeasible() {
+    return findVote(0, CandidateStatus.INFEASIBLE) >= 0;
+  }
+
   /** Returns null if the home group may reach an outcome from these votes. */
   @Nullable ImpliedRelease findImpliedRelease(int candidateCount, boolean isLast) {
     Release.Builder release = Release.newBuilder();

@@ -332,6 +332,11 @@ public final class Replica implements Endpoint, FramePreparer {
     }
 
     @Override
+    public boolean hasUrgentRequests() {
+      return pool.hasUrgentBatch();
+    }
+
+    @Override
     public Content createContent(long blockEpoch) {
       synchronizeEpoch();
       BlockContent content = pool.takeContent(isFileConfigApplied() ? null : fileConfig);

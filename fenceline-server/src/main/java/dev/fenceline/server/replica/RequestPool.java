@@ -56,6 +56,7 @@ final class RequestPool {
   private final LinkedHashMap<Principal, SourceQueue> queues = new LinkedHashMap<>();
 
   private long epoch;
+  private boolean hasUrgentBatch;
 
   RequestPool(int group, ProvisionalStore provisional) {
     this.group = group;
@@ -68,6 +69,15 @@ final class RequestPool {
 
   boolean hasQueuedBatches() {
     return !queues.isEmpty();
+  }
+
+  /** Records that a queued batch asks for an early block. */
+  void markUrgent() {
+    hasUrgentBatch = true;
+  }
+
+  boolean hasUrgentBatch() {
+    return hasUrgentBatch;
   }
 
   /** Throws if the batch's source is over its limits. */
@@ -195,6 +205,7 @@ final class RequestPool {
 
   /** Takes the batches of the next block. They stay findable until they commit. */
   BlockContent takeContent(@Nullable GroupConfig config) {
+    hasUrgentBatch = false;
     BlockPayload.Builder payload = BlockPayload.newBuilder();
     if (config != null) {
       payload.setConfig(config);

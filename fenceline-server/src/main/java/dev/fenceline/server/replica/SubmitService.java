@@ -196,6 +196,9 @@ final class SubmitService {
           ErrorCode.PERMISSION_DENIED, "the batch lacks a valid signature of " + batch.sender());
     }
     pool.addBatch(pending);
+    if (submit.getIsUrgent()) {
+      pool.markUrgent();
+    }
     scheduleDispatch();
     return pending;
   }
