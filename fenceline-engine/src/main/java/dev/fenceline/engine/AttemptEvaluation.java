@@ -4,11 +4,11 @@ import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;
+import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.CandidateVote;
 import dev.fenceline.protocol.wire.Certificate;
-import dev.fenceline.protocol.wire.CommitRequest;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -16,17 +16,18 @@ import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.PartReference;
 import dev.fenceline.protocol.wire.Release;
 import dev.fenceline.protocol.wire.ReleaseReason;
-import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.protocol.wire.Vote;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Judges one attempt's candidates in rank order in the home group, and commits the winner. */
 final class AttemptEvaluation {
   private final GroupState state;
+  private final MessageWriter writer;
   private final ParsedAttempt attempt;
   private final RowKey decisionId;
   private final Map<Integer, Vote> votes;
@@ -35,48 +36,52 @@ final class AttemptEvaluation {
 
   /** Throws if a certificate of the request is invalid. */
   AttemptEvaluation(
-      GroupState state, CommitRequest request, ParsedAttempt attempt, RowKey decisionId)
+      GroupState state, MessageWriter writer, ParsedBatch.ParsedRequest request, RowKey decisionId)
       throws RefusalException {
     this.state = state;
-    this.attempt = attempt;
+    this.writer = writer;
+    this.attempt = Objects.requireNonNull(request.attempt());
     this.decisionId = decisionId;
-    this.votes = request.getVotesCount() == 0 ? Map.of() : verifyVotes(state, request, attempt);
-    this.age =
-        state.claims.determineAge(
-            attempt.attempt().getDecision(), decisionId, request.getAgeProof());
+    this.votes =
+        request.getVotes().isEmpty() ? Map.of() : verifyVotes(state, request.getVotes(), attempt);
+    this.age = state.claims.determineAge(attempt, decisionId, request.getAgeProof());
   }
 
-  /** Sets an outcome or a release. Throws, with nothing committed, if the attempt is invalid. */
-  void decideVerdict(byte[][] parts, Verdict.Builder verdict) throws RefusalException {
+  /** Returns an outcome or a release. Throws, with nothing committed, if the attempt is invalid. */
+  Judgement judgeAttempt(byte[][] parts) throws RefusalException {
     for (int index = 0; index < parts.length; index++) {
       EffectFailure failure = findRemoteFailure(index);
-      if (failure == null) {
-        failure = judgeCandidate(index, parts[index], verdict);
+      if (failure != null) {
+        failures.add(failure);
+        continue;
       }
-      if (failure == null) {
-        return;
+      Judgement judgement = judgeCandidate(index, parts[index]);
+      if (judgement != null) {
+        return judgement;
       }
-      failures.add(failure);
     }
-    if (attempt.attempt().getIsLast()) {
-      verdict.setOutcome(startOutcome(OutcomeKind.REJECTED).addAllFailures(failures));
-    } else {
+    if (!attempt.attempt().getIsLast()) {
       state.claims.invalidateClaim(decisionId);
-      setRelease(verdict, Results.createRelease(ReleaseReason.CANDIDATES_EXHAUSTED, ""));
+      return createRelease(Results.createRelease(ReleaseReason.CANDIDATES_EXHAUSTED, ""));
     }
+    finishOutcome(startOutcome(OutcomeKind.REJECTED));
+    failures.forEach(
+        failure -> writer.putBytes(DecisionOutcome.FAILURES_FIELD_NUMBER, failure.toByteArray()));
+    return new Judgement(true, writer.takeMessage());
   }
 
-  /** Returns the failure of the home part, or else sets the verdict. */
-  private @Nullable EffectFailure judgeCandidate(
-      int index, byte @Nullable [] partBytes, Verdict.Builder verdict) throws RefusalException {
-    int coordinator = attempt.attempt().getCoordinator();
+  /** Returns null, and records the failure, if the home part is infeasible. */
+  private @Nullable Judgement judgeCandidate(int index, byte @Nullable [] partBytes)
+      throws RefusalException {
+    int coordinator = attempt.getCoordinator();
     ResolvedPart part = null;
     boolean isBlockedHere = false;
     if (partBytes != null) {
       part = state.resources.resolvePart(Principal.ofCoordinator(coordinator), partBytes);
       CandidateVote own = state.admission.assessPart(part, decisionId, coordinator, age);
       if (own.getStatus() == CandidateStatus.INFEASIBLE) {
-        return own.getFailure();
+        failures.add(own.getFailure());
+        return null;
       }
       isBlockedHere = own.getStatus() == CandidateStatus.BLOCKED;
     }
@@ -86,28 +91,25 @@ final class AttemptEvaluation {
       if (part != null && (isBlockedHere || age != Claims.NO_AGE)) {
         state.claims.putClaim(attempt.attempt(), decisionId, part, provenAge);
       }
-      setRelease(verdict, release.toBuilder().setTimestamp(provenAge).build());
+      return createRelease(release.toBuilder().setTimestamp(provenAge).build());
     } else if (release != null) {
-      setRelease(verdict, release);
+      return createRelease(release);
     } else if (part != null
         && part.touchesReservedResource()
         && !state.quotas.hasRoom(coordinator, Quotas.computeCost(part))) {
-      setRelease(verdict, state.quotas.createRelease(coordinator));
+      return createRelease(state.quotas.createRelease(coordinator));
     } else if (state.clock.getNextCommitTimestamp() > findTimestampLimit(index)) {
-      setRelease(
-          verdict,
+      return createRelease(
           Release.newBuilder()
               .setReason(ReleaseReason.TIMESTAMP_WINDOW_EXCEEDED)
               .setTimestamp(state.clock.getTimestamp())
               .build());
-    } else {
-      verdict.setOutcome(commitCandidate(index, part));
     }
-    return null;
+    return commitCandidate(index, part);
   }
 
   private @Nullable EffectFailure findRemoteFailure(int index) {
-    for (PartReference reference : listParts(index)) {
+    for (PartReference reference : attempt.listPartsIfRemote(index)) {
       CandidateVote vote = findCandidateVote(reference.getGroup(), index);
       if (vote.getStatus() == CandidateStatus.INFEASIBLE) {
         return vote.getFailure();
@@ -121,7 +123,7 @@ final class AttemptEvaluation {
       throws RefusalException {
     boolean isBlocked = isBlockedHere;
     int missingGroup = -1;
-    for (PartReference reference : listParts(index)) {
+    for (PartReference reference : attempt.listPartsIfRemote(index)) {
       int group = reference.getGroup();
       Vote vote = votes.get(group);
       if (vote != null && vote.hasDeclined()) {
@@ -147,7 +149,7 @@ final class AttemptEvaluation {
   /** Returns the highest commit timestamp that the votes of a candidate's groups allow. */
   private long findTimestampLimit(int index) {
     long limit = Long.MAX_VALUE;
-    for (PartReference reference : listParts(index)) {
+    for (PartReference reference : attempt.listPartsIfRemote(index)) {
       Vote vote = votes.get(reference.getGroup());
       if (vote != null) {
         limit = Math.min(limit, attempt.computeTimestampLimit(vote.getProposedTimestamp()));
@@ -156,44 +158,43 @@ final class AttemptEvaluation {
     return limit;
   }
 
-  private DecisionOutcome commitCandidate(int index, @Nullable ResolvedPart part) {
-    DecisionOutcome outcome =
-        startOutcome(OutcomeKind.COMMITTED)
-            .setBranchId(attempt.branchIds().get(index))
-            .setCandidateIndex(index)
-            .setBranch(attempt.attempt().getCandidates(index))
-            .setCommitTimestamp(state.clock.issueCommitTimestamp())
-            .build();
-    for (PartReference reference : listParts(index)) {
+  private Judgement commitCandidate(int index, @Nullable ResolvedPart part) {
+    long timestamp = state.clock.issueCommitTimestamp();
+    for (PartReference reference : attempt.listPartsIfRemote(index)) {
       if (reference.getGroup() != state.group) {
-        state.retention.recordCommit(
-            reference.getGroup(), attempt.attempt().getDecision().getDate());
+        state.retention.recordCommit(reference.getGroup(), attempt.getDate());
       }
     }
     if (part != null) {
-      Commit commit = Commit.createWinner(attempt, decisionId, outcome, part);
+      Commit commit = Commit.createWinner(attempt, decisionId, index, timestamp, part);
       commit.isHome = true;
       commit.admittedTimestamp = commit.timestamp;
       state.commitOrder.addCommit(commit);
     }
     state.committedDecisionCount++;
-    return outcome;
+    finishOutcome(
+        startOutcome(OutcomeKind.COMMITTED)
+            .putBytes(DecisionOutcome.BRANCH_ID_FIELD_NUMBER, attempt.getBranchId(index))
+            .putNumber(DecisionOutcome.CANDIDATE_INDEX_FIELD_NUMBER, index)
+            .putBytes(DecisionOutcome.BRANCH_FIELD_NUMBER, attempt.getSerializedCandidate(index))
+            .putNumber(DecisionOutcome.COMMIT_TIMESTAMP_FIELD_NUMBER, timestamp));
+    return new Judgement(true, writer.takeMessage());
   }
 
-  private DecisionOutcome.Builder startOutcome(OutcomeKind kind) {
-    return DecisionOutcome.newBuilder()
-        .setKind(kind)
-        .setAttemptId(attempt.id())
-        .setEpoch(state.epoch)
-        .setSequence(state.sequence);
+  private MessageWriter startOutcome(OutcomeKind kind) {
+    return writer
+        .putNumber(DecisionOutcome.KIND_FIELD_NUMBER, kind.getNumber())
+        .putBytes(DecisionOutcome.ATTEMPT_ID_FIELD_NUMBER, attempt.id());
   }
 
-  private void setRelease(Verdict.Builder verdict, Release release) {
-    verdict.setRelease(release.toBuilder().addAllFailures(failures));
+  private void finishOutcome(MessageWriter outcome) {
+    outcome
+        .putNumber(DecisionOutcome.EPOCH_FIELD_NUMBER, state.epoch)
+        .putNumber(DecisionOutcome.SEQUENCE_FIELD_NUMBER, state.sequence);
   }
 
-  private List<PartReference> listParts(int candidateIndex) {
-    return attempt.attempt().getCandidates(candidateIndex).getPartsList();
+  private Judgement createRelease(Release release) {
+    return Judgement.fromRelease(release.toBuilder().addAllFailures(failures).build());
   }
 
   /** Returns the default instance if {@code group} has not evaluated the candidate. */
@@ -205,9 +206,10 @@ final class AttemptEvaluation {
   }
 
   private static Map<Integer, Vote> verifyVotes(
-      GroupState state, CommitRequest request, ParsedAttempt attempt) throws RefusalException {
+      GroupState state, List<Certificate> certificates, ParsedAttempt attempt)
+      throws RefusalException {
     Map<Integer, Vote> votes = new HashMap<>();
-    for (Certificate certificate : request.getVotesList()) {
+    for (Certificate certificate : certificates) {
       CertificateVerifier.CertifiedResult certified =
           state.authorizer.verifyCertificate("a vote", certificate);
       int group = certified.receipt().getGroup();

@@ -49,14 +49,14 @@ final class AttemptResolution {
     this.sender = sender;
     this.attempt = attempt;
     this.decision = attempt.attempt().getDecision();
-    this.decisionId = DecisionIndex.createDecisionId(decision);
+    this.decisionId = DecisionIndex.createDecisionId(attempt);
     this.fence = Objects.requireNonNull(attempt.findFence(state.group));
   }
 
   /** Returns a verdict with neither an outcome nor a release if none is due. */
   Verdict.Builder decideVerdict() throws RefusalException {
     Verdict.Builder verdict = Verdict.newBuilder().setDecision(decision).setAttemptId(attempt.id());
-    DecisionRow row = state.decisions.getRow(decision, decisionId);
+    DecisionRow row = state.decisions.getRow(decisionId);
     boolean isDecided = DecisionIndex.isDecided(row);
     // A replica that knows the winning attempt's bytes, with its nonce, has not forged them.
     if (isDecided
@@ -78,7 +78,7 @@ final class AttemptResolution {
     if (isDecided) {
       return verdict.setOutcome(row.getOutcome());
     }
-    state.decisions.recordRelease(attempt, decisionId, release);
+    state.decisions.recordRelease(attempt, decisionId, release.toByteArray());
     return verdict.setRelease(release);
   }
 

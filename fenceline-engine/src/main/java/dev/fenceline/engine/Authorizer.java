@@ -9,7 +9,6 @@ import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.config.GroupConfigs;
-import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -116,13 +115,15 @@ final class Authorizer {
   }
 
   /** Checks that the attempt is the sender's own, and that it may act on the home terminal. */
-  void checkAttemptSender(Principal sender, Attempt attempt) throws RefusalException {
+  void checkAttemptSender(Principal sender, ParsedAttempt attempt) throws RefusalException {
     if (!sender.equals(Principal.ofCoordinator(attempt.getCoordinator()))) {
       throw new RefusalException(
           ErrorCode.PERMISSION_DENIED,
           "%s sent an attempt of coordinator=%s".formatted(sender, attempt.getCoordinator()));
     }
-    checkGrant(sender, attempt.getDecision().getHome());
+    if (!config.isGranted(sender, attempt.getHomeTerminal())) {
+      throw createGrantRefusal(sender, attempt.attempt().getDecision().getHome());
+    }
   }
 
   /** Admits the readers of the home terminal, and the replicas of the attempt's participants. */

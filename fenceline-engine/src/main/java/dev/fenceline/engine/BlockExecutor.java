@@ -1,6 +1,7 @@
 package dev.fenceline.engine;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Executes the requests of a block and lists its results. */
 final class BlockExecutor {
@@ -27,14 +29,36 @@ final class BlockExecutor {
   private static final int MAX_READ_RESULT_BYTES = 1 << 20;
 
   /** The requests whose parts are resolved together, so that their cache misses overlap. */
-  private static final int PREPARED_REQUEST_COUNT = 8;
+  private static final int PREPARED_REQUEST_COUNT = 12;
 
-  private record DeferredRead(ParsedBatch batch, int requestIndex, int resultIndex) {}
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final byte[][] NO_PARTS = {};
+
+  /** A request, its index in its batch and in the block, and what was looked up for it. */
+  private static final class PendingRequest {
+    final ParsedBatch batch;
+    final int requestIndex;
+    final int resultIndex;
+    final ParsedBatch.ParsedRequest parsed;
+    byte[][] parts = NO_PARTS;
+    @Nullable RowKey decisionId;
+
+    PendingRequest(ParsedBatch batch, int requestIndex, int resultIndex) {
+      this.batch = batch;
+      this.requestIndex = requestIndex;
+      this.resultIndex = resultIndex;
+      this.parsed = batch.requests().get(requestIndex);
+    }
+  }
 
   private final GroupState state;
   private final Queries queries;
   private final HomeRequests home;
   private final ParticipantRequests participant;
+
+  /** Keeps the compiler from removing the prefetching reads. */
+  @SuppressWarnings("unused")
+  private long checksum;
 
   BlockExecutor(GroupState state, Queries queries) {
     this.state = state;
@@ -43,94 +67,130 @@ final class BlockExecutor {
     this.participant = new ParticipantRequests(state);
   }
 
-  List<ByteString> executeRequests(StateMachine.BlockInput block) {
-    List<ByteString> results = new ArrayList<>();
-    List<DeferredRead> reads = new ArrayList<>();
-    List<byte[][]> parts = listRequestParts(block);
+  ResultList executeRequests(StateMachine.BlockInput block) {
+    List<PendingRequest> requests = new ArrayList<>();
     for (ParsedBatch batch : block.batches()) {
       for (int index = 0; index < batch.requests().size(); index++) {
-        ParsedBatch.ParsedRequest request = batch.requests().get(index);
-        if (request.request().hasRead()) {
-          reads.add(new DeferredRead(batch, index, results.size()));
+        requests.add(new PendingRequest(batch, index, requests.size()));
+      }
+    }
+    ResultList results = new ResultList(requests.size());
+    List<PendingRequest> reads = new ArrayList<>();
+    Iterator<byte[]> blockParts = block.parts().iterator();
+    for (int index = 0; index < requests.size(); index += PREPARED_REQUEST_COUNT) {
+      List<PendingRequest> prepared =
+          requests.subList(index, Math.min(index + PREPARED_REQUEST_COUNT, requests.size()));
+      prepareRequests(prepared, blockParts);
+      for (PendingRequest request : prepared) {
+        if (request.parsed.getKind() == Request.KindCase.READ) {
+          reads.add(request);
+        } else {
+          results.setReply(request.resultIndex, createReply(request));
         }
-        if (results.size() % PREPARED_REQUEST_COUNT == 0) {
-          prepareFirstParts(parts, results.size());
-        }
-        try {
-          results.add(executeRequest(batch, index, parts.get(results.size())));
-        } catch (RefusalException exception) {
-          results.add(Results.encodeRefusal(batch.digest(), index, exception.getRefusal()));
-        }
+      }
+      // Only a reservation lets a later commit of the block precede these. They are still cached.
+      if (state.reservations.listAttempts().isEmpty()) {
+        appendApplied(results);
       }
     }
     state.resources.prepareParts(List.of());
-    state.commitOrder.appendApplied(state.sequence, state.retention.getPrunedSequence(), results);
+    appendApplied(results);
     if (!reads.isEmpty()) {
       answerReads(reads, results);
     }
     return results;
   }
 
-  private List<byte[][]> listRequestParts(StateMachine.BlockInput block) {
-    List<byte[][]> parts = new ArrayList<>();
-    Iterator<byte[]> blockParts = block.parts().iterator();
-    for (ParsedBatch batch : block.batches()) {
-      for (ParsedBatch.ParsedRequest request : batch.requests()) {
-        parts.add(takeParts(request, blockParts));
-      }
-    }
-    return parts;
+  private void appendApplied(ResultList results) {
+    state.commitOrder.appendApplied(state.sequence, state.retention.getPrunedSequence(), results);
   }
 
-  /** Most requests commit their first candidate. */
-  private void prepareFirstParts(List<byte[][]> parts, int fromIndex) {
-    List<byte[]> firstParts = new ArrayList<>(PREPARED_REQUEST_COUNT);
-    for (byte[][] candidates :
-        parts.subList(fromIndex, Math.min(fromIndex + PREPARED_REQUEST_COUNT, parts.size()))) {
-      if (candidates.length > 0 && candidates[0] != null) {
-        firstParts.add(candidates[0]);
+  /** Looks up what the requests will most likely need. Most commit their first candidate. */
+  private void prepareRequests(List<PendingRequest> requests, Iterator<byte[]> blockParts) {
+    List<byte[]> firstParts = new ArrayList<>(requests.size());
+    List<ParsedAttempt> attempts = new ArrayList<>(requests.size());
+    for (PendingRequest request : requests) {
+      request.parts = takeParts(request.parsed, blockParts);
+      if (request.parts.length > 0 && request.parts[0] != null) {
+        firstParts.add(request.parts[0]);
+      }
+      if (request.parsed.getKind() == Request.KindCase.COMMIT) {
+        attempts.add(request.parsed.attempt());
       }
     }
+    prefetchInputs(firstParts, attempts);
+    List<RowKey> decisionIds = new ArrayList<>(attempts.size());
+    for (PendingRequest request : requests) {
+      if (request.parsed.getKind() == Request.KindCase.COMMIT) {
+        request.decisionId =
+            DecisionIndex.createDecisionId(Objects.requireNonNull(request.parsed.attempt()));
+        decisionIds.add(request.decisionId);
+      }
+    }
+    state.decisions.prefetchDecisions(decisionIds);
     state.resources.prepareParts(firstParts);
+  }
+
+  private void prefetchInputs(List<byte[]> parts, List<ParsedAttempt> attempts) {
+    long sum = 0;
+    for (int index = 0; index < parts.size(); index++) {
+      sum += parts.get(index).length;
+    }
+    for (int index = 0; index < attempts.size(); index++) {
+      sum += attempts.get(index).getDate() + attempts.get(index).getCandidateCount();
+    }
+    for (int index = 0; index < attempts.size(); index++) {
+      sum += attempts.get(index).prefetchFields();
+    }
+    for (byte[] part : parts) {
+      for (int offset = part.length - 1; offset >= 0; offset -= CACHE_LINE_BYTES) {
+        sum += part[offset];
+      }
+    }
+    checksum += sum;
   }
 
   /** Returns the request's part for each candidate; null where the block supplies none. */
   private byte[][] takeParts(ParsedBatch.ParsedRequest request, Iterator<byte[]> blockParts) {
-    ParsedAttempt attempt = request.attempt();
-    if (attempt == null || !request.requiresParts(state.group, state.epoch)) {
-      return new byte[0][];
-    }
-    byte[][] parts = new byte[attempt.branchIds().size()][];
+    byte[][] parts = new byte[request.countSuppliedCandidates(state.epoch)][];
     for (int index = 0; index < parts.length; index++) {
-      if (attempt.findPartDigest(index, state.group) != null) {
+      if (request.hasPart(index)) {
         parts[index] = blockParts.next();
       }
     }
     return parts;
   }
 
-  private ByteString executeRequest(ParsedBatch batch, int index, byte[][] parts)
-      throws RefusalException {
-    Principal sender = batch.sender();
-    ParsedBatch.ParsedRequest parsed = batch.requests().get(index);
+  private ByteString createReply(PendingRequest request) {
+    try {
+      return executeRequest(request);
+    } catch (RefusalException exception) {
+      return Results.encodeRefusal(
+          request.batch.digest(), request.requestIndex, exception.getRefusal());
+    }
+  }
+
+  private ByteString executeRequest(PendingRequest pending) throws RefusalException {
+    Principal sender = pending.batch.sender();
+    ParsedBatch.ParsedRequest parsed = pending.parsed;
+    byte[][] parts = pending.parts;
     Request request = parsed.request();
     ParsedAttempt attempt = parsed.attempt();
-    return switch (request.getKindCase()) {
+    return switch (parsed.getKind()) {
       case COMMIT ->
-          home.commitAttempt(sender, request.getCommit(), Objects.requireNonNull(attempt), parts);
+          home.commitAttempt(sender, parsed, Objects.requireNonNull(pending.decisionId), parts);
       case RESERVE ->
           participant.reserveAttempt(
               sender, request.getReserve(), Objects.requireNonNull(attempt), parts);
 
       case RESOLVE -> home.resolveAttempt(sender, Objects.requireNonNull(attempt));
       case ABORT -> home.abortDecision(sender, request.getAbort().getDecision());
-      case READ -> ByteString.EMPTY;
 
       case GET_WATERMARK ->
           participant.issueWatermark(sender, request.getGetWatermark().getHomeGroup());
       default -> {
         executeAcknowledgedRequest(sender, request);
-        yield Results.encodeAcknowledgement(batch.digest(), index);
+        yield Results.encodeAcknowledgement(pending.batch.digest(), pending.requestIndex);
       }
     };
   }
@@ -150,11 +210,12 @@ final class BlockExecutor {
   }
 
   /** Ordered reads see the state at the end of their block, when its history is indexed. */
-  private void answerReads(List<DeferredRead> reads, List<ByteString> results) {
-    state.outbox.putBlock(state.sequence, BlockResults.newBuilder().addAllResults(results).build());
+  private void answerReads(List<PendingRequest> reads, ResultList results) {
+    state.outbox.putBlock(
+        state.sequence, BlockResults.newBuilder().addAllResults(results.getResults()).build());
     int resultBytes = 0;
-    for (DeferredRead deferred : reads) {
-      ParsedBatch batch = deferred.batch();
+    for (PendingRequest deferred : reads) {
+      ParsedBatch batch = deferred.batch;
       ByteString result;
       try {
         if (resultBytes >= MAX_READ_RESULT_BYTES) {
@@ -162,14 +223,14 @@ final class BlockExecutor {
               ErrorCode.RESOURCE_EXHAUSTED,
               "the block's ordered reads exceed " + MAX_READ_RESULT_BYTES + " bytes");
         }
-        OrderedRead read = batch.requests().get(deferred.requestIndex()).request().getRead();
+        OrderedRead read = deferred.parsed.request().getRead();
         result = answerRead(batch.sender(), read);
       } catch (RefusalException exception) {
         result =
-            Results.encodeRefusal(batch.digest(), deferred.requestIndex(), exception.getRefusal());
+            Results.encodeRefusal(batch.digest(), deferred.requestIndex, exception.getRefusal());
       }
       resultBytes += result.size();
-      results.set(deferred.resultIndex(), result);
+      results.setReply(deferred.resultIndex, result);
     }
   }
 

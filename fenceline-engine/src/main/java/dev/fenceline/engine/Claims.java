@@ -6,6 +6,7 @@ import dev.fenceline.engine.state.ResidentRows;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.Attempt;
@@ -77,10 +78,10 @@ final class Claims {
    *
    * @param proof the default instance if the request has none
    */
-  long determineAge(DecisionKey decision, RowKey decisionId, Certificate proof)
+  long determineAge(ParsedAttempt attempt, RowKey decisionId, Certificate proof)
       throws RefusalException {
     if (proof.hasProof()) {
-      long provenAge = verifyAge(decision, proof);
+      long provenAge = verifyAge(attempt.attempt().getDecision(), proof);
       clock.observeTimestamp(provenAge);
       if (isLive(provenAge)) {
         return provenAge;

@@ -1,12 +1,13 @@
 package dev.fenceline.engine;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.ResidentRows;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.DecisionKey;
-import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.QueuedCommitRow;
 import dev.fenceline.protocol.wire.Result;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A winner's part in this group, from its commit until every resource has applied it. */
 final class Commit implements ResidentRows.Source {
-  final DecisionKey decision;
+  private final ByteString serializedDecision;
   final RowKey decisionId;
   final int coordinator;
   final ByteString branchId;
@@ -37,21 +38,19 @@ final class Commit implements ResidentRows.Source {
   /** The location of the latest {@link Applied} result. */
   long lastLocation;
 
-  private @Nullable ByteString result;
-
   /** Whether the commit has a row and counts against a quota. */
   boolean isTracked;
 
   boolean isHome;
 
   Commit(
-      DecisionKey decision,
+      ByteString serializedDecision,
       RowKey decisionId,
       int coordinator,
       ByteString branchId,
       long timestamp,
       ResolvedPart part) {
-    this.decision = decision;
+    this.serializedDecision = serializedDecision;
     this.decisionId = decisionId;
     this.coordinator = coordinator;
     this.branchId = branchId;
@@ -60,20 +59,24 @@ final class Commit implements ResidentRows.Source {
   }
 
   static Commit createWinner(
-      ParsedAttempt attempt, RowKey decisionId, DecisionOutcome outcome, ResolvedPart part) {
+      ParsedAttempt attempt,
+      RowKey decisionId,
+      int candidateIndex,
+      long timestamp,
+      ResolvedPart part) {
     return new Commit(
-        attempt.attempt().getDecision(),
+        attempt.getSerializedDecision(),
         decisionId,
-        attempt.attempt().getCoordinator(),
-        outcome.getBranchId(),
-        outcome.getCommitTimestamp(),
+        attempt.getCoordinator(),
+        attempt.getBranchId(candidateIndex),
+        timestamp,
         part);
   }
 
   static Commit restoreCommit(QueuedCommitRow row, ResourceTable resources) {
     Commit commit =
         new Commit(
-            row.getDecision(),
+            row.getDecision().toByteString(),
             DecisionIndex.createDecisionId(row.getDecision()),
             row.getCoordinator(),
             row.getBranchId(),
@@ -90,37 +93,31 @@ final class Commit implements ResidentRows.Source {
   }
 
   /** Returns the serialized {@link Applied} result of the current block, and ends that block. */
-  ByteString takeResult() {
-    ByteString taken = result != null ? result : encodeResult();
-    result = null;
-    versions = null;
-    return taken;
-  }
-
-  /** Requires that no further effect gets a version in the current block. */
-  ByteString encodeResult() {
+  byte[] takeResult(MessageWriter writer) {
     long[] effectVersions = Objects.requireNonNull(versions);
-    Applied.Builder applied =
-        Applied.newBuilder()
-            .setDecision(decision)
-            .setBranchId(branchId)
-            .setCommitTimestamp(timestamp)
-            .setPart(part.toByteString());
+    versions = null;
+    long[] releasedEnds = new long[effectVersions.length];
+    int releaseCount = 0;
     for (ResolvedEffect effect : part.effects) {
-      applied.addVersions(effectVersions[effect.index]);
       if (effect.isRelease() && effectVersions[effect.index] != 0) {
-        applied.addReleasedLeaseEnds(effect.releasedLeaseEnd);
+        releasedEnds[releaseCount++] = CodedOutputStream.encodeZigZag64(effect.releasedLeaseEnd);
       }
     }
-    result = Result.newBuilder().setApplied(applied).build().toByteString();
-    return result;
+    return writer
+        .putBytes(Applied.DECISION_FIELD_NUMBER, serializedDecision)
+        .putBytes(Applied.BRANCH_ID_FIELD_NUMBER, branchId)
+        .putNumber(Applied.COMMIT_TIMESTAMP_FIELD_NUMBER, timestamp)
+        .putBytes(Applied.PART_FIELD_NUMBER, part.bytes)
+        .putNumbers(Applied.VERSIONS_FIELD_NUMBER, effectVersions, effectVersions.length)
+        .putNumbers(Applied.RELEASED_LEASE_ENDS_FIELD_NUMBER, releasedEnds, releaseCount)
+        .takeAsField(Result.APPLIED_FIELD_NUMBER);
   }
 
   @Override
   public QueuedCommitRow createRow() {
     QueuedCommitRow.Builder row =
         QueuedCommitRow.newBuilder()
-            .setDecision(decision)
+            .setDecision(KeySpace.parseRow(DecisionKey.parser(), serializedDecision.toByteArray()))
             .setCoordinator(coordinator)
             .setBranchId(branchId)
             .setCommitTimestamp(timestamp)

@@ -1,6 +1,5 @@
 package dev.fenceline.engine;
 
-import com.google.protobuf.ByteString;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.Outbox;
@@ -29,13 +28,14 @@ final class CommitOrder {
   private final Claims claims;
   private final ResourceRedoLog redoLog;
   private final ResidentRows rows = new ResidentRows(KeySpace.QUEUED_COMMIT);
+  private final MessageWriter writer = new MessageWriter();
   private final HistoryAppends historyAppends = new HistoryAppends();
   private final Set<RowKey> queuedDecisionIds = new HashSet<>();
 
-  /** The commits of the current block, in execution order. */
+  /** The commits since the last {@link #appendApplied}, in execution order. */
   private final List<Commit> addedCommits = new ArrayList<>();
 
-  /** The commits that got a version in the current block. */
+  /** The commits that got a version since then. */
   private final List<Commit> visibleCommits = new ArrayList<>();
 
   CommitOrder(
@@ -91,8 +91,6 @@ final class CommitOrder {
       // A part without writes has a result too, so that every group's stream shows the commit.
       startResult(commit);
     }
-    // The result is final, and the part is still in the processor's cache.
-    commit.encodeResult();
   }
 
   /** Applies the queued commits that no reservation on {@code resource} can precede. */
@@ -108,17 +106,21 @@ final class CommitOrder {
     resource.dropContentionIfEmpty();
   }
 
-  /** Ends a block: appends its {@link Applied} results in timestamp order, and indexes them. */
-  void appendApplied(long sequence, long prunedSequence, List<ByteString> results) {
+  /**
+   * Appends the new {@link Applied} results in timestamp order, and indexes them. It ends a block,
+   * and may also run earlier, while the group has no reservation.
+   */
+  void appendApplied(long sequence, long prunedSequence, ResultList results) {
     if (visibleCommits.isEmpty() && addedCommits.isEmpty()) {
       return;
     }
-    int firstAppliedIndex = results.size();
+
     visibleCommits.sort(BY_TIMESTAMP);
     for (Commit commit : visibleCommits) {
-      commit.lastLocation = Outbox.createLocation(sequence, results.size());
+      commit.lastLocation =
+          Outbox.createLocation(sequence, results.addApplied(commit.takeResult(writer)));
       commit.appliedLocations.add(commit.lastLocation);
-      results.add(commit.takeResult());
+
       if (commit.queuedChains.isEmpty()) {
         completeCommit(commit);
       } else {
@@ -126,7 +128,7 @@ final class CommitOrder {
       }
     }
     historyAppends.appendVersions(prunedSequence);
-    redoLog.recordBlock(sequence, firstAppliedIndex, addedCommits);
+    redoLog.recordCommits(sequence, results.getRequestCount(), addedCommits);
     addedCommits.clear();
     visibleCommits.clear();
   }

@@ -3,7 +3,6 @@ package dev.fenceline.engine;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.engine.state.StateReader;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -25,7 +24,9 @@ final class DecisionFilter {
 
   private static final int LAST_WORD_COUNT = 1 << 21;
   private static final int GROWTH_FACTOR = 8;
-  private static final int KEYS_PER_WORD = 4;
+
+  /** A sparse level gives few false positives, each of which costs a read of the store. */
+  private static final int KEYS_PER_WORD = 1;
 
   private static final class DateFilter {
     /** Empty if the date cannot be filtered. */
@@ -38,17 +39,21 @@ final class DecisionFilter {
   private final TreeMap<Long, DateFilter> filters = new TreeMap<>();
   private long lowestDate;
 
+  /** Keeps the compiler from removing the prefetching reads. */
+  @SuppressWarnings("unused")
+  private long checksum;
+
   DecisionFilter(StateReader reader) {
     this.reader = reader;
   }
 
   /** Returns false only if the decision has no row. */
-  boolean mayContain(long date, RowKey decisionId) {
-    DateFilter filter = filters.get(date);
+  boolean mayContain(RowKey decisionId) {
+    DateFilter filter = filters.get(getDate(decisionId));
     if (filter == null || filter.levels.isEmpty()) {
       return true;
     }
-    long hash = computeHash(decisionId);
+    long hash = decisionId.getHash();
     long mask = computeMask(hash);
     boolean isPresent = false;
     for (long[] words : filter.levels) {
@@ -57,9 +62,23 @@ final class DecisionFilter {
     return isPresent;
   }
 
+  /** Reads the words of decisions that most likely all have one date. */
+  void prefetchDecisions(List<RowKey> decisionIds) {
+    DateFilter filter = decisionIds.isEmpty() ? null : filters.get(getDate(decisionIds.getFirst()));
+    if (filter != null) {
+      long sum = 0;
+      for (long[] words : filter.levels) {
+        for (int index = 0; index < decisionIds.size(); index++) {
+          sum += words[(int) decisionIds.get(index).getHash() & (words.length - 1)];
+        }
+      }
+      checksum += sum;
+    }
+  }
+
   /** Must precede every write of the decision's row. */
-  void addDecision(long date, RowKey decisionId) {
-    DateFilter filter = findOrCreateFilter(date);
+  void addDecision(RowKey decisionId) {
+    DateFilter filter = findOrCreateFilter(getDate(decisionId));
     if (filter == null) {
       return;
     }
@@ -71,7 +90,7 @@ final class DecisionFilter {
       filter.lastLevelKeyCount = 1;
       evictFilters();
     }
-    long hash = computeHash(decisionId);
+    long hash = decisionId.getHash();
     words[(int) hash & (words.length - 1)] |= computeMask(hash);
   }
 
@@ -111,12 +130,8 @@ final class DecisionFilter {
     return filter;
   }
 
-  private static long computeHash(RowKey decisionId) {
-    long hash = 0;
-    for (byte value : decisionId.getBytes()) {
-      hash = hash * 0x100000001b3L + value;
-    }
-    return HashCommon.murmurHash3(hash);
+  private static long getDate(RowKey decisionId) {
+    return KeySpace.getNumber(decisionId.getBytes());
   }
 
   /** Selects 5 bits of a word with the hash's high bits; a shift uses 6 bits of its distance. */

@@ -1,5 +1,6 @@
 package dev.fenceline.engine;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.RowKey;
@@ -12,8 +13,9 @@ import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.DecisionRow;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Release;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The outcomes, released attempts and applied parts of the decisions that are not pruned. */
@@ -28,25 +30,27 @@ final class DecisionIndex {
   private final WriteBuffer rows;
   private final DecisionFilter filter;
   private final Retention retention;
+  private final MessageWriter writer = new MessageWriter();
 
-  DecisionIndex(StateReader reader, Retention retention) {
-    this.rows = new WriteBuffer(reader);
+  DecisionIndex(StateReader reader, WriteBuffer rows, Retention retention) {
+    this.rows = rows;
     this.filter = new DecisionFilter(reader);
     this.retention = retention;
   }
 
   /** Returns the key of a valid decision's row, which also identifies the decision in memory. */
   static RowKey createDecisionId(DecisionKey decision) {
-    byte[] home = decision.getHome().getBytes(StandardCharsets.UTF_8);
-    byte[] name = decision.getName().getBytes(StandardCharsets.UTF_8);
-    return new RowKey(
-        KeySpace.DECISION
-            .startKey(decision.getDate(), 2 + home.length + name.length)
-            .put((byte) (decision.getIsCompensation() ? 1 : 0))
-            .put((byte) home.length)
-            .put(home)
-            .put(name)
-            .array());
+    return createDecisionId(decision.getDate(), decision.toByteString());
+  }
+
+  static RowKey createDecisionId(ParsedAttempt attempt) {
+    return createDecisionId(attempt.getDate(), attempt.getSerializedDecision());
+  }
+
+  private static RowKey createDecisionId(long date, ByteString serializedDecision) {
+    ByteBuffer key = KeySpace.DECISION.startKey(date, serializedDecision.size());
+    serializedDecision.copyTo(key.array(), key.position());
+    return new RowKey(key.array());
   }
 
   static boolean isDecided(DecisionRow row) {
@@ -54,14 +58,17 @@ final class DecisionIndex {
   }
 
   /** Returns the default instance if the decision has no row or is pruned. */
-  DecisionRow getRow(DecisionKey decision, RowKey decisionId) {
+  DecisionRow getRow(RowKey decisionId) {
     byte[] value =
-        retention.isPruned(decision.getDate()) || !filter.mayContain(decision.getDate(), decisionId)
-            ? null
-            : rows.getRow(decisionId);
+        isPruned(decisionId) || !filter.mayContain(decisionId) ? null : rows.getRow(decisionId);
     return value == null
         ? DecisionRow.getDefaultInstance()
         : KeySpace.parseRow(DecisionRow.parser(), value);
+  }
+
+  /** Reads the memory that {@link #getRow} needs for new decisions. */
+  void prefetchDecisions(List<RowKey> decisionIds) {
+    filter.prefetchDecisions(decisionIds);
   }
 
   /** Returns the recorded release of an attempt, given the row of its undecided decision. */
@@ -71,22 +78,25 @@ final class DecisionIndex {
   }
 
   /** Requires an undecided decision that is not pruned. */
-  void recordRelease(ParsedAttempt attempt, RowKey decisionId, Release release) {
+  void recordRelease(ParsedAttempt attempt, RowKey decisionId, byte[] release) {
     putRow(decisionId, UNDECIDED_ROW);
-    rows.putRow(createReleaseKey(attempt), release.toByteArray());
+    rows.putRow(createReleaseKey(attempt), release);
   }
 
-  void recordOutcome(RowKey decisionId, DecisionOutcome outcome) {
-    putRow(decisionId, DecisionRow.newBuilder().setOutcome(outcome).build().toByteArray());
+  void recordOutcome(RowKey decisionId, byte[] outcome) {
+    putRow(decisionId, writer.putBytes(DecisionRow.OUTCOME_FIELD_NUMBER, outcome).takeMessage());
   }
 
   void recordApplied(Commit commit) {
-    if (retention.isPruned(commit.decision.getDate())) {
+    if (isPruned(commit.decisionId)) {
       return;
     }
-    DecisionRow.Builder applied = DecisionRow.newBuilder();
-    commit.appliedLocations.forEach((long location) -> applied.addAppliedLocations(location));
-    byte[] suffix = applied.build().toByteArray();
+    LongArrayList locations = commit.appliedLocations;
+    byte[] suffix =
+        writer
+            .putNumbers(
+                DecisionRow.APPLIED_LOCATIONS_FIELD_NUMBER, locations.elements(), locations.size())
+            .takeMessage();
     byte[] prefix = commit.isHome ? rows.getRow(commit.decisionId) : null;
     if (prefix == null) {
       putRow(commit.decisionId, suffix);
@@ -106,13 +116,17 @@ final class DecisionIndex {
     rows.onCheckpointStored(sequence);
   }
 
+  private boolean isPruned(RowKey decisionId) {
+    return retention.isPruned(KeySpace.getNumber(decisionId.getBytes()));
+  }
+
   private void putRow(RowKey decisionId, byte[] value) {
-    filter.addDecision(KeySpace.getNumber(decisionId.getBytes()), decisionId);
+    filter.addDecision(decisionId);
     rows.putRow(decisionId, value);
   }
 
   private static RowKey createReleaseKey(ParsedAttempt attempt) {
-    long date = attempt.attempt().getDecision().getDate();
+    long date = attempt.getDate();
     return new RowKey(
         KeySpace.RELEASE.startKey(date, Digests.SIZE).put(attempt.id().toByteArray()).array());
   }

@@ -35,9 +35,18 @@ public final class Engine implements StateMachine {
   private long checkpointSequence;
   private long resultBytesSinceCheckpoint;
 
-  /** Restores the state of the last checkpoint that {@code reader} returns. */
-  public Engine(ClusterConfig config, int group, CertificateVerifier verifier, StateReader reader) {
-    state = new GroupState(config, group, verifier, reader);
+  /**
+   * Restores the state of the last checkpoint that {@code reader} returns.
+   *
+   * @param hashSeed a secret that prevents chosen collisions in memory, and affects no result
+   */
+  public Engine(
+      ClusterConfig config,
+      int group,
+      CertificateVerifier verifier,
+      StateReader reader,
+      long hashSeed) {
+    state = new GroupState(config, group, verifier, reader, hashSeed);
     queries = new Queries(state);
     executor = new BlockExecutor(state, queries);
     checkpointIntervalMs = config.getSetting(Setting.CHECKPOINT_INTERVAL_MS);
@@ -54,8 +63,9 @@ public final class Engine implements StateMachine {
     }
     state.cache.evictEntries();
     state.startBlock(block);
-    List<ByteString> results = executor.executeRequests(block);
-    MerkleTree tree = new MerkleTree(results);
+    ResultList resultList = executor.executeRequests(block);
+    List<ByteString> results = resultList.getResults();
+    MerkleTree tree = resultList.createTree();
     state.lastReceipt = createReceipt(block, tree, results.size());
     BlockResults blockResults =
         BlockResults.newBuilder()

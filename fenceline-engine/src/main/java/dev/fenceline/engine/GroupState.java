@@ -7,6 +7,7 @@ import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.Outbox;
 import dev.fenceline.engine.state.RowCache;
 import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.engine.state.WriteBuffer;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The components of one group's replicated state, restored from the store's last checkpoint. */
 final class GroupState {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   final ClusterConfig config;
   final int group;
@@ -60,7 +61,12 @@ final class GroupState {
 
   int staleEpochCount;
 
-  GroupState(ClusterConfig config, int group, CertificateVerifier verifier, StateReader reader) {
+  GroupState(
+      ClusterConfig config,
+      int group,
+      CertificateVerifier verifier,
+      StateReader reader,
+      long hashSeed) {
     this.config = config;
     this.group = group;
 
@@ -80,10 +86,11 @@ final class GroupState {
         new ResourceTable(
             authorizer,
             reader,
+            new WriteBuffer(reader, hashSeed),
             cache,
             new OccupancyCache(config.getSetting(Setting.ENGINE_CACHE_BYTES) / 16));
     redoLog = new ResourceRedoLog(config, resources, cache, row.getFlushedAtMs());
-    decisions = new DecisionIndex(reader, retention);
+    decisions = new DecisionIndex(reader, new WriteBuffer(reader, hashSeed), retention);
     quotas = new Quotas(config);
     reservations = new Reservations(quotas);
     claims = new Claims(config, authorizer, clock, quotas);

@@ -1,11 +1,12 @@
 package dev.fenceline.engine;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;
-import dev.fenceline.protocol.wire.CommitRequest;
+import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.DecisionRow;
@@ -13,12 +14,15 @@ import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Release;
+import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Executes the requests for decisions whose home is this group. */
 final class HomeRequests {
   private final GroupState state;
+  private final MessageWriter writer = new MessageWriter();
 
   HomeRequests(GroupState state) {
     this.state = state;
@@ -26,39 +30,38 @@ final class HomeRequests {
 
   /** {@code parts} has this group's part of each candidate, if the attempt passes the fence. */
   ByteString commitAttempt(
-      Principal sender, CommitRequest request, ParsedAttempt attempt, byte[][] parts)
+      Principal sender, ParsedBatch.ParsedRequest request, RowKey decisionId, byte[][] parts)
       throws RefusalException {
+    ParsedAttempt attempt = Objects.requireNonNull(request.attempt());
     state.authorizer.checkHomeGroup(attempt.homeGroup());
-    state.authorizer.checkAttemptSender(sender, attempt.attempt());
-    DecisionKey decision = attempt.attempt().getDecision();
-    RowKey decisionId = DecisionIndex.createDecisionId(decision);
-    Verdict.Builder verdict = Verdict.newBuilder().setDecision(decision).setAttemptId(attempt.id());
-    if (findVerdict(attempt, decisionId, verdict)) {
-      return Results.encodeVerdict(verdict);
+    state.authorizer.checkAttemptSender(sender, attempt);
+    Judgement judgement = findJudgement(attempt, decisionId);
+    if (judgement != null) {
+      return encodeVerdict(attempt, judgement);
     }
-    state.retention.checkDate(decision.getDate());
-    GroupFence fence = Objects.requireNonNull(attempt.findFence(state.group));
+    state.retention.checkDate(attempt.getDate());
+    GroupFence fence = attempt.getHomeFence();
     if (isExpired(fence)) {
-      return Results.encodeVerdict(verdict.setRelease(Results.EXPIRED));
+      return encodeVerdict(attempt, Judgement.fromRelease(Results.EXPIRED));
     }
     if (fence.getEpoch() != state.epoch) {
       state.staleEpochCount++;
-      verdict.setRelease(Results.createStaleEpochRelease(fence, state.epoch));
+      judgement = Judgement.fromRelease(Results.createStaleEpochRelease(fence, state.epoch));
     } else {
       try {
         state.checkExpiryCap(fence);
-        checkCompensatedDecision(decision);
-        new AttemptEvaluation(state, request, attempt, decisionId).decideVerdict(parts, verdict);
+        checkCompensatedDecision(attempt);
+        judgement = new AttemptEvaluation(state, writer, request, decisionId).judgeAttempt(parts);
       } catch (RefusalException exception) {
-        verdict.setRelease(Results.createInvalidRelease(exception));
+        judgement = Judgement.fromRelease(Results.createInvalidRelease(exception));
       }
     }
-    if (verdict.hasOutcome()) {
-      recordOutcome(decisionId, verdict.getOutcome());
+    if (judgement.isOutcome) {
+      recordOutcome(decisionId, judgement);
     } else {
-      state.decisions.recordRelease(attempt, decisionId, verdict.getRelease());
+      state.decisions.recordRelease(attempt, decisionId, judgement.message);
     }
-    return Results.encodeVerdict(verdict);
+    return encodeVerdict(attempt, judgement);
   }
 
   ByteString resolveAttempt(Principal sender, ParsedAttempt attempt) throws RefusalException {
@@ -69,7 +72,7 @@ final class HomeRequests {
     state.authorizer.checkHomeGroup(state.authorizer.checkDecision(decision));
     state.authorizer.checkGrant(sender, decision.getHome());
     RowKey decisionId = DecisionIndex.createDecisionId(decision);
-    DecisionRow row = state.decisions.getRow(decision, decisionId);
+    DecisionRow row = state.decisions.getRow(decisionId);
     DecisionOutcome outcome = row.getOutcome();
     if (!DecisionIndex.isDecided(row)) {
       state.retention.checkDate(decision.getDate());
@@ -79,29 +82,37 @@ final class HomeRequests {
               .setEpoch(state.epoch)
               .setSequence(state.sequence)
               .build();
-      recordOutcome(decisionId, outcome);
+      recordOutcome(decisionId, Judgement.fromOutcome(outcome));
     }
     return Results.encodeVerdict(Verdict.newBuilder().setDecision(decision).setOutcome(outcome));
   }
 
-  /** Sets the decision's outcome or the attempt's release, and returns whether one is recorded. */
-  private boolean findVerdict(ParsedAttempt attempt, RowKey decisionId, Verdict.Builder verdict) {
-    DecisionRow row = state.decisions.getRow(attempt.attempt().getDecision(), decisionId);
+  /** Returns the decision's recorded outcome, or else the attempt's recorded release. */
+  private @Nullable Judgement findJudgement(ParsedAttempt attempt, RowKey decisionId) {
+    DecisionRow row = state.decisions.getRow(decisionId);
     if (DecisionIndex.isDecided(row)) {
-      verdict.setOutcome(row.getOutcome());
-      return true;
+      return Judgement.fromOutcome(row.getOutcome());
     }
     Release release = state.decisions.findRelease(attempt, row);
-    if (release != null) {
-      verdict.setRelease(release);
-    }
-    return release != null;
+    return release == null ? null : Judgement.fromRelease(release);
   }
 
-  private void checkCompensatedDecision(DecisionKey decision) throws RefusalException {
-    if (decision.getIsCompensation()) {
-      DecisionKey original = decision.toBuilder().setIsCompensation(false).build();
-      DecisionRow row = state.decisions.getRow(original, DecisionIndex.createDecisionId(original));
+  private ByteString encodeVerdict(ParsedAttempt attempt, Judgement judgement) {
+    return UnsafeByteOperations.unsafeWrap(
+        writer
+            .putBytes(Verdict.DECISION_FIELD_NUMBER, attempt.getSerializedDecision())
+            .putBytes(Verdict.ATTEMPT_ID_FIELD_NUMBER, attempt.id())
+            .putBytes(
+                judgement.isOutcome ? Verdict.OUTCOME_FIELD_NUMBER : Verdict.RELEASE_FIELD_NUMBER,
+                judgement.message)
+            .takeAsField(Result.VERDICT_FIELD_NUMBER));
+  }
+
+  private void checkCompensatedDecision(ParsedAttempt attempt) throws RefusalException {
+    if (attempt.isCompensation()) {
+      DecisionKey original =
+          attempt.attempt().getDecision().toBuilder().setIsCompensation(false).build();
+      DecisionRow row = state.decisions.getRow(DecisionIndex.createDecisionId(original));
       if (row.getOutcome().getKind() != OutcomeKind.COMMITTED) {
         throw new RefusalException(
             ErrorCode.INVALID_ARGUMENT, "the decision to compensate has not committed");
@@ -113,8 +124,8 @@ final class HomeRequests {
     return fence.getExpiryMs() <= state.clock.getNowMs();
   }
 
-  private void recordOutcome(RowKey decisionId, DecisionOutcome outcome) {
-    state.decisions.recordOutcome(decisionId, outcome);
+  private void recordOutcome(RowKey decisionId, Judgement outcome) {
+    state.decisions.recordOutcome(decisionId, outcome.message);
     state.claims.removeClaim(decisionId);
   }
 }

@@ -49,9 +49,9 @@ final class ParticipantRequests {
       throw new RefusalException(
           ErrorCode.INVALID_ARGUMENT, "group=" + state.group + " is no participant of the attempt");
     }
-    state.authorizer.checkAttemptSender(sender, attempt.attempt());
+    state.authorizer.checkAttemptSender(sender, attempt);
     DecisionKey decision = attempt.attempt().getDecision();
-    RowKey decisionId = DecisionIndex.createDecisionId(decision);
+    RowKey decisionId = DecisionIndex.createDecisionId(attempt);
     RowKey attemptKey = new RowKey(attempt.id().toByteArray());
     ReservedAttempt reserved = state.reservations.findAttempt(decisionId, attempt.id());
     ByteString vote = reserved != null ? reserved.vote() : state.recentRecords.getValue(attemptKey);
@@ -126,7 +126,7 @@ final class ParticipantRequests {
           decision, attempt.id(), Results.createStaleEpochRelease(fence, state.epoch));
     }
     try {
-      long age = state.claims.determineAge(decision, decisionId, request.getAgeProof());
+      long age = state.claims.determineAge(attempt, decisionId, request.getAgeProof());
       return reserveCandidates(attempt, decisionId, age, parts);
     } catch (RefusalException exception) {
       return encodeDeclinedVote(decision, attempt.id(), Results.createInvalidRelease(exception));
@@ -215,7 +215,9 @@ final class ParticipantRequests {
     ResolvedPart part =
         index >= 0 && index < winner.parts().size() ? winner.parts().get(index) : null;
     if (part != null) {
-      Commit commit = Commit.createWinner(winner.attempt(), winner.decisionId(), outcome, part);
+      Commit commit =
+          Commit.createWinner(
+              winner.attempt(), winner.decisionId(), index, outcome.getCommitTimestamp(), part);
       commit.admittedTimestamp = winner.proposedTimestamp();
       state.commitOrder.addCommit(commit);
     }

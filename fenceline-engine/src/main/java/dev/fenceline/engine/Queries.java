@@ -199,7 +199,7 @@ final class Queries {
     if (state.retention.isPruned(decision.getDate())) {
       throw createPrunedRefusal(decision);
     }
-    return state.decisions.getRow(decision, DecisionIndex.createDecisionId(decision));
+    return state.decisions.getRow(DecisionIndex.createDecisionId(decision));
   }
 
   private static RefusalException createPrunedRefusal(DecisionKey decision) {

@@ -35,7 +35,7 @@ final class ResourceRedoLog {
   private final ResourceTable resources;
   private final RowCache cache;
   private final List<Long> rowSequences = new ArrayList<>();
-  private RedoRow.Builder pendingRow = RedoRow.newBuilder();
+  private final List<RedoBlock.Builder> pendingBlocks = new ArrayList<>();
   private long partByteCount;
   private long flushedAtMs;
 
@@ -58,10 +58,13 @@ final class ResourceRedoLog {
     }
   }
 
-  /** Records a block's commits in execution order, after their results have locations. */
-  void recordBlock(long sequence, int firstAppliedIndex, List<Commit> commits) {
-    RedoBlock.Builder block =
-        RedoBlock.newBuilder().setSequence(sequence).setFirstAppliedIndex(firstAppliedIndex);
+  /** Records a block's next commits in execution order, after their results have locations. */
+  void recordCommits(long sequence, int firstAppliedIndex, List<Commit> commits) {
+    if (pendingBlocks.isEmpty() || pendingBlocks.getLast().getSequence() != sequence) {
+      pendingBlocks.add(
+          RedoBlock.newBuilder().setSequence(sequence).setFirstAppliedIndex(firstAppliedIndex));
+    }
+    RedoBlock.Builder block = pendingBlocks.getLast();
     long firstLocation = Outbox.createLocation(sequence, firstAppliedIndex);
     for (Commit commit : commits) {
       partByteCount += commit.part.bytes.length;
@@ -71,7 +74,6 @@ final class ResourceRedoLog {
         block.addCommits((int) (commit.appliedLocations.getLong(0) - firstLocation) + 1);
       }
     }
-    pendingRow.addBlocks(block);
   }
 
   boolean isFull() {
@@ -86,8 +88,11 @@ final class ResourceRedoLog {
 
   /** Adds either the log's new row or all dirty rows, and returns true in the latter case. */
   boolean captureChanges(Checkpoint checkpoint, long nowMs) {
-    RedoRow row = pendingRow.build();
-    pendingRow = RedoRow.newBuilder();
+    RedoRow row =
+        RedoRow.newBuilder()
+            .addAllBlocks(pendingBlocks.stream().map(RedoBlock.Builder::build).toList())
+            .build();
+    pendingBlocks.clear();
     if (isFull() || nowMs - flushedAtMs >= flushIntervalMs) {
       resources.flushResources(checkpoint);
       for (long sequence : rowSequences) {

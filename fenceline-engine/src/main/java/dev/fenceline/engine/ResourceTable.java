@@ -46,10 +46,14 @@ final class ResourceTable {
   private long checksum;
 
   ResourceTable(
-      Authorizer authorizer, StateReader reader, RowCache cache, OccupancyCache occupancy) {
+      Authorizer authorizer,
+      StateReader reader,
+      WriteBuffer historyRows,
+      RowCache cache,
+      OccupancyCache occupancy) {
     this.authorizer = authorizer;
     this.reader = reader;
-    this.historyRows = new WriteBuffer(reader);
+    this.historyRows = historyRows;
     this.cache = cache;
     this.occupancy = occupancy;
     this.resolver = new PartResolver(this, occupancy);

@@ -272,8 +272,7 @@ class CommitProtocolTest {
               home.createBatch(
                   Principal.ofCoordinator(0),
                   Request.parseFrom(random.nextBoolean() ? request : corruptByte(request, random)));
-          if (batch.listRequiredParts(0, home.epoch).stream()
-              .allMatch(required -> cluster.partsByDigest.containsKey(required.digest()))) {
+          if (cluster.partsByDigest.keySet().containsAll(home.listPartDigests(batch))) {
             batches.add(batch);
           }
         } catch (InvalidProtocolBufferException | IllegalArgumentException expected) {

@@ -12,6 +12,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.batch.RequiredParts;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.Keyring;
@@ -38,6 +39,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /**
  * One group as two replicas that must agree on every result, answer and row. The first keeps
@@ -104,12 +106,17 @@ final class TestGroup {
         Batches.signBatch(new DigestKeyring(sender), group, List.of(requests)).batch());
   }
 
+  List<ByteString> listPartDigests(ParsedBatch batch) {
+    RequiredParts required = batch.listRequiredParts(epoch);
+    return IntStream.range(0, required.getCount()).mapToObj(required::getDigest).toList();
+  }
+
   /** Executes a block one millisecond after the last, and returns the reply to each request. */
   List<Reply> executeBlock(List<ParsedBatch> batches) {
     List<byte[]> parts =
         batches.stream()
-            .flatMap(batch -> batch.listRequiredParts(group, epoch).stream())
-            .map(required -> cluster.partsByDigest.get(required.digest()))
+            .flatMap(batch -> listPartDigests(batch).stream())
+            .map(cluster.partsByDigest::get)
             .toList();
     long sequence = engine.getLastReceipt().getSequence() + 1;
     StateMachine.BlockInput block =
@@ -205,6 +212,6 @@ final class TestGroup {
 
   private Engine createEngine(ClusterConfig config, StateReader reader) {
     Keyring keyring = new DigestKeyring(Principal.ofReplica(group, 0));
-    return new Engine(config, group, new CertificateVerifier(config, keyring), reader);
+    return new Engine(config, group, new CertificateVerifier(config, keyring), reader, 0);
   }
 }

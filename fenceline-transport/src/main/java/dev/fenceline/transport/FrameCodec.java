@@ -4,6 +4,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import com.google.protobuf.WireFormat;
 import dev.fenceline.protocol.wire.Frame;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -87,6 +88,11 @@ final class FrameCodec {
       }
     }
     return null;
+  }
+
+  /** Returns the kind that the first byte of a serialized frame suggests, if any. */
+  static Frame.@Nullable KindCase peekKind(ByteBuffer content) {
+    return Frame.KindCase.forNumber(WireFormat.getTagFieldNumber(content.get(content.position())));
   }
 
   /** Throws {@link CorruptedFrameException} if {@code content} is malformed. */

@@ -71,7 +71,8 @@ final class InputQueue {
   boolean offerContent(ByteBuffer content) {
     updateRate(content.remaining());
     boolean isSubmitted =
-        content.remaining() >= (isBusy ? MIN_BUSY_PREPARED_BYTES : MIN_PREPARED_BYTES);
+        content.remaining() >= (isBusy ? MIN_BUSY_PREPARED_BYTES : MIN_PREPARED_BYTES)
+            && worker.preparer.isPrepared(FrameCodec.peekKind(content));
     if (entries.isEmpty() && !isSubmitted) {
       return false;
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
-import dev.fenceline.protocol.wire.BranchPart;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.Frame;
@@ -37,10 +36,7 @@ class FrameCodecFuzzTest {
           Frame.newBuilder()
               .setLaunch(
                   LaunchBatch.newBuilder()
-                      .addLaunches(
-                          Launch.newBuilder()
-                              .setLaunchId(7)
-                              .addParts(BranchPart.newBuilder().setBranchId(DIGEST))))
+                      .addLaunches(Launch.newBuilder().setLaunchId(7).setPartRecords(DIGEST)))
               .build(),
           Frame.newBuilder()
               .setRead(

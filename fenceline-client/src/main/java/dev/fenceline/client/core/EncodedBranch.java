@@ -7,6 +7,7 @@ import dev.fenceline.client.Infeasibility;
 import dev.fenceline.client.Speculation;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.EffectList;
+import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.EffectFailure;
@@ -28,11 +29,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class EncodedBranch {
   /** A branch's effects in one group. Only the client's thread uses the mutable fields. */
-  static final class Part {
+  static final class Part implements PartRecords.Source {
     final int group;
     final byte[] bytes;
 
-    ByteString branchId = ByteString.EMPTY;
+    private ByteString branchId = ByteString.EMPTY;
+    private int effectCount;
     @Nullable PartLaunch launch;
 
     /**
@@ -46,6 +48,21 @@ final class EncodedBranch {
     Part(int group, byte[] bytes) {
       this.group = group;
       this.bytes = bytes;
+    }
+
+    @Override
+    public ByteString getBranchId() {
+      return branchId;
+    }
+
+    @Override
+    public byte[] getPart() {
+      return bytes;
+    }
+
+    @Override
+    public int getEffectCount() {
+      return effectCount;
     }
 
     ByteString getBytes() {
@@ -77,6 +94,9 @@ final class EncodedBranch {
     ByteString branchId = Digests.computeBranchId(decision, createCandidate(parts));
     this.id = new BranchId(branchId);
     parts.forEach(part -> part.branchId = branchId);
+    for (byte partIndex : partIndexes) {
+      parts.get(partIndex).effectCount++;
+    }
   }
 
   static Candidate createCandidate(List<Part> parts) {

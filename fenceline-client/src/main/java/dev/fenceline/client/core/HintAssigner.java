@@ -61,16 +61,26 @@ final class HintAssigner {
     mismatchDebt += MISMATCH_COST;
     if (mismatchDebt > MAX_MISMATCH_DEBT) {
       mismatchDebt = 0;
-      excludeReplicas(GroupLink.ALL_REPLICAS);
+      Arrays.fill(excludedUntilNanos, context.getNowNanos() + EXCLUSION_NANOS);
     }
   }
 
+  /**
+   * Excludes late replicas, up to the number that can be faulty. If more are late, the group is
+   * overloaded, and hints from all 7 would only add to its load.
+   */
   void excludeReplicas(int mask) {
     for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
-      if ((mask & 1 << index) != 0) {
+      if ((mask & 1 << index) != 0 && countExcluded() < Quorums.GROUP_SIZE - Quorums.QUORUM) {
         excludedUntilNanos[index] = context.getNowNanos() + EXCLUSION_NANOS;
       }
     }
+  }
+
+  private long countExcluded() {
+    return Arrays.stream(excludedUntilNanos)
+        .filter(until -> until - context.getNowNanos() > 0)
+        .count();
   }
 
   private boolean isEligible(int index) {

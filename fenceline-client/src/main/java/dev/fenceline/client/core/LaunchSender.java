@@ -1,6 +1,7 @@
 package dev.fenceline.client.core;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.Frame;
@@ -15,7 +16,7 @@ import java.util.function.Consumer;
 /** Packs one group's launches and withdrawals into frames, and chooses their route. */
 final class LaunchSender {
   /** With the largest launch added, a frame stays below a listener's limit of 4 MiB. */
-  private static final int FRAME_TARGET_BYTES = 256 << 10;
+  private static final int FRAME_TARGET_BYTES = 512 << 10;
 
   /** A withdrawal waits this long, so that a slow follower still holds the winner's part. */
   private static final long WITHDRAWAL_DELAY_NANOS = ClientContext.toNanos(100);
@@ -75,8 +76,7 @@ final class LaunchSender {
     List<Launch> messages = new ArrayList<>(launches.size());
     launches.forEach(launch -> messages.add(launch.createMessage()));
     List<Frame> frames = new ArrayList<>(1);
-    // An urgent frame waits neither for the relay nor for particular replicas.
-    int hintMask = mayRelay ? hintAssigner.assignReplicas(launches.size()) : GroupLink.ALL_REPLICAS;
+    int hintMask = hintAssigner.assignReplicas(launches.size());
     launches.forEach(launch -> launch.assignHints(hintMask));
     packFrames(messages, withdrawnIds, GroupLink.ALL_REPLICAS & ~hintMask, frames::add);
     boolean isRelayed =
@@ -96,13 +96,14 @@ final class LaunchSender {
     int messageIndex = 0;
     while (withdrawnIndex < withdrawnIds.size() || messageIndex < messages.size()) {
       LaunchBatch.Builder batch = LaunchBatch.newBuilder().setHintlessReplicaMask(hintlessMask);
-      int byteCount = 0;
-      for (;
-          byteCount < FRAME_TARGET_BYTES && withdrawnIndex < withdrawnIds.size();
-          withdrawnIndex++) {
-        batch.addWithdrawnBranchIds(withdrawnIds.get(withdrawnIndex));
-        byteCount += Digests.SIZE;
+      int idCount =
+          Math.min(withdrawnIds.size() - withdrawnIndex, FRAME_TARGET_BYTES / Digests.SIZE);
+      int byteCount = idCount * Digests.SIZE;
+      byte[] ids = new byte[byteCount];
+      for (int offset = 0; offset < ids.length; offset += Digests.SIZE) {
+        withdrawnIds.get(withdrawnIndex++).copyTo(ids, offset);
       }
+      batch.setWithdrawnBranchIds(UnsafeByteOperations.unsafeWrap(ids));
       for (;
           byteCount < FRAME_TARGET_BYTES
               && messageIndex < messages.size()

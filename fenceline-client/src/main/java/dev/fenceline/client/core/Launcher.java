@@ -22,11 +22,20 @@ final class Launcher {
    */
   private static final long LINGER_NANOS_PER_DECISION = 100_000;
 
-  /** A longer frame would delay the commits behind it, and save little. */
-  private static final int MAX_LINGERING_LAUNCHES = 64;
+  /**
+   * The launches of one frame share most of their resources, so a replica's cache misses fall as
+   * the frame grows. A longer one would delay the commits behind it. See journal/launch-records.md.
+   */
+  private static final int MAX_LINGERING_LAUNCHES = 192;
+
+  /** An urgent launch takes up to this many lingering ones with it, which saves their frame. */
+  private static final int MAX_EXPEDITED_LAUNCHES = 8;
 
   /** A relayed frame needs no packet of its own, so a long linger would save nothing. */
   private static final long MAX_RELAYED_LINGER_NANOS = ClientContext.toNanos(25);
+
+  /** More launches than this usually exceed the size of a relayed frame. */
+  private static final int MAX_RELAYED_LAUNCHES = 24;
 
   final LaunchRetransmitter retransmitter;
 
@@ -41,9 +50,9 @@ final class Launcher {
   private final Map<Long, PartLaunch> launchesById = new LinkedHashMap<>();
 
   private final ArrayDeque<PartLaunch> queued = new ArrayDeque<>();
+  private final ArrayDeque<PartLaunch> urgent = new ArrayDeque<>();
   private long lastFlushNanos;
   private boolean isFlushPending;
-  private boolean hasUrgentLaunch;
   private Scheduler.@Nullable Timer lingerTimer;
 
   Launcher(ClientContext context, GroupLink link) {
@@ -70,23 +79,40 @@ final class Launcher {
       launch.failure = null;
       queued.add(launch);
     }
-    hasUrgentLaunch |= isUrgent;
+    if (isUrgent) {
+      if (urgent.isEmpty()) {
+        context.scheduler.execute(this::flushUrgent);
+      }
+      urgent.add(launch);
+      return;
+    }
     if (isFlushPending) {
       return;
     }
-    long lingerNanos =
-        Math.min(maxLingerNanos, context.decisions.size() * LINGER_NANOS_PER_DECISION);
-    if (link.relay.isAvailable()) {
-      lingerNanos = Math.min(lingerNanos, MAX_RELAYED_LINGER_NANOS);
-    }
-    long delayNanos = lastFlushNanos + lingerNanos - context.getNowNanos();
-    if (isUrgent
-        || queued.size() >= MAX_LINGERING_LAUNCHES
-        || (delayNanos <= 0 && lingerTimer == null)) {
+    long delayNanos = computeDelayNanos();
+    if (queued.size() >= MAX_LINGERING_LAUNCHES || (delayNanos <= 0 && lingerTimer == null)) {
       isFlushPending = true;
       context.scheduler.execute(this::flushQueue);
     } else if (lingerTimer == null) {
+      lingerTimer = context.scheduler.schedule(delayNanos, this::onLingerTimer);
+    }
+  }
+
+  private long computeDelayNanos() {
+    long lingerNanos =
+        Math.min(maxLingerNanos, context.decisions.size() * LINGER_NANOS_PER_DECISION);
+    if (link.relay.isAvailable() && queued.size() <= MAX_RELAYED_LAUNCHES) {
+      lingerNanos = Math.min(lingerNanos, MAX_RELAYED_LINGER_NANOS);
+    }
+    return lastFlushNanos + lingerNanos - context.getNowNanos();
+  }
+
+  private void onLingerTimer() {
+    long delayNanos = queued.size() > MAX_RELAYED_LAUNCHES ? computeDelayNanos() : 0;
+    if (delayNanos > 0) {
       lingerTimer = context.scheduler.schedule(delayNanos, this::flushQueue);
+    } else {
+      flushQueue();
     }
   }
 
@@ -187,19 +213,37 @@ final class Launcher {
     }
   }
 
+  private void flushUrgent() {
+    if (queued.size() <= urgent.size() + MAX_EXPEDITED_LAUNCHES) {
+      urgent.addAll(queued);
+      queued.clear();
+    }
+    sendLaunches(urgent, false);
+  }
+
   private void flushQueue() {
     isFlushPending = false;
     if (lingerTimer != null) {
       lingerTimer.cancel();
       lingerTimer = null;
     }
+    if (!urgent.isEmpty()) {
+      flushUrgent();
+    }
+    if (!queued.isEmpty()) {
+      lastFlushNanos = context.getNowNanos();
+      sendLaunches(queued, true);
+    }
+  }
+
+  /** Empties {@code source}, and sends those of its launches that still wait for a frame. */
+  private void sendLaunches(ArrayDeque<PartLaunch> source, boolean mayRelay) {
     long nowNanos = context.getNowNanos();
     FencelineException distrust = link.findDistrust();
-    List<PartLaunch> launches = new ArrayList<>(queued.size());
-    boolean mayRelay = !hasUrgentLaunch;
-    hasUrgentLaunch = false;
-    for (int count = queued.size(); count > 0; count--) {
-      PartLaunch launch = queued.remove();
+    List<PartLaunch> candidates = List.copyOf(source);
+    source.clear();
+    List<PartLaunch> launches = new ArrayList<>(candidates.size());
+    for (PartLaunch launch : candidates) {
       if (launch.state != PartLaunch.State.QUEUED) {
         continue;
       }
@@ -215,7 +259,6 @@ final class Launcher {
       launches.add(launch);
     }
     if (!launches.isEmpty()) {
-      lastFlushNanos = nowNanos;
       sender.sendFrames(launches, nowNanos, mayRelay);
       context.requestTick();
     }

@@ -3,7 +3,7 @@ package dev.fenceline.client.core;
 import dev.fenceline.client.DecisionListener;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.protocol.Quorums;
-import dev.fenceline.protocol.wire.BranchPart;
+import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Launch;
 import dev.fenceline.protocol.wire.LaunchAnswer;
@@ -157,11 +157,10 @@ final class PartLaunch {
   }
 
   Launch createMessage() {
-    Launch.Builder message = Launch.newBuilder().setLaunchId(id);
-    for (EncodedBranch.Part part : sentParts) {
-      message.addParts(BranchPart.newBuilder().setBranchId(part.branchId).setPart(part.getBytes()));
-    }
-    return message.build();
+    return Launch.newBuilder()
+        .setLaunchId(id)
+        .setPartRecords(PartRecords.encodeRecords(sentParts))
+        .build();
   }
 
   /** Returns whether the run is due for a retransmission, and if so doubles the next delay. */

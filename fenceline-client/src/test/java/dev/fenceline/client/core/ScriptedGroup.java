@@ -11,6 +11,7 @@ import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.crypto.MerkleTree;
+import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.EpochNotice;
@@ -124,7 +125,9 @@ final class ScriptedGroup {
   void answerLaunches(IntFunction<PartHint> hints, int... indexes) {
     answerLaunches(
         (launch, answer) ->
-            IntStream.range(0, launch.getPartsCount()).mapToObj(hints).forEach(answer::addHints),
+            IntStream.range(0, new PartRecords(launch.getPartRecords()).getRecordCount())
+                .mapToObj(hints)
+                .forEach(answer::addHints),
         indexes);
   }
 

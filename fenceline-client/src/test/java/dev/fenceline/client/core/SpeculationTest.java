@@ -165,7 +165,8 @@ final class SpeculationTest extends ScriptedTestBase {
     decision.withdrawBranch(removed);
     cluster.scheduler.advance(300);
     assertThat(home.takeFrames(6, Frame.KindCase.LAUNCH))
-        .flatExtracting(frame -> frame.getLaunch().getWithdrawnBranchIdsList())
+        .map(frame -> frame.getLaunch().getWithdrawnBranchIds())
+        .filteredOn(ids -> !ids.isEmpty())
         .containsExactly(removed.bytes());
     home.acknowledge(QUORUM);
     assertThat(decision.commit()).isNotDone();

@@ -1,5 +1,7 @@
 package dev.fenceline.engine.provisional;
 
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.effect.PartRecords;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One coordinator's segments in one epoch, and the index of their records. */
 final class Account {
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** The cache lines of a usual record that a removal reads, and that a copy of its part reads. */
+  private static final int REMOVED_LINE_COUNT = 2;
+
+  private static final int READ_LINE_COUNT = 8;
+
   private final SegmentPool pool;
   private final HoldCounts holds;
   private final long hashSeed;
@@ -48,9 +57,14 @@ final class Account {
     pool.releaseSegments(segments);
   }
 
-  /** Requires that the account has no record of {@code branchId}. */
-  void addBranch(byte[] branchId, byte[] part, char[] resourceHashes, long generation) {
-    int length = Segment.computeRecordLength(part, resourceHashes);
+  /** Adds the record at {@code position}, unless the account has one of its branch. */
+  void addBranch(PartRecords records, int position, long generation) {
+    int idOffset = records.getOffset(position) + PartRecords.BRANCH_ID_OFFSET;
+    int hash = BranchIndex.hashBranchId(hashSeed, records.getBytes(), idOffset);
+    if (findElement(hash, records.getBytes(), idOffset) != 0) {
+      return;
+    }
+    int length = records.getLength(position);
     if (openSegment == null
         || openSegment.generation != generation
         || !openSegment.hasRoom(length)) {
@@ -58,23 +72,22 @@ final class Account {
       // Segment sizes follow the usage, which keeps both the count and the slack low.
       openSegment = allocateSegment(Math.min(byteCount / 4, maxSegmentBytes), length, generation);
     }
-    int hash = BranchIndex.hashBranchId(hashSeed, branchId);
-    int offset = openSegment.appendRecord(hash, branchId, part, resourceHashes);
+    int offset = openSegment.appendRecord(records, position);
     index.addElement(BranchIndex.createElement(hash, openSegment.id, offset));
-    holds.addHolds(resourceHashes);
-    entryCount += resourceHashes.length;
+    holds.addHolds(records, position);
+    entryCount += records.getEffectCount(position);
   }
 
   /**
    * Returns each branch's part, or null if it is absent or earlier ones exceed {@code byteLimit}.
    */
-  byte[][] readParts(byte[][] branchIds, int byteLimit) {
-    int[] hashes = prefetchRecords(hashBranchIds(branchIds));
-    byte[][] parts = new byte[branchIds.length][];
+  byte[][] readParts(BranchIds ids, int byteLimit) {
+    int[] hashes = prefetchRecords(ids, READ_LINE_COUNT);
+    byte[][] parts = new byte[hashes.length][];
     for (int position = 0, byteCount = 0;
         position < parts.length && byteCount <= byteLimit;
         position++) {
-      long element = findElement(hashes[position], branchIds[position]);
+      long element = findElement(hashes[position], ids.source, ids.offsets[position]);
       if (element != 0) {
         parts[position] = getSegment(element).readPart(BranchIndex.getOffset(element));
         byteCount += parts[position].length;
@@ -83,10 +96,10 @@ final class Account {
     return parts;
   }
 
-  void removeBranches(byte[][] branchIds) {
-    int[] hashes = prefetchRecords(hashBranchIds(branchIds));
+  void removeBranches(BranchIds ids) {
+    int[] hashes = prefetchRecords(ids, REMOVED_LINE_COUNT);
     for (int position = 0; position < hashes.length; position++) {
-      long element = findElement(hashes[position], branchIds[position]);
+      long element = findElement(hashes[position], ids.source, ids.offsets[position]);
       if (element != 0) {
         Segment segment = getSegment(element);
         removeRecord(element);
@@ -128,23 +141,38 @@ final class Account {
     return expiredBytes;
   }
 
-  private int[] hashBranchIds(byte[][] branchIds) {
-    int[] hashes = new int[branchIds.length];
+  /** Returns the hashes of {@code ids}, after it has read their index slots in a short loop. */
+  private int[] prefetchSlots(BranchIds ids) {
+    int[] hashes = new int[ids.offsets.length];
     for (int position = 0; position < hashes.length; position++) {
-      hashes[position] = BranchIndex.hashBranchId(hashSeed, branchIds[position]);
+      hashes[position] = BranchIndex.hashBranchId(hashSeed, ids.source, ids.offsets[position]);
     }
-    return hashes;
-  }
-
-  /** Reads the index, then the records, in short loops whose cache misses overlap. */
-  private int[] prefetchRecords(int[] hashes) {
     long sum = 0;
     for (int hash : hashes) {
       sum += index.getElement(hash);
     }
+    checksum += sum;
+    return hashes;
+  }
+
+  /**
+   * Like {@link #prefetchSlots}, and then reads the first {@code lineCount} lines of each record.
+   */
+  private int[] prefetchRecords(BranchIds ids, int lineCount) {
+    int[] hashes = prefetchSlots(ids);
+    long[] elements = new long[hashes.length];
+    int elementCount = 0;
     for (int hash : hashes) {
-      long element = index.getElement(index.findSlot(hash, hash));
-      sum += element == 0 ? 0 : getSegment(element).prefetchRecord(BranchIndex.getOffset(element));
+      elements[elementCount] = index.getElement(index.findSlot(hash, hash));
+      elementCount += elements[elementCount] == 0 ? 0 : 1;
+    }
+    long sum = 0;
+    for (int position = 0; position < elementCount; position++) {
+      Segment segment = getSegment(elements[position]);
+      int offset = BranchIndex.getOffset(elements[position]);
+      for (int line = 0; line < lineCount; line++) {
+        sum += segment.prefetchLine(offset + line * CACHE_LINE_BYTES);
+      }
     }
     checksum += sum;
     return hashes;
@@ -153,23 +181,28 @@ final class Account {
   /** Returns the index elements of a segment's live records, after it has prefetched both. */
   private long[] listElements(Segment segment) {
     int[] offsets = segment.listLiveOffsets();
+    for (int offset : offsets) {
+      checksum += segment.prefetchLine(offset + PartRecords.BRANCH_ID_OFFSET);
+    }
+    byte[] ids = new byte[offsets.length * Digests.SIZE];
+    for (int position = 0; position < offsets.length; position++) {
+      segment.readBranchId(offsets[position], ids, position * Digests.SIZE);
+    }
+    int[] hashes = prefetchSlots(BranchIds.fromArray(ids, Digests.SIZE));
     long[] elements = new long[offsets.length];
     for (int position = 0; position < offsets.length; position++) {
-      int offset = offsets[position];
-      elements[position] = BranchIndex.createElement(segment.getHash(offset), segment.id, offset);
-    }
-    for (long element : elements) {
-      checksum += index.getElement(BranchIndex.getHash(element));
+      elements[position] =
+          BranchIndex.createElement(hashes[position], segment.id, offsets[position]);
     }
     return elements;
   }
 
-  /** Returns the index element of the branch's record, or 0. */
-  private long findElement(int hash, byte[] branchId) {
+  /** Returns the index element of the record whose branch id is at {@code idOffset}, or 0. */
+  private long findElement(int hash, byte[] source, int idOffset) {
     for (int slot = index.findSlot(hash, hash); ; slot = index.findSlot(hash, slot + 1)) {
       long element = index.getElement(slot);
       if (element == 0
-          || getSegment(element).hasBranchId(BranchIndex.getOffset(element), branchId)) {
+          || getSegment(element).hasBranchId(BranchIndex.getOffset(element), source, idOffset)) {
         return element;
       }
     }

@@ -25,10 +25,10 @@ final class BranchIndex {
    * Returns a hash with bit 29 set, so that no element is 0. Branch ids are unverified here, so
    * {@code seed} protects against chosen collisions.
    */
-  static int hashBranchId(long seed, byte[] branchId) {
+  static int hashBranchId(long seed, byte[] source, int idOffset) {
     long hash = seed;
     for (int position = 0; position < Digests.SIZE; position += Long.BYTES) {
-      hash = (hash ^ (long) LONGS.get(branchId, position)) * 0x9e3779b97f4a7c15L;
+      hash = (hash ^ (long) LONGS.get(source, idOffset + position)) * 0x9e3779b97f4a7c15L;
       hash ^= hash >>> 29;
     }
     return (int) (hash >>> 35) | 1 << 29;

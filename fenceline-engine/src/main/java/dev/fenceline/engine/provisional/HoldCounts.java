@@ -1,6 +1,8 @@
 package dev.fenceline.engine.provisional;
 
+import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.wire.HotResource;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -26,24 +28,22 @@ final class HoldCounts {
   }
 
   /** Returns the holds on a part's slots, and records the names of the hot ones. */
-  int countHolds(byte[] part, char[] resourceHashes) {
+  int countHolds(PartRecords records, int index) {
     long total = 0;
-    for (char hash : resourceHashes) {
-      total += counts[getSlot(hash)];
-    }
-    for (int index = 0; index < resourceHashes.length; index++) {
-      int slot = getSlot(resourceHashes[index]);
+    for (int effectIndex = records.getEffectCount(index) - 1; effectIndex >= 0; effectIndex--) {
+      int slot = getSlot(records.getResourceHash(index, effectIndex));
+      total += counts[slot];
       if (!namedSlots.get(slot) && counts[slot] >= HOT_HOLD_COUNT) {
-        hotNames[slot] = readResourceName(part, index);
+        hotNames[slot] = readResourceName(records.copyPart(index), effectIndex, slot);
         namedSlots.set(slot);
       }
     }
     return (int) Math.min(total, Integer.MAX_VALUE);
   }
 
-  void addHolds(char[] resourceHashes) {
-    for (char hash : resourceHashes) {
-      counts[getSlot(hash)]++;
+  void addHolds(PartRecords records, int index) {
+    for (int effectIndex = records.getEffectCount(index) - 1; effectIndex >= 0; effectIndex--) {
+      counts[getSlot(records.getResourceHash(index, effectIndex))]++;
     }
   }
 
@@ -76,10 +76,15 @@ final class HoldCounts {
     return resources.subList(0, Math.min(limit, resources.size()));
   }
 
-  /** Returns null for an invalid name: the engine checks a part only after it is stored. */
-  private static @Nullable String readResourceName(byte[] part, int effectIndex) {
+  /** Returns null if the part is invalid, or its sender has misreported the effect's hash. */
+  private @Nullable String readResourceName(byte[] part, int effectIndex, int slot) {
     try {
-      return PartCodec.decodePart(part).get(effectIndex).resource();
+      for (EffectCursor cursor = new EffectCursor(part); cursor.advance(); ) {
+        if (cursor.getIndex() == effectIndex && getSlot((char) cursor.getResourceHash()) == slot) {
+          return PartCodec.decodeEffect(cursor).resource();
+        }
+      }
+      return null;
     } catch (IllegalArgumentException _) {
       return null;
     }

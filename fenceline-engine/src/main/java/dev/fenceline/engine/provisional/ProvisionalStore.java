@@ -4,14 +4,14 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.batch.RequiredParts;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.crypto.ByteStrings;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.HotResource;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,59 +94,55 @@ public final class ProvisionalStore {
    *
    * @return for each part, the holds of other launches on its resources
    */
-  public int[] storeLaunch(int coordinator, ParsedLaunch launch) {
+  public int[] storeLaunch(int coordinator, PartRecords launch) {
     HoldCounts holds = getHoldCounts();
     Account account = getAccount(coordinator);
-    account.removeBranches(launch.branchIds);
-    int[] rivalHoldCounts = new int[launch.parts.length];
+    account.removeBranches(BranchIds.fromRecords(launch));
+    int[] rivalHoldCounts = new int[launch.getRecordCount()];
     for (int index = 0; index < rivalHoldCounts.length; index++) {
-      rivalHoldCounts[index] = holds.countHolds(launch.parts[index], launch.resourceHashes[index]);
+      rivalHoldCounts[index] = holds.countHolds(launch, index);
     }
     for (int index = 0; index < rivalHoldCounts.length; index++) {
-      if (!launch.isRepeated(index)) {
-        account.addBranch(
-            launch.branchIds[index], launch.parts[index], launch.resourceHashes[index], generation);
-      }
+      account.addBranch(launch, index, generation);
     }
     return rivalHoldCounts;
   }
 
   /** Withdraws the branches of a launch that {@link #storeLaunch} has stored in this epoch. */
-  public void withdrawLaunch(int coordinator, ParsedLaunch launch) {
-    getAccount(coordinator).removeBranches(launch.branchIds);
+  public void withdrawLaunch(int coordinator, PartRecords launch) {
+    getAccount(coordinator).removeBranches(BranchIds.fromRecords(launch));
   }
 
   /**
    * Returns an array with each required part that ran in {@code partEpoch}, is still live and has
    * the required digest, and null for the others. It stops reading above the limit of one batch.
    */
-  public byte[][] findParts(
-      long partEpoch, int coordinator, List<ParsedBatch.RequiredPart> required) {
+  public byte[][] findParts(long partEpoch, int coordinator, RequiredParts required) {
     Account account = partEpoch == epoch ? accounts.get(coordinator) : null;
     if (account == null) {
-      return new byte[required.size()][];
+      return new byte[required.getCount()][];
     }
-    byte[][] keys = new byte[required.size()][];
-    for (int index = 0; index < keys.length; index++) {
-      keys[index] = ByteStrings.getArray(required.get(index).branchId());
-    }
-    byte[][] parts = account.readParts(keys, Limits.MAX_BATCH_PART_BYTES);
+    byte[][] parts =
+        account.readParts(
+            BranchIds.fromArray(required.getReferences(), RequiredParts.REFERENCE_BYTES),
+            Limits.MAX_BATCH_PART_BYTES);
     // Most parts are never named by an attempt, so the digest is not computed before this.
     for (int index = 0; index < parts.length; index++) {
-      if (parts[index] != null
-          && !Digests.computeDigest(Digests.Domain.PART, parts[index])
-              .equals(required.get(index).digest())) {
+      if (parts[index] != null && !required.isPart(index, parts[index])) {
         parts[index] = null;
       }
     }
     return parts;
   }
 
-  /** Ends the branches' holds. Their bytes are reclaimed when a segment is sparse or expires. */
-  public void withdrawBranches(int coordinator, List<ByteString> branchIds) {
+  /**
+   * Ends the holds of the concatenated {@code branchIds}. Their bytes are reclaimed when a segment
+   * is sparse or expires.
+   */
+  public void withdrawBranches(int coordinator, ByteString branchIds) {
     Account account = accounts.get(coordinator);
     if (account != null && !branchIds.isEmpty()) {
-      account.removeBranches(listKeys(branchIds));
+      account.removeBranches(BranchIds.fromArray(ByteStrings.getArray(branchIds), Digests.SIZE));
     }
   }
 
@@ -200,17 +196,5 @@ public final class ProvisionalStore {
           new HoldCounts(Integer.highestOneBit(Math.clamp(totalLimitBytes >> 14, 256, 16_384)));
     }
     return holdCounts;
-  }
-
-  /** Returns the bytes of the ids that have the size of a digest. */
-  private static byte[][] listKeys(List<ByteString> branchIds) {
-    byte[][] keys = new byte[branchIds.size()][];
-    int keyCount = 0;
-    for (ByteString branchId : branchIds) {
-      if (branchId.size() == Digests.SIZE) {
-        keys[keyCount++] = ByteStrings.getArray(branchId);
-      }
-    }
-    return keyCount == keys.length ? keys : Arrays.copyOf(keys, keyCount);
   }
 }

@@ -1,6 +1,7 @@
 package dev.fenceline.engine.provisional;
 
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.effect.PartRecords;
 import java.lang.foreign.Arena;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -10,8 +11,8 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An append-only block of one coordinator's parts. A record is its length, its entry count, the
- * hash of its branch id, that id, each entry's 2-byte resource hash, and the part.
+ * An append-only block of one coordinator's parts. Its records have the format of {@link
+ * PartRecords}.
  */
 final class Segment {
   static final int MIN_BYTES = 4 << 10;
@@ -26,12 +27,8 @@ final class Segment {
   /** Bounds the record count, and so the size of the {@link BranchIndex} for a given quota. */
   private static final int MIN_MEAN_RECORD_BYTES = 256;
 
-  private static final int ENTRY_COUNT_OFFSET = 4;
-  private static final int HASH_OFFSET = 8;
-  private static final int BRANCH_ID_OFFSET = 12;
-  private static final int HEADER_BYTES = BRANCH_ID_OFFSET + Digests.SIZE;
   private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   /** The index of the segment in its {@link Account}. */
   int id;
@@ -55,12 +52,8 @@ final class Segment {
         (arena == null
                 ? ByteBuffer.allocate(capacity)
                 : arena.allocate(capacity, 64).asByteBuffer())
-            .order(ByteOrder.nativeOrder());
+            .order(ByteOrder.LITTLE_ENDIAN);
     liveRecords = new BitSet(capacity / ALIGNMENT);
-  }
-
-  static int computeRecordLength(byte[] part, char[] resourceHashes) {
-    return HEADER_BYTES + Character.BYTES * resourceHashes.length + part.length;
   }
 
   /** Empties the segment for reuse. */
@@ -96,18 +89,10 @@ final class Segment {
   }
 
   /** Returns the offset of the new record. */
-  int appendRecord(int hash, byte[] branchId, byte[] part, char[] resourceHashes) {
-    int length = computeRecordLength(part, resourceHashes);
+  int appendRecord(PartRecords records, int index) {
+    int length = records.getLength(index);
     int offset = allocateRecord(length);
-    bytes
-        .putInt(offset, length)
-        .putInt(offset + ENTRY_COUNT_OFFSET, resourceHashes.length)
-        .putInt(offset + HASH_OFFSET, hash)
-        .put(offset + BRANCH_ID_OFFSET, branchId);
-    for (int index = 0; index < resourceHashes.length; index++) {
-      bytes.putChar(offset + HEADER_BYTES + Character.BYTES * index, resourceHashes[index]);
-    }
-    bytes.put(offset + length - part.length, part);
+    bytes.put(offset, records.getBytes(), records.getOffset(index), length);
     return offset;
   }
 
@@ -121,9 +106,9 @@ final class Segment {
 
   /** Removes a record and its holds, and returns its entry count. */
   int removeRecord(int offset, HoldCounts holds) {
-    int entryCount = bytes.getInt(offset + ENTRY_COUNT_OFFSET);
+    int entryCount = bytes.getInt(offset + PartRecords.EFFECT_COUNT_OFFSET);
     for (int index = 0; index < entryCount; index++) {
-      holds.removeHold(bytes.getChar(offset + HEADER_BYTES + Character.BYTES * index));
+      holds.removeHold(bytes.getChar(offset + PartRecords.computePartOffset(index)));
     }
     liveRecords.clear(offset / ALIGNMENT);
     liveByteCount -= alignLength(getRecordLength(offset));
@@ -143,27 +128,28 @@ final class Segment {
     return bytes.getInt(offset);
   }
 
-  int getHash(int offset) {
-    return bytes.getInt(offset + HASH_OFFSET);
+  void readBranchId(int offset, byte[] target, int targetOffset) {
+    bytes.get(offset + PartRecords.BRANCH_ID_OFFSET, target, targetOffset, Digests.SIZE);
   }
 
-  /** Loads the two cache lines that a removal reads, and returns a meaningless value. */
-  int prefetchRecord(int offset) {
-    return bytes.get(offset) + bytes.get(Math.min(offset + 64, bytes.capacity() - 1));
+  /** Loads a cache line at or after the start of a record, and returns a meaningless value. */
+  int prefetchLine(int offset) {
+    return bytes.get(Math.min(offset, bytes.capacity() - 1));
   }
 
-  boolean hasBranchId(int offset, byte[] branchId) {
+  boolean hasBranchId(int offset, byte[] source, int idOffset) {
     long difference = 0;
     for (int position = 0; position < Digests.SIZE; position += Long.BYTES) {
       difference |=
-          bytes.getLong(offset + BRANCH_ID_OFFSET + position)
-              ^ (long) LONGS.get(branchId, position);
+          bytes.getLong(offset + PartRecords.BRANCH_ID_OFFSET + position)
+              ^ (long) LONGS.get(source, idOffset + position);
     }
     return difference == 0;
   }
 
   byte[] readPart(int offset) {
-    int partOffset = HEADER_BYTES + Character.BYTES * bytes.getInt(offset + ENTRY_COUNT_OFFSET);
+    int partOffset =
+        PartRecords.computePartOffset(bytes.getInt(offset + PartRecords.EFFECT_COUNT_OFFSET));
     byte[] part = new byte[getRecordLength(offset) - partOffset];
     bytes.get(offset + partOffset, part);
     return part;

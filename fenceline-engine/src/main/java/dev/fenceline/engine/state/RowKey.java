@@ -1,19 +1,45 @@
 package dev.fenceline.engine.state;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** An immutable key. It is comparable, so crafted hash collisions cannot degrade a hash map. */
 public final class RowKey implements Comparable<RowKey> {
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
+
   private final byte[] bytes;
-  private final int hash;
+  private final long hash;
 
   public RowKey(byte[] bytes) {
     this.bytes = bytes;
-    this.hash = Arrays.hashCode(bytes);
+    this.hash = computeHash(0);
   }
 
   public byte[] getBytes() {
     return bytes;
+  }
+
+  public long getHash() {
+    return hash;
+  }
+
+  /** Returns a hash whose collisions depend on {@code seed}. */
+  long computeHash(long seed) {
+    long multiplier = (MULTIPLIER ^ seed) | 1;
+    long state = seed + bytes.length;
+    int offset = 0;
+    for (; offset + Long.BYTES <= bytes.length; offset += Long.BYTES) {
+      state = mixWord(state ^ (long) LONGS.get(bytes, offset), multiplier);
+    }
+    long tail = 0;
+    for (; offset < bytes.length; offset++) {
+      tail = tail << Byte.SIZE | (bytes[offset] & 0xff);
+    }
+    return mixWord(mixWord(state ^ tail, multiplier), MULTIPLIER);
   }
 
   @Override
@@ -28,6 +54,10 @@ public final class RowKey implements Comparable<RowKey> {
 
   @Override
   public int hashCode() {
-    return hash;
+    return (int) hash;
+  }
+
+  private static long mixWord(long word, long multiplier) {
+    return word * multiplier ^ Math.unsignedMultiplyHigh(word, multiplier);
   }
 }

@@ -1,33 +1,36 @@
 package dev.fenceline.engine.state;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
-import java.util.List;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Buffers writes of single rows, and serves reads of them until the store has their checkpoint. */
 public final class WriteBuffer {
-  /** An empty value marks a deleted row. */
-  private record Generation(long sequence, Map<RowKey, byte[]> rows) {}
+  private record Generation(long sequence, RowArrays rows) {}
 
   private static final byte[] DELETED = new byte[0];
+  private static final int MAX_RECENT_COUNT = 24;
 
   private final StateReader reader;
+  private final long hashSeed;
   private final ArrayDeque<Generation> capturedGenerations = new ArrayDeque<>();
-  private Map<RowKey, byte[]> rows = new HashMap<>();
 
-  public WriteBuffer(StateReader reader) {
+  /** The latest rows, which are often replaced. They move to {@code rows} together. */
+  private final Map<RowKey, byte[]> recentRows = new LinkedHashMap<>();
+
+  private RowArrays rows = new RowArrays(null);
+
+  public WriteBuffer(StateReader reader, long hashSeed) {
     this.reader = reader;
+    this.hashSeed = hashSeed;
   }
 
   public byte @Nullable [] getRow(RowKey key) {
-    byte[] value = rows.get(key);
-    for (Iterator<Generation> newestFirst = capturedGenerations.descendingIterator();
-        value == null && newestFirst.hasNext(); ) {
-      value = newestFirst.next().rows().get(key);
+    byte[] value = recentRows.get(key);
+    if (value == null) {
+      value = findOlderValue(key);
     }
     if (value == null) {
       return reader.get(key.getBytes());
@@ -37,33 +40,48 @@ public final class WriteBuffer {
 
   /** Requires a value that is not empty. */
   public void putRow(RowKey key, byte[] value) {
-    rows.put(key, value);
+    if (recentRows.put(key, value) == null && recentRows.size() >= MAX_RECENT_COUNT) {
+      moveRecentRows();
+    }
   }
 
   public void deleteRow(RowKey key) {
-    rows.put(key, DELETED);
+    putRow(key, DELETED);
   }
 
   public void captureChanges(Checkpoint checkpoint) {
-    Map<RowKey, byte[]> captured = rows;
-    rows = HashMap.newHashMap(captured.size());
+    moveRecentRows();
+    RowArrays captured = rows;
+    rows = new RowArrays(captured);
     capturedGenerations.add(new Generation(checkpoint.getSequence(), captured));
-    checkpoint.addChange(writer -> writeRows(captured, writer));
+    checkpoint.addChange(captured::writeRows);
   }
 
   public void onCheckpointStored(long sequence) {
     capturedGenerations.removeIf(generation -> generation.sequence() <= sequence);
   }
 
-  private static void writeRows(Map<RowKey, byte[]> rows, Checkpoint.Writer writer) {
-    List<Map.Entry<RowKey, byte[]>> sorted = new ArrayList<>(rows.entrySet());
-    sorted.sort(Map.Entry.comparingByKey());
-    for (Map.Entry<RowKey, byte[]> row : sorted) {
-      if (row.getValue().length == 0) {
-        writer.delete(row.getKey().getBytes());
-      } else {
-        writer.put(row.getKey().getBytes(), row.getValue());
-      }
+  private byte @Nullable [] findOlderValue(RowKey key) {
+    int hash = (int) key.computeHash(hashSeed);
+    byte[] value = rows.getValue(key.getBytes(), hash);
+    for (Iterator<Generation> newestFirst = capturedGenerations.descendingIterator();
+        value == null && newestFirst.hasNext(); ) {
+      value = newestFirst.next().rows().getValue(key.getBytes(), hash);
     }
+    return value;
+  }
+
+  private void moveRecentRows() {
+    int[] hashes = new int[recentRows.size()];
+    int index = 0;
+    for (RowKey key : recentRows.keySet()) {
+      hashes[index++] = (int) key.computeHash(hashSeed);
+    }
+    rows.prefetchSlots(hashes);
+    index = 0;
+    for (Map.Entry<RowKey, byte[]> row : recentRows.entrySet()) {
+      rows.putRow(row.getKey().getBytes(), hashes[index++], row.getValue());
+    }
+    recentRows.clear();
   }
 }

@@ -5,15 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.batch.RequiredParts;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.wire.HotResource;
-import dev.fenceline.protocol.wire.Launch;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -149,14 +150,11 @@ class ProvisionalStoreTest {
   @Test
   void listsNoHotResourceWithAnInvalidName() {
     for (int branch = 0; branch < 20; branch++) {
-      String part =
-          new String(createPart(branch), StandardCharsets.ISO_8859_1).replace("berth", "\rerth");
-      Launch.Builder launch = Launch.newBuilder();
-      launch
-          .addPartsBuilder()
-          .setBranchId(createBranchId(branch))
-          .setPart(ByteString.copyFrom(part, StandardCharsets.ISO_8859_1));
-      store.storeLaunch(0, new ParsedLaunch(launch.build()));
+      String records =
+          new String(createLaunch(branch).getBytes(), StandardCharsets.ISO_8859_1)
+              .replace("berth", "\rerth");
+      store.storeLaunch(
+          0, new PartRecords(ByteString.copyFrom(records, StandardCharsets.ISO_8859_1)));
     }
     assertThat(store.listHotResources(5)).isEmpty();
   }
@@ -186,7 +184,7 @@ class ProvisionalStoreTest {
   }
 
   private void withdrawBranch(int coordinator, int branch) {
-    store.withdrawBranches(coordinator, List.of(createBranchId(branch)));
+    store.withdrawBranches(coordinator, createBranchId(branch));
   }
 
   private byte[] findPart(long epoch, int coordinator, int branch) {
@@ -195,19 +193,30 @@ class ProvisionalStoreTest {
   }
 
   private byte[] findPart(long epoch, int coordinator, int branch, ByteString digest) {
-    var required = new ParsedBatch.RequiredPart(createBranchId(branch), digest);
-    return store.findParts(epoch, coordinator, List.of(required))[0];
+    var required = new RequiredParts(createBranchId(branch).concat(digest).toByteArray());
+    return store.findParts(epoch, coordinator, required)[0];
   }
 
-  private static ParsedLaunch createLaunch(int... branches) {
-    Launch.Builder launch = Launch.newBuilder();
-    for (int branch : branches) {
-      launch
-          .addPartsBuilder()
-          .setBranchId(createBranchId(branch))
-          .setPart(ByteString.copyFrom(createPart(branch)));
+  private static PartRecords createLaunch(int... branches) {
+    return new PartRecords(
+        PartRecords.encodeRecords(Arrays.stream(branches).mapToObj(TestPart::new).toList()));
+  }
+
+  private record TestPart(int branch) implements PartRecords.Source {
+    @Override
+    public ByteString getBranchId() {
+      return createBranchId(branch);
     }
-    return new ParsedLaunch(launch.build());
+
+    @Override
+    public byte[] getPart() {
+      return createPart(branch);
+    }
+
+    @Override
+    public int getEffectCount() {
+      return 1;
+    }
   }
 
   private static ByteString createBranchId(int branch) {

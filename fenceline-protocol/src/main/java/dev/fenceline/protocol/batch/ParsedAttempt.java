@@ -1,9 +1,12 @@
 package dev.fenceline.protocol.batch;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -14,15 +17,72 @@ import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.PartReference;
-import java.util.ArrayList;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A structurally valid attempt, with the ids that derive from its bytes. */
-public record ParsedAttempt(
-    ByteString bytes, ByteString id, Attempt attempt, int homeGroup, List<ByteString> branchIds) {
+/**
+ * A structurally valid attempt, with the ids that derive from its bytes. What the execution of a
+ * usual commit reads is in this object and one array, because each object of the {@link Attempt}
+ * costs the executing thread a cache miss.
+ */
+public final class ParsedAttempt {
 
   private static final Parser<Attempt> PARSER = DiscardUnknownFieldsParser.wrap(Attempt.parser());
+
+  private static final int CACHE_LINE_BYTES = 64;
+
+  private final ByteString bytes;
+  private final Attempt attempt;
+  private final int homeGroup;
+  private final String homeTerminal;
+  private final long date;
+  private final boolean isCompensation;
+  private final int coordinator;
+  private final int candidateCount;
+  private final GroupFence homeFence;
+
+  /** Bit n is set if candidate n has a part outside the home group. */
+  private int remoteMask;
+
+  /** The attempt's id, the branch ids, and then the serialized decision key and candidates. */
+  private final byte[] fields;
+
+  /** The offsets in {@code fields} of the decision key, of each candidate, and of the end. */
+  private final int[] offsets;
+
+  private ParsedAttempt(ByteString bytes, Attempt attempt, int homeGroup, GroupFence homeFence) {
+    DecisionKey decision = attempt.getDecision();
+    this.bytes = bytes;
+    this.attempt = attempt;
+    this.homeGroup = homeGroup;
+    this.homeFence = homeFence;
+    homeTerminal = Names.getTerminal(decision.getHome());
+    date = decision.getDate();
+    isCompensation = decision.getIsCompensation();
+    coordinator = attempt.getCoordinator();
+    candidateCount = attempt.getCandidatesCount();
+    offsets = new int[candidateCount + 2];
+    offsets[0] = (1 + candidateCount) * Digests.SIZE;
+    offsets[1] = offsets[0] + decision.getSerializedSize();
+    for (int index = 0; index < candidateCount; index++) {
+      offsets[index + 2] = offsets[index + 1] + attempt.getCandidates(index).getSerializedSize();
+    }
+    fields = new byte[offsets[candidateCount + 1]];
+    Digests.computeDigest(Digests.Domain.ATTEMPT, bytes).copyTo(fields, 0);
+    writeField(0, decision);
+    for (int index = 0; index < candidateCount; index++) {
+      Candidate candidate = attempt.getCandidates(index);
+      Digests.computeBranchId(decision, candidate).copyTo(fields, (1 + index) * Digests.SIZE);
+      writeField(1 + index, candidate);
+      boolean isRemote =
+          candidate.getPartsCount() > 1 || candidate.getParts(0).getGroup() != homeGroup;
+      remoteMask |= isRemote ? 1 << index : 0;
+    }
+  }
 
   /** Throws {@link IllegalArgumentException} if the attempt is malformed. */
   public static ParsedAttempt parseAttempt(ClusterConfig config, ByteString bytes) {
@@ -52,16 +112,103 @@ public record ParsedAttempt(
       }
       previousGroup = fence.getGroup();
     }
-    if (findFence(attempt, homeGroup) == null) {
+    GroupFence homeFence = findFence(attempt, homeGroup);
+    if (homeFence == null) {
       throw new IllegalArgumentException("the attempt has no fence for home group=" + homeGroup);
     }
-    List<ByteString> branchIds = new ArrayList<>(attempt.getCandidatesCount());
     for (Candidate candidate : attempt.getCandidatesList()) {
       checkCandidate(attempt, candidate);
-      branchIds.add(Digests.computeBranchId(attempt.getDecision(), candidate));
     }
-    return new ParsedAttempt(
-        bytes, Digests.computeDigest(Digests.Domain.ATTEMPT, bytes), attempt, homeGroup, branchIds);
+    return new ParsedAttempt(bytes, attempt, homeGroup, homeFence);
+  }
+
+  public ByteString bytes() {
+    return bytes;
+  }
+
+  public Attempt attempt() {
+    return attempt;
+  }
+
+  public ByteString id() {
+    return UnsafeByteOperations.unsafeWrap(fields, 0, Digests.SIZE);
+  }
+
+  public int homeGroup() {
+    return homeGroup;
+  }
+
+  public GroupFence getHomeFence() {
+    return homeFence;
+  }
+
+  public String getHomeTerminal() {
+    return homeTerminal;
+  }
+
+  public long getDate() {
+    return date;
+  }
+
+  public boolean isCompensation() {
+    return isCompensation;
+  }
+
+  public int getCoordinator() {
+    return coordinator;
+  }
+
+  public int getCandidateCount() {
+    return candidateCount;
+  }
+
+  public ByteString getBranchId(int candidateIndex) {
+    int offset = (1 + Objects.checkIndex(candidateIndex, candidateCount)) * Digests.SIZE;
+    return UnsafeByteOperations.unsafeWrap(fields, offset, Digests.SIZE);
+  }
+
+  public List<ByteString> branchIds() {
+    return IntStream.range(0, candidateCount).mapToObj(this::getBranchId).toList();
+  }
+
+  public ByteString getSerializedDecision() {
+    return getField(0);
+  }
+
+  public ByteString getSerializedCandidate(int candidateIndex) {
+    return getField(1 + candidateIndex);
+  }
+
+  /** Returns a candidate's parts, or none if its only part is in the home group. */
+  public List<PartReference> listPartsIfRemote(int candidateIndex) {
+    return (remoteMask & 1 << candidateIndex) == 0
+        ? List.of()
+        : attempt.getCandidates(candidateIndex).getPartsList();
+  }
+
+  /** Reads the memory that a usual commit needs, and returns a meaningless sum of it. */
+  public long prefetchFields() {
+    int lastIndex = fields.length - 1;
+    return homeFence.getEpoch()
+        + homeTerminal.charAt(0)
+        + offsets[0]
+        + fields[Math.min(CACHE_LINE_BYTES, lastIndex)]
+        + fields[Math.min(2 * CACHE_LINE_BYTES, lastIndex)]
+        + fields[lastIndex];
+  }
+
+  private ByteString getField(int index) {
+    return UnsafeByteOperations.unsafeWrap(
+        fields, offsets[index], offsets[index + 1] - offsets[index]);
+  }
+
+  private void writeField(int index, MessageLite message) {
+    try {
+      message.writeTo(
+          CodedOutputStream.newInstance(fields, offsets[index], message.getSerializedSize()));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   /** Validates a decision key and returns its home group. */

@@ -9,11 +9,14 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.RequestBatch;
 import dev.fenceline.protocol.wire.SignedBatch;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,19 +28,93 @@ public record ParsedBatch(
       DiscardUnknownFieldsParser.wrap(RequestBatch.parser());
 
   /** A request, with its attempt if it is a commit, reserve or resolve request. */
-  public record ParsedRequest(Request request, @Nullable ParsedAttempt attempt) {
-    /**
-     * Returns whether a block of {@code epoch} must supply this request's parts in {@code group}. A
-     * request for another epoch is fenced without reading them.
-     */
-    public boolean requiresParts(int group, long epoch) {
+  public static final class ParsedRequest {
+    private static final byte[] NO_REFERENCES = {};
+
+    private final Request request;
+    private final @Nullable ParsedAttempt attempt;
+    private final Request.KindCase kind;
+    private final List<Certificate> votes;
+    private final Certificate ageProof;
+    private long fenceEpoch;
+
+    /** Bit n is set if candidate n has a part in the batch's group. */
+    private int partMask;
+
+    /** The number of candidates, or 0 if the request never needs parts. */
+    private int candidateCount;
+
+    private byte[] references = NO_REFERENCES;
+
+    private ParsedRequest(int group, Request request, @Nullable ParsedAttempt attempt) {
+      this.request = request;
+      this.attempt = attempt;
+      kind = request.getKindCase();
+      votes = request.getCommit().getVotesList();
+      ageProof =
+          request.hasReserve()
+              ? request.getReserve().getAgeProof()
+              : request.getCommit().getAgeProof();
       GroupFence fence = attempt == null || request.hasResolve() ? null : attempt.findFence(group);
-      return fence != null && fence.getEpoch() == epoch;
+      if (attempt != null && fence != null) {
+        fenceEpoch = fence.getEpoch();
+        indexParts(group, attempt);
+      }
+    }
+
+    public Request request() {
+      return request;
+    }
+
+    public Request.KindCase getKind() {
+      return kind;
+    }
+
+    /** Returns the votes of a commit request, and none for other requests. */
+    public List<Certificate> getVotes() {
+      return votes;
+    }
+
+    /**
+     * Returns the default instance unless this is a commit or reserve request with an age proof.
+     */
+    public Certificate getAgeProof() {
+      return ageProof;
+    }
+
+    public @Nullable ParsedAttempt attempt() {
+      return attempt;
+    }
+
+    /**
+     * Returns the number of candidates whose parts a block of {@code epoch} must supply. A request
+     * for another epoch is fenced without reading them.
+     */
+    public int countSuppliedCandidates(long epoch) {
+      return fenceEpoch == epoch ? candidateCount : 0;
+    }
+
+    /** Returns whether a candidate has a part in the batch's group. */
+    public boolean hasPart(int candidateIndex) {
+      return (partMask & 1 << candidateIndex) != 0;
+    }
+
+    private void indexParts(int group, ParsedAttempt parsed) {
+      candidateCount = parsed.getCandidateCount();
+      byte[] buffer = new byte[candidateCount * RequiredParts.REFERENCE_BYTES];
+      int length = 0;
+      for (int index = 0; index < candidateCount; index++) {
+        ByteString partDigest = parsed.findPartDigest(index, group);
+        if (partDigest != null) {
+          partMask |= 1 << index;
+          parsed.getBranchId(index).copyTo(buffer, length);
+          partDigest.copyTo(buffer, length + Digests.SIZE);
+          length += RequiredParts.REFERENCE_BYTES;
+        }
+      }
+      references = length == buffer.length ? buffer : Arrays.copyOf(buffer, length);
     }
   }
-
-  /** A part that a block must supply. */
-  public record RequiredPart(ByteString branchId, ByteString digest) {}
 
   /** Throws {@link IllegalArgumentException} if the batch is malformed or for another group. */
   public static ParsedBatch parseBatch(ClusterConfig config, int group, SignedBatch signed) {
@@ -77,7 +154,9 @@ public record ParsedBatch(
           };
       requests.add(
           new ParsedRequest(
-              request, attempt == null ? null : ParsedAttempt.parseAttempt(config, attempt)));
+              group,
+              request,
+              attempt == null ? null : ParsedAttempt.parseAttempt(config, attempt)));
     }
     return new ParsedBatch(
         signed,
@@ -91,19 +170,17 @@ public record ParsedBatch(
   }
 
   /** Lists the parts that a block of {@code epoch} supplies, in request and candidate order. */
-  public List<RequiredPart> listRequiredParts(int group, long epoch) {
-    List<RequiredPart> required = new ArrayList<>();
+  public RequiredParts listRequiredParts(long epoch) {
+    int byteCount = 0;
     for (ParsedRequest request : requests) {
-      ParsedAttempt attempt = request.attempt();
-      if (attempt != null && request.requiresParts(group, epoch)) {
-        for (int index = 0; index < attempt.branchIds().size(); index++) {
-          ByteString partDigest = attempt.findPartDigest(index, group);
-          if (partDigest != null) {
-            required.add(new RequiredPart(attempt.branchIds().get(index), partDigest));
-          }
-        }
+      byteCount += request.countSuppliedCandidates(epoch) == 0 ? 0 : request.references.length;
+    }
+    ByteBuffer references = ByteBuffer.allocate(byteCount);
+    for (ParsedRequest request : requests) {
+      if (request.countSuppliedCandidates(epoch) > 0) {
+        references.put(request.references);
       }
     }
-    return required;
+    return new RequiredParts(references.array());
   }
 }

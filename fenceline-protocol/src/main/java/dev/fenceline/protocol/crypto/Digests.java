@@ -6,6 +6,7 @@ import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.PartReference;
 import java.nio.ByteBuffer;
+import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -51,6 +52,15 @@ public final class Digests {
     digest.reset();
     digest.update(domain.tag);
     return digest;
+  }
+
+  /** Ends a digest of {@link #startDigest}, and writes it to {@code target} at {@code offset}. */
+  static void finishDigest(MessageDigest digest, byte[] target, int offset) {
+    try {
+      digest.digest(target, offset, SIZE);
+    } catch (DigestException exception) {
+      throw new IllegalStateException(exception);
+    }
   }
 
   public static ByteString computeDigest(Domain domain, byte[] content) {

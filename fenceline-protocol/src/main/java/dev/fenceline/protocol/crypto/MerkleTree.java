@@ -15,11 +15,12 @@ public final class MerkleTree {
   private final List<byte[]> levels = new ArrayList<>();
 
   public MerkleTree(List<ByteString> leaves) {
-    byte[] level = new byte[Math.max(1, leaves.size()) * SIZE];
-    for (int index = 0; index < leaves.size(); index++) {
-      Digests.computeDigest(Digests.Domain.MERKLE_LEAF, leaves.get(index))
-          .copyTo(level, index * SIZE);
-    }
+    this(hashLeaves(leaves));
+  }
+
+  /** Takes ownership of the concatenated results of {@link #hashLeaf}. */
+  public MerkleTree(byte[] leafHashes) {
+    byte[] level = leafHashes.length == 0 ? new byte[SIZE] : leafHashes;
     levels.add(level);
     while (level.length > SIZE) {
       byte[] parents = new byte[(level.length / SIZE + 1) / 2 * SIZE];
@@ -27,13 +28,29 @@ public final class MerkleTree {
         if (offset + SIZE == level.length) {
           System.arraycopy(level, offset, parents, offset / 2, SIZE);
         } else {
-          System.arraycopy(
-              hashNode(level, offset, level, offset + SIZE), 0, parents, offset / 2, SIZE);
+          MessageDigest digest = Digests.startDigest(Digests.Domain.MERKLE_NODE);
+          digest.update(level, offset, 2 * SIZE);
+          Digests.finishDigest(digest, parents, offset / 2);
         }
       }
       level = parents;
       levels.add(level);
     }
+  }
+
+  /** Writes the hash of the leaf at {@code index} to its position in {@code leafHashes}. */
+  public static void hashLeaf(byte[] leaf, byte[] leafHashes, int index) {
+    MessageDigest digest = Digests.startDigest(Digests.Domain.MERKLE_LEAF);
+    digest.update(leaf);
+    Digests.finishDigest(digest, leafHashes, index * SIZE);
+  }
+
+  private static byte[] hashLeaves(List<ByteString> leaves) {
+    byte[] leafHashes = new byte[leaves.size() * SIZE];
+    for (int index = 0; index < leaves.size(); index++) {
+      hashLeaf(ByteStrings.getArray(leaves.get(index)), leafHashes, index);
+    }
+    return leafHashes;
   }
 
   public ByteString getRoot() {

@@ -4,10 +4,10 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.consensus.Application;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.batch.RequiredParts;
 import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.config.GroupConfigs;
 import dev.fenceline.protocol.crypto.ByteStrings;
-import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.BlockPayload;
@@ -23,7 +23,7 @@ final class BlockValidator {
 
   private final Environment environment;
   private final InputParser parser;
-  private final int group;
+
   private final RequestPool pool;
   private final GroupConfig fileConfig;
 
@@ -32,7 +32,7 @@ final class BlockValidator {
     this.fileConfig = fileConfig;
     this.environment = environment;
     this.parser = parser;
-    this.group = environment.keyring().getPrincipal().group();
+
     this.pool = pool;
   }
 
@@ -89,17 +89,17 @@ final class BlockValidator {
     return parts;
   }
 
-  private List<byte[]> verifyAttachments(
+  private static List<byte[]> verifyAttachments(
       Block block, List<ParsedBatch> batches, List<ByteString> attachments) {
     List<byte[]> parts = new ArrayList<>(attachments.size());
     for (ParsedBatch batch : batches) {
-      for (ParsedBatch.RequiredPart required : batch.listRequiredParts(group, block.getEpoch())) {
+      RequiredParts required = batch.listRequiredParts(block.getEpoch());
+      for (int index = 0; index < required.getCount(); index++) {
         byte[] part =
             parts.size() < attachments.size()
                 ? ByteStrings.getArray(attachments.get(parts.size()))
                 : null;
-        if (part == null
-            || !Digests.computeDigest(Digests.Domain.PART, part).equals(required.digest())) {
+        if (part == null || !required.isPart(index, part)) {
           throw new IllegalArgumentException(
               "the attachment at index " + parts.size() + " is missing or has another digest");
         }

@@ -44,6 +44,7 @@ final class ExecutionChain {
   private final int group;
   private final CertificateVerifier verifier;
   private final StateStore store;
+  private final long hashSeed;
   private final BiConsumer<Long, StateStore.View> onCheckpointStored;
   private final Deque<TentativeBlock> tentativeBlocks = new ArrayDeque<>();
   private final List<BlockSource> committedSinceCheckpoint = new ArrayList<>();
@@ -68,7 +69,8 @@ final class ExecutionChain {
     this.verifier = verifier;
     this.store = store;
     this.onCheckpointStored = onCheckpointStored;
-    this.engine = new Engine(config, group, verifier, store);
+    this.hashSeed = environment.random().nextLong();
+    this.engine = new Engine(config, group, verifier, store, hashSeed);
     this.committedSequence = engine.getLastReceipt().getSequence();
     this.storedSequence = committedSequence;
   }
@@ -162,7 +164,7 @@ final class ExecutionChain {
         tentativeBlocks.stream().limit(sequence - committedSequence).toList();
     tentativeBlocks.clear();
     store.awaitCheckpoints();
-    engine = new Engine(config, group, verifier, store);
+    engine = new Engine(config, group, verifier, store, hashSeed);
     committedSinceCheckpoint.forEach(this::executeAgain);
     for (TentativeBlock block : retained) {
       tentativeBlocks.add(
@@ -176,7 +178,7 @@ final class ExecutionChain {
     committedSinceCheckpoint.clear();
     recentBlocks.clear();
     recentBatches.clear();
-    engine = new Engine(config, group, verifier, store);
+    engine = new Engine(config, group, verifier, store, hashSeed);
     committedSequence = engine.getLastReceipt().getSequence();
     storedSequence = committedSequence;
   }

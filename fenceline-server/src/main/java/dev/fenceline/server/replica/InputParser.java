@@ -1,23 +1,20 @@
 package dev.fenceline.server.replica;
 
 import com.google.protobuf.ByteString;
-import dev.fenceline.engine.provisional.ParsedLaunch;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.ByteStrings;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.BlockPayload;
-import dev.fenceline.protocol.wire.Launch;
 import dev.fenceline.protocol.wire.SignedBatch;
 import java.util.Arrays;
-import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Parses launches, batches and block payloads. While a prepared frame is handled, it returns the
- * results that {@link InputPreparer} has computed for the same input. Each parse method throws
- * {@link IllegalArgumentException} if its input is malformed.
+ * Parses batches and block payloads. While a prepared frame is handled, it returns the results that
+ * {@link InputPreparer} has computed for the same input. Each parse method throws {@link
+ * IllegalArgumentException} if its input is malformed.
  */
 final class InputParser {
   /** A block's payload, and what it holds. */
@@ -25,7 +22,7 @@ final class InputParser {
 
   /** The results for one frame. */
   static final class Prepared {
-    final IdentityHashMap<Launch, ParsedLaunch> launches = new IdentityHashMap<>();
+
     @Nullable ParsedBatch batch;
     @Nullable ParsedPayload payload;
   }
@@ -46,11 +43,6 @@ final class InputParser {
     } finally {
       prepared = null;
     }
-  }
-
-  ParsedLaunch parseLaunch(Launch launch) {
-    ParsedLaunch parsed = prepared == null ? null : prepared.launches.get(launch);
-    return parsed != null ? parsed : new ParsedLaunch(launch);
   }
 
   ParsedBatch parseBatch(SignedBatch signed) {

@@ -3,7 +3,6 @@ package dev.fenceline.server.replica;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.consensus.ConsensusEncoding;
-import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.batch.ParsedBatch;
@@ -16,8 +15,6 @@ import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.Frame;
-import dev.fenceline.protocol.wire.Launch;
-import dev.fenceline.protocol.wire.LaunchBatch;
 import dev.fenceline.protocol.wire.PrepareCertificate;
 import dev.fenceline.protocol.wire.ReplicaSignature;
 import dev.fenceline.protocol.wire.Request;
@@ -45,9 +42,7 @@ final class InputPreparer {
   InputParser.Prepared prepareFrame(Principal peer, Frame frame) {
     InputParser.Prepared prepared = new InputParser.Prepared();
     try {
-      if (frame.hasLaunch()) {
-        prepareLaunches(frame.getLaunch(), prepared);
-      } else if (frame.hasSubmit()) {
+      if (frame.hasSubmit()) {
         prepareSubmit(frame.getSubmit(), prepared);
       } else if (frame.hasConsensus() && peer.isReplicaOf(self.group())) {
         prepareConsensus(frame.getConsensus(), prepared);
@@ -58,14 +53,6 @@ final class InputPreparer {
       // The replica finds the same error.
     }
     return prepared;
-  }
-
-  private void prepareLaunches(LaunchBatch batch, InputParser.Prepared prepared) {
-    if (batch.getLaunchesCount() <= Limits.MAX_LAUNCHES_PER_BATCH) {
-      for (Launch launch : batch.getLaunchesList()) {
-        prepared.launches.put(launch, parser.parseLaunch(launch));
-      }
-    }
   }
 
   private void prepareSubmit(Submit submit, InputParser.Prepared prepared)

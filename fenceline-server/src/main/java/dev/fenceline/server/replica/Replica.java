@@ -103,7 +103,7 @@ public final class Replica implements Endpoint, FramePreparer {
     readBarrier = new ReadBarrier(environment, chain);
     submitService = new SubmitService(environment, parser, consensus, pool, chain, store);
     speculationService =
-        new SpeculationService(environment, parser, consensus, chain, readBarrier, provisional);
+        new SpeculationService(environment, consensus, chain, readBarrier, provisional);
     readService = new ReadService(consensus, chain, readBarrier);
     streamService = new StreamService(environment, chain, store);
     resolver = new Resolver(environment, consensus, chain, submitService, verifier, forkDetector);
@@ -189,6 +189,11 @@ public final class Replica implements Endpoint, FramePreparer {
     if (isOtherMember(connection.getPeer())) {
       consensus.onPeerDisconnected(connection.getPeer().index());
     }
+  }
+
+  @Override
+  public boolean isPrepared(Frame.@Nullable KindCase kind) {
+    return kind == Frame.KindCase.CONSENSUS || kind == Frame.KindCase.SUBMIT;
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.batch.RequiredParts;
 import dev.fenceline.protocol.wire.BlockPayload;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupConfig;
@@ -193,11 +194,11 @@ final class RequestPool {
 
   private byte[][] findParts(
       ParsedBatch batch, Map<ByteString, byte[]> suppliedParts, long blockEpoch) {
-    List<ParsedBatch.RequiredPart> required = batch.listRequiredParts(group, blockEpoch);
+    RequiredParts required = batch.listRequiredParts(blockEpoch);
     byte[][] parts = provisional.findParts(blockEpoch, batch.sender().index(), required);
     for (int index = 0; index < parts.length; index++) {
       if (parts[index] == null) {
-        parts[index] = suppliedParts.get(required.get(index).digest());
+        parts[index] = suppliedParts.get(required.getDigest(index));
       }
     }
     return parts;

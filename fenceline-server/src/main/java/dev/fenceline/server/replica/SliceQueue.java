@@ -10,8 +10,8 @@ import java.util.Map;
  * handles other events. So a long frame delays neither agreement nor the other sources.
  */
 final class SliceQueue {
-  /** Launches of this total size take about 0.2 ms. */
-  private static final int SLICE_BYTES = 24 << 10;
+  /** Launches of this total size take up to 1 ms. A shorter slice has more cache misses. */
+  private static final int SLICE_BYTES = 128 << 10;
 
   /** Above this size a source's jobs run at once, which stops the reads from its socket. */
   private static final int MAX_SOURCE_BYTES = 2 << 20;

@@ -2,13 +2,13 @@ package dev.fenceline.server.replica;
 
 import dev.fenceline.consensus.Consensus;
 import dev.fenceline.engine.StateMachine;
-import dev.fenceline.engine.provisional.ParsedLaunch;
 import dev.fenceline.engine.provisional.ProvisionalStore;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -56,7 +56,7 @@ final class SpeculationService {
   }
 
   private final Environment environment;
-  private final InputParser parser;
+
   private final Consensus consensus;
   private final ExecutionChain chain;
   private final ReadBarrier readBarrier;
@@ -73,13 +73,12 @@ final class SpeculationService {
 
   SpeculationService(
       Environment environment,
-      InputParser parser,
       Consensus consensus,
       ExecutionChain chain,
       ReadBarrier readBarrier,
       ProvisionalStore provisional) {
     this.environment = environment;
-    this.parser = parser;
+
     this.consensus = consensus;
     this.chain = chain;
     this.readBarrier = readBarrier;
@@ -99,7 +98,7 @@ final class SpeculationService {
   void onLaunchBatch(Connection connection, LaunchBatch batch) {
     Principal coordinator = connection.getPeer();
     if (coordinator.role() == Principal.Role.COORDINATOR) {
-      provisional.withdrawBranches(coordinator.index(), batch.getWithdrawnBranchIdsList());
+      provisional.withdrawBranches(coordinator.index(), batch.getWithdrawnBranchIds());
     }
     // An answer takes far more memory than an empty launch, so excess launches get none.
     List<Launch> launches =
@@ -191,14 +190,14 @@ final class SpeculationService {
         launch.getLaunchId(),
         queue.getOccupancy(coordinator.index()),
         buffer.arrivalNanos);
-    ParsedLaunch parsed;
+    PartRecords parsed;
     try {
-      parsed = parser.parseLaunch(launch);
+      parsed = new PartRecords(launch.getPartRecords());
     } catch (IllegalArgumentException exception) {
       throw new RefusalException(exception);
     }
     WaitingLaunch waiter = new WaitingLaunch(launch.getLaunchId(), parsed, buffer);
-    if (launch.getPartsCount() > 0) {
+    if (parsed.getRecordCount() > 0) {
       provisional.checkQuota(coordinator.index());
       waiter.rivalHoldCounts = provisional.storeLaunch(coordinator.index(), parsed);
     }
@@ -228,7 +227,7 @@ final class SpeculationService {
 
   private final class WaitingLaunch extends ReadBarrier.Waiter implements SliceQueue.Job {
     private final long launchId;
-    private final ParsedLaunch launch;
+    private final PartRecords launch;
 
     private final ReplyBuffer buffer;
     private @Nullable LaunchEvaluation evaluation;
@@ -240,7 +239,7 @@ final class SpeculationService {
     /** Set if a grant was revoked while the launch waited. */
     private @Nullable Refusal refusal;
 
-    WaitingLaunch(long launchId, ParsedLaunch launch, ReplyBuffer buffer) {
+    WaitingLaunch(long launchId, PartRecords launch, ReplyBuffer buffer) {
       super(buffer.connection);
       this.launchId = launchId;
       this.launch = launch;
@@ -250,7 +249,7 @@ final class SpeculationService {
 
     @Override
     public int getByteCount() {
-      return BYTES_PER_LAUNCH + launch.getPartByteCount();
+      return BYTES_PER_LAUNCH + launch.getBytes().length;
     }
 
     @Override
@@ -268,7 +267,7 @@ final class SpeculationService {
     private void runParts(StateMachine engine) throws RefusalException {
       evaluation =
           new LaunchEvaluation(
-              engine, connection.getPeer(), launch.getParts(), buffer.areHintsRequested);
+              engine, connection.getPeer(), launch.listParts(), buffer.areHintsRequested);
       evaluatedSequence = chain.getExecutedSequence();
     }
 

@@ -5,11 +5,11 @@ import dev.fenceline.client.ClientEndpoint;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.protocol.batch.Batches;
+import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.Attempt;
-import dev.fenceline.protocol.wire.BranchPart;
 import dev.fenceline.protocol.wire.CommitRequest;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.Launch;
@@ -18,6 +18,8 @@ import dev.fenceline.protocol.wire.RequestBatch;
 import dev.fenceline.protocol.wire.ReserveRequest;
 import dev.fenceline.protocol.wire.ResolveRequest;
 import dev.fenceline.protocol.wire.SignedBatch;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -81,16 +83,28 @@ public final class FaultyCoordinator {
       Frame.Builder altered = frame.toBuilder();
       if (frame.hasLaunch() && random.nextBoolean()) {
         for (Launch.Builder launch : altered.getLaunchBuilder().getLaunchesBuilderList()) {
-          List<BranchPart> rivals = launch.getPartsList();
-          for (BranchPart.Builder part : launch.getPartsBuilderList()) {
-            ByteString rival = Forgeries.selectRandom(rivals, random).getPart();
-            part.setPart(random.nextBoolean() ? rival : Forgeries.flipBit(rival, random));
-          }
+          launch.setPartRecords(replaceParts(new PartRecords(launch.getPartRecords())));
         }
       } else if (frame.hasSubmit() && random.nextBoolean()) {
         altered.getSubmitBuilder().clearParts();
       }
       return altered.build();
+    }
+
+    /** Keeps each branch id, and gives it a rival's part or a corrupt one. */
+    private ByteString replaceParts(PartRecords records) {
+      ByteString replaced = ByteString.EMPTY;
+      for (int index = 0; index < records.getRecordCount(); index++) {
+        ByteString rival = ByteString.copyFrom(Forgeries.selectRandom(records.listParts(), random));
+        ByteString part = random.nextBoolean() ? rival : Forgeries.flipBit(rival, random);
+        int partOffset = PartRecords.computePartOffset(records.getEffectCount(index));
+        ByteBuffer record =
+            ByteBuffer.allocate(partOffset + part.size()).order(ByteOrder.LITTLE_ENDIAN);
+        part.copyTo(record.put(records.getBytes(), records.getOffset(index), partOffset));
+        replaced =
+            replaced.concat(ByteString.copyFrom(record.putInt(0, record.capacity()).array()));
+      }
+      return replaced;
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.fenceline.testkit.byzantine;
 
+import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.EpochNotice;
@@ -49,7 +50,7 @@ final class SpeculationLies {
             LaunchAnswer.newBuilder()
                 .setLaunchId(launch.getLaunchId())
                 .addAllHints(
-                    Collections.nCopies(launch.getPartsCount(), PartHint.getDefaultInstance())));
+                    Collections.nCopies(countParts(launch), PartHint.getDefaultInstance())));
       }
       connection.send(Frame.newBuilder().setLaunchReply(reply).build());
       return null;
@@ -127,6 +128,15 @@ final class SpeculationLies {
             .setEffectIndex(random.nextInt(3))
             .setReason(FailureReason.LEASE_OVERLAP);
       }
+    }
+  }
+
+  /** A faulty coordinator's launch may be malformed. */
+  private static int countParts(Launch launch) {
+    try {
+      return new PartRecords(launch.getPartRecords()).getRecordCount();
+    } catch (IllegalArgumentException _) {
+      return 0;
     }
   }
 }

@@ -108,8 +108,8 @@ final class LatencyStudy {
       loggedPartCount +=
           ParsedBatch.parseBatch(
                   cluster.getConfig(), receiver.group(), frame.getSubmit().getBatch())
-              .listRequiredParts(receiver.group(), 0)
-              .size();
+              .listRequiredParts(0)
+              .getCount();
     }
     return true;
   }

@@ -13,9 +13,9 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.wire.Attempt;
-import dev.fenceline.protocol.wire.BranchPart;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitRequest;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -27,6 +27,8 @@ import dev.fenceline.protocol.wire.OrderedRead;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.ReserveRequest;
 import dev.fenceline.protocol.wire.Submit;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -141,17 +143,16 @@ class ReplicaInputTest {
                 .getAnswersList())
         .hasSize(Limits.MAX_LAUNCHES_PER_BATCH)
         .allMatch(LaunchAnswer::hasRefusal);
-    BranchPart part =
-        BranchPart.newBuilder()
-            .setBranchId(createBytes(32))
-            .setPart(createBytes(Limits.MAX_PART_BYTES + 1))
-            .build();
-    for (int partCount : List.of(1, Limits.MAX_BRANCHES + 1)) {
+    for (ByteString records :
+        List.of(
+            createRecord(1, Limits.MAX_PART_BYTES + 1),
+            createRecord(0, 100),
+            createRecord(Limits.MAX_EFFECTS_PER_BRANCH + 1, 100),
+            createRecord(1, 100).substring(0, 99),
+            ByteString.copyFrom(
+                Collections.nCopies(Limits.MAX_BRANCHES + 1, createRecord(1, 100))))) {
       Frame.Builder frame = Frame.newBuilder();
-      frame
-          .getLaunchBuilder()
-          .addLaunchesBuilder()
-          .addAllParts(Collections.nCopies(partCount, part));
+      frame.getLaunchBuilder().addLaunchesBuilder().setPartRecords(records);
       assertThat(
               sendFrame(0, COORDINATOR, frame.build())
                   .frames
@@ -308,6 +309,13 @@ class ReplicaInputTest {
         .setDate(Scenario.createId(name).date())
         .setName(name)
         .build();
+  }
+
+  private static ByteString createRecord(int effectCount, int partBytes) {
+    ByteBuffer record =
+        ByteBuffer.allocate(PartRecords.computePartOffset(effectCount) + partBytes)
+            .order(ByteOrder.LITTLE_ENDIAN);
+    return ByteString.copyFrom(record.putInt(record.capacity()).putInt(effectCount).array());
   }
 
   private static ByteString createBytes(int count) {

@@ -6,7 +6,10 @@ import java.util.Arrays;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
-/** Collects changes to a {@link Database} and applies them atomically. */
+/**
+ * Collects changes to a {@link Database} and applies them atomically. It keeps its buffer for the
+ * next changes, because the page faults of a new one cost more than the writes.
+ */
 final class BatchWriter implements Checkpoint.Writer, AutoCloseable {
   private final Database database;
   private final WriteBatch batch = new WriteBatch();

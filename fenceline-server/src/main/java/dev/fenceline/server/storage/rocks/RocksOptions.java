@@ -55,6 +55,10 @@ final class RocksOptions implements AutoCloseable {
     // Filters and indexes are partitioned and cached, so memory does not grow with the state.
     stateOptions =
         createFamilyOptions(createTableConfig().setFilterPolicy(filter).setPartitionFilters(true))
+            // Each compaction of level 0 rewrites most of the next level, so it should be rare.
+            .setLevel0FileNumCompactionTrigger(12)
+            .setLevel0SlowdownWritesTrigger(36)
+            .setLevel0StopWritesTrigger(48)
             .setMemtablePrefixBloomSizeRatio(0.01)
             .setMemtableWholeKeyFiltering(true);
     // Values go to blob files, which compaction never rewrites: pruning empties them in order.
@@ -102,6 +106,7 @@ final class RocksOptions implements AutoCloseable {
   private BlockBasedTableConfig createTableConfig() {
     return new BlockBasedTableConfig()
         .setBlockCache(cache)
+        .setBlockSize(16 << 10)
         .setIndexType(IndexType.kTwoLevelIndexSearch)
         .setCacheIndexAndFilterBlocks(true)
         .setCacheIndexAndFilterBlocksWithHighPriority(true)

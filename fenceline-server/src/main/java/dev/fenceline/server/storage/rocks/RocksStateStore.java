@@ -60,6 +60,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   private final List<RocksReplacement> replacements = new CopyOnWriteArrayList<>();
   private final Semaphore checkpointPermits = new Semaphore(MAX_PENDING_CHECKPOINTS);
   private volatile Database database;
+  private volatile BatchWriter checkpointWriter;
   private volatile long durableSequence;
   private volatile long writtenSequence;
   private double flushShare;
@@ -77,6 +78,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     rocksOptions = new RocksOptions(options.cacheBytes);
     directory = new StateDirectory(data.getStatePath(), rocksOptions);
     database = openInBackground(directory, options.niceIncrement);
+    checkpointWriter = new BatchWriter(database);
     durableSequence = database.readSequence();
     writtenSequence = durableSequence;
     Consumer<Throwable> onCheckpointFailure =
@@ -147,11 +149,9 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     checkpointPermits.acquireUninterruptibly();
     checkpointThread.execute(
         () -> {
-          try (BatchWriter writer = new BatchWriter(database)) {
-            checkpoint.writeTo(writer);
-            writer.putSequence(checkpoint.getSequence());
-            writer.applyChanges();
-          }
+          checkpoint.writeTo(checkpointWriter);
+          checkpointWriter.putSequence(checkpoint.getSequence());
+          checkpointWriter.applyChanges();
           View view = new RocksView(database, backgroundThread, openViews);
           scheduler.execute(() -> onStored.accept(view));
           checkpointPermits.release();
@@ -199,6 +199,8 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     }
     backgroundThread.execute(database::discardDatabase);
     database = installed;
+    checkpointWriter.close();
+    checkpointWriter = new BatchWriter(installed);
     writtenSequence = sequence;
     durableSequence = sequence;
   }
@@ -243,6 +245,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     backgroundThread.close();
     openViews.forEach(RocksView::releaseSnapshot);
     replacements.forEach(RocksReplacement::close);
+    checkpointWriter.close();
     database.releaseReference();
     rocksOptions.close();
   }

@@ -9,6 +9,7 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.Frame;
@@ -42,7 +43,7 @@ final class RequestMonitor implements SimulatedNetwork.FrameFilter {
     if (sender.role() == Principal.Role.COORDINATOR && frame != lastFrame) {
       lastFrame = frame;
       for (Launch launch : unwrapRequest(frame).getLaunch().getLaunchesList()) {
-        launch.getPartsList().forEach(part -> recordPart(part.getPart()));
+        recordLaunch(launch);
       }
       if (frame.hasSubmit()) {
         frame.getSubmit().getPartsList().forEach(this::recordPart);
@@ -50,6 +51,16 @@ final class RequestMonitor implements SimulatedNetwork.FrameFilter {
       }
     }
     return true;
+  }
+
+  private void recordLaunch(Launch launch) {
+    try {
+      new PartRecords(launch.getPartRecords())
+          .listParts()
+          .forEach(part -> recordPart(ByteString.copyFrom(part)));
+    } catch (IllegalArgumentException _) {
+      // Replicas refuse a malformed launch, so no block can name its parts.
+    }
   }
 
   private static Frame unwrapRequest(Frame frame) {

@@ -1,0 +1,57 @@
+package dev.fenceline.engine;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.fenceline.protocol.crypto.ByteStrings;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.crypto.MerkleTree;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The results of the block under execution: one reply for each request, and then the applied
+ * effects. It hashes each result on arrival, while the result is in the processor's cache.
+ */
+final class ResultList {
+  private final int requestCount;
+  private final List<ByteString> results;
+  private byte[] leafHashes;
+
+  ResultList(int requestCount) {
+    this.requestCount = requestCount;
+    results = new ArrayList<>(2 * requestCount);
+    results.addAll(Collections.nCopies(requestCount, ByteString.EMPTY));
+    leafHashes = new byte[2 * requestCount * Digests.SIZE];
+  }
+
+  int getRequestCount() {
+    return requestCount;
+  }
+
+  void setReply(int index, ByteString reply) {
+    results.set(index, reply);
+    MerkleTree.hashLeaf(ByteStrings.getArray(reply), leafHashes, index);
+  }
+
+  /** Returns the index of the added result. */
+  int addApplied(byte[] applied) {
+    int index = results.size();
+    if (leafHashes.length == index * Digests.SIZE) {
+      leafHashes = Arrays.copyOf(leafHashes, 2 * (index + 1) * Digests.SIZE);
+    }
+    results.add(UnsafeByteOperations.unsafeWrap(applied));
+    MerkleTree.hashLeaf(applied, leafHashes, index);
+    return index;
+  }
+
+  List<ByteString> getResults() {
+    return results;
+  }
+
+  /** Requires that every reply is set. */
+  MerkleTree createTree() {
+    return new MerkleTree(Arrays.copyOf(leafHashes, results.size() * Digests.SIZE));
+  }
+}
