@@ -50,7 +50,21 @@ public interface Application {
    */
   Validation validateBlock(Block block, @Nullable List<ByteString> attachments, boolean isTrusted);
 
-  /** Executes the next block tentatively and returns its serialized receipt. */
+  /**
+   * Starts to execute the next block in the background, or returns false if that is not worthwhile.
+   * {@link Consensus#onExecutionFinished} follows. Unless a snapshot is installed first, {@link
+   * #executeBlock} is called for this block before any rollback and any other block.
+   */
+  default boolean startExecution(Block block, ByteString blockHash, Content content) {
+    return false;
+  }
+
+  /** Returns whether {@link #executeBlock} would wait for the block of {@link #startExecution}. */
+  default boolean isExecuting() {
+    return false;
+  }
+
+  /** Executes the next block tentatively, or awaits its execution, and returns its receipt. */
   ByteString executeBlock(Block block, ByteString blockHash, Content content);
 
   /** Discards every executed block above {@code sequence}; none of them is committed. Slow. */

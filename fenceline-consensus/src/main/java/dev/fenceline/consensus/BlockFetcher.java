@@ -143,7 +143,8 @@ final class BlockFetcher {
   private boolean isMissing(@Nullable BlockCertificate certificate) {
     return certificate != null
         && certificate.rank().sequence() > context.chain.getCommitted().getSequence()
-        && inbox.isUseful(certificate);
+        && inbox.isUseful(certificate)
+        && !inbox.isAwaitingExecution(certificate);
   }
 
   private void sendRequest(Source source) {

@@ -17,7 +17,7 @@ final class CertificateInbox {
   private final NodeContext context;
   private final Supplier<EpochState> currentEpoch;
 
-  /** The leader's certificates for blocks that are not in the chain yet. */
+  /** The leader's certificates for blocks that are not in the chain yet, or still executing. */
   private final Deque<BlockCertificate> deferredCertificates = new ArrayDeque<>();
 
   private long lastConflictSequence;
@@ -108,13 +108,22 @@ final class CertificateInbox {
     }
   }
 
-  /** Returns false if the certificate is useful but its block is missing. */
+  /** Returns whether applying {@code certificate} would block until an execution has ended. */
+  boolean isAwaitingExecution(BlockCertificate certificate) {
+    return certificate instanceof Committed
+        && context.chain.isAwaitingExecution(context.chain.findBlock(certificate.hash()));
+  }
+
+  /** Returns false if the certificate is useful, but its block is missing or still executing. */
   private boolean applyCertificate(BlockCertificate certificate) throws InvalidMessageException {
     if (!isUseful(certificate)) {
       return true;
     }
     ChainBlock block = context.chain.findBlock(certificate.hash());
-    if (block == null) {
+    if (block != null && block.isCertified && certificate instanceof Committed) {
+      context.chain.advanceExecution();
+    }
+    if (block == null || isAwaitingExecution(certificate)) {
       return false;
     }
     context.signatures.verifyCertificate(certificate);

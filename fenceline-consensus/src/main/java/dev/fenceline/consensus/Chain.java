@@ -33,6 +33,10 @@ final class Chain {
   private final List<ChainBlock> executedPath = new ArrayList<>();
   private ChainBlock committed = new ChainBlock(Receipt.getDefaultInstance());
   private ChainBlock highest = committed;
+
+  /** The block after {@code executedPath} that the application executes in the background. */
+  private @Nullable ChainBlock startedBlock;
+
   private @Nullable Prepared prepareCertificate;
   private @Nullable Committed commitProof;
   private boolean hasDiverged;
@@ -136,9 +140,27 @@ final class Chain {
   }
 
   void executeHighest() {
+    executeHighest(true);
+  }
+
+  /** Like {@link #executeHighest}, but it leaves a large block to the background, and returns. */
+  void advanceExecution() {
+    executeHighest(false);
+  }
+
+  /** Returns whether {@code block} is certified, and waits for an execution in the background. */
+  boolean isAwaitingExecution(@Nullable ChainBlock block) {
+    return block != null
+        && block.isCertified
+        && startedBlock != null
+        && block.getSequence() >= startedBlock.getSequence()
+        && application.isExecuting();
+  }
+
+  private void executeHighest(boolean mayWait) {
     if (!hasDiverged
         && !highest.equals(executedPath.isEmpty() ? committed : executedPath.getLast())) {
-      executePath(getPath(highest));
+      executePath(getPath(highest), mayWait);
     }
   }
 
@@ -149,6 +171,7 @@ final class Chain {
     root.isCertified = true;
     root.receipt = base.toByteString();
     executedPath.clear();
+    startedBlock = null;
     log.clearIndex();
     moveRoot(root);
     state.raiseLock(root.rank);
@@ -175,7 +198,13 @@ final class Chain {
     log.truncateThrough(sequence, uncommittedBlocks.values(), certificates);
   }
 
-  private void executePath(List<ChainBlock> path) {
+  private void executePath(List<ChainBlock> path, boolean mayWait) {
+    if (startedBlock != null && !isExecuted(path)) {
+      if (!mayWait && application.isExecuting()) {
+        return;
+      }
+      finishExecution(startedBlock);
+    }
     int sharedCount = 0;
     int comparableCount = Math.min(path.size(), executedPath.size());
     while (sharedCount < comparableCount
@@ -188,9 +217,24 @@ final class Chain {
     }
     for (ChainBlock block : path.subList(sharedCount, path.size())) {
       ChainBlock.Body body = block.getBody();
-      block.receipt = application.executeBlock(body.hashed().block(), block.hash, body.content());
-      executedPath.add(block);
+      if (!mayWait
+          && application.startExecution(body.hashed().block(), block.hash, body.content())) {
+        startedBlock = block;
+        return;
+      }
+      finishExecution(block);
     }
+  }
+
+  private boolean isExecuted(List<ChainBlock> path) {
+    return path.isEmpty() || executedPath.contains(path.getLast());
+  }
+
+  private void finishExecution(ChainBlock block) {
+    ChainBlock.Body body = block.getBody();
+    startedBlock = null;
+    block.receipt = application.executeBlock(body.hashed().block(), block.hash, body.content());
+    executedPath.add(block);
   }
 
   private void commitBlock(ChainBlock block, Committed proof, long proofPosition) {
@@ -198,7 +242,7 @@ final class Chain {
       return;
     }
     List<ChainBlock> path = getPath(block);
-    executePath(path);
+    executePath(path, true);
     if (!block.receipt.equals(proof.message().getReceipts(0))) {
       LOGGER.error(
           "The receipt of sequence={} differs from the certified one, so this replica stops"

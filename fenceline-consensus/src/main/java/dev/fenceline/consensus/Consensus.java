@@ -25,6 +25,9 @@ public interface Consensus {
   /** Signals that {@link Application#hasPendingRequests} may have become true. */
   void onRequestsPending();
 
+  /** Signals that the execution of {@link Application#startExecution} has ended. */
+  void onExecutionFinished();
+
   /** Returns how long a forwarded request may wait before {@link #suspectLeader}. It adapts. */
   long getRequestTimeoutNanos();
 

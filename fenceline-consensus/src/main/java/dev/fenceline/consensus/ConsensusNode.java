@@ -102,6 +102,15 @@ public final class ConsensusNode implements Consensus {
   }
 
   @Override
+  public void onExecutionFinished() {
+    if (isRunning()) {
+      epoch.voter.castCommitVotes();
+      acceptProposals();
+      context.scheduleStep();
+    }
+  }
+
+  @Override
   public long getRequestTimeoutNanos() {
     long epochGap = getEpoch() - context.chain.getCommitted().rank.epoch();
     return context.timeouts.getCommitTimeoutNanos(epochGap);

@@ -82,7 +82,7 @@ final class EpochState {
     // A leader that relays votes syncs and executes once per round, after it has sent the round.
     if (context.isAllToAll || !proposer.hasProposed()) {
       voter.castVotes();
-      context.chain.executeHighest();
+      context.chain.advanceExecution();
     }
     if (context.isLeader()) {
       proposer.runRound();

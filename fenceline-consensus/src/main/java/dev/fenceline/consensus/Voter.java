@@ -31,6 +31,10 @@ final class Voter {
 
   private final List<BlockId> unsyncedVotes = new ArrayList<>();
   private long syncRequestedSequence;
+
+  /** The highest block of this epoch whose prepare certificate is known to be durable. */
+  private long durablePreparedSequence;
+
   private @Nullable BlockVote lastPrepareVote;
   private @Nullable BlockVote lastCommitVote;
   private int ticksSinceSend;
@@ -96,6 +100,13 @@ final class Voter {
         });
   }
 
+  /** Sends the commit votes that have waited only for their blocks' execution. */
+  void castCommitVotes() {
+    if (context.isActive) {
+      signVotes(List.of(), durablePreparedSequence);
+    }
+  }
+
   /** Repeats the latest votes while they are undecided. They imply the earlier ones. */
   void onTick() {
     ceiling.onTick();
@@ -142,7 +153,8 @@ final class Voter {
                 .build());
       }
     }
-    context.chain.executeHighest();
+    durablePreparedSequence = preparedSequence;
+    context.chain.advanceExecution();
     for (ChainBlock block : context.chain.getExecutedPath()) {
       // A carried block gets no commit vote: a hidden certificate could outrank its own.
       if (block.rank.epoch() == epoch

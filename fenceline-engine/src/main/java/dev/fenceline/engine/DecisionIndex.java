@@ -48,9 +48,8 @@ final class DecisionIndex {
   }
 
   private static RowKey createDecisionId(long date, ByteString serializedDecision) {
-    ByteBuffer key = KeySpace.DECISION.startKey(date, serializedDecision.size());
-    serializedDecision.copyTo(key.array(), key.position());
-    return new RowKey(key.array());
+    byte[] key = KeySpace.DECISION.startKey(date, serializedDecision.size()).array();
+    serializedDecision.copyTo(key, key.length - serializedDecision.size()); return new RowKey(key);
   }
 
   static boolean isDecided(DecisionRow row) {

@@ -99,6 +99,16 @@ public record ParsedBatch(
       return (partMask & 1 << candidateIndex) != 0;
     }
 
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof ParsedRequest parsed && request.equals(parsed.request);
+    }
+
+    @Override
+    public int hashCode() {
+      return request.hashCode();
+    }
+
     private void indexParts(int group, ParsedAttempt parsed) {
       candidateCount = parsed.getCandidateCount();
       byte[] buffer = new byte[candidateCount * RequiredParts.REFERENCE_BYTES];

@@ -21,7 +21,7 @@ import java.util.Map;
 
 /**
  * The one verifier of proofs and certificates, for clients, replicas and consumers. Its answer
- * depends only on its argument and the cluster file. Not thread-safe.
+ * depends only on its argument and the cluster file. It is thread-safe if its keyring is.
  */
 public final class CertificateVerifier {
   public static final int FORMAT_VERSION = 1;
@@ -94,14 +94,19 @@ public final class CertificateVerifier {
 
   /** Verifies a proof and returns its first receipt. */
   public Receipt verifyProof(CommitProof proof) throws InvalidCertificateException {
-    Receipt first = verifiedProofs.get(proof);
+    Receipt first;
+    synchronized (verifiedProofs) {
+      first = verifiedProofs.get(proof);
+    }
     if (first == null) {
       first = verifyReceiptChain(proof.getReceiptsList());
       verifySignatures(first.getGroup(), proof);
-      if (verifiedProofs.size() == CACHE_SIZE) {
-        verifiedProofs.remove(verifiedProofs.keySet().iterator().next());
+      synchronized (verifiedProofs) {
+        if (verifiedProofs.size() == CACHE_SIZE) {
+          verifiedProofs.remove(verifiedProofs.keySet().iterator().next());
+        }
+        verifiedProofs.put(proof, first);
       }
-      verifiedProofs.put(proof, first);
     }
     return first;
   }

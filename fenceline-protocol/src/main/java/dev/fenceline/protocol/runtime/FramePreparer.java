@@ -11,7 +11,9 @@ public interface FramePreparer {
    * Returns whether a frame of {@code kind} gains from {@link #prepareFrame}. The others cost less
    * if the thread that has decrypted them also parses them.
    */
-  boolean isPrepared(Frame.@Nullable KindCase kind);
+  default boolean isPrepared(Frame.@Nullable KindCase kind) {
+    return true;
+  }
 
   /**
    * Returns an action for the node's thread that is equivalent to {@link Endpoint#onFrame} with

@@ -21,6 +21,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +45,9 @@ public final class ReplicaProcess {
         Environment environment, WriteAheadLog log, StateStore store, ReplicaObserver observer);
   }
 
+  /** A smaller block executes in less time than two thread wake-ups are worth. */
+  private static final int MIN_BACKGROUND_REQUESTS = 24;
+
   private record Observer(int group, EvidenceStore evidenceStore) implements ReplicaObserver {
     @Override
     public void onEvidence(Evidence evidence) {
@@ -63,6 +68,8 @@ public final class ReplicaProcess {
   private final NettyNode network;
   private final ReplicaStorage storage;
   private final Replica replica;
+  private final ExecutorService executionThread =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("execution").daemon().factory());
 
   private ReplicaProcess(NettyNode network, ReplicaStorage storage, Replica replica) {
     this.network = network;
@@ -95,6 +102,12 @@ public final class ReplicaProcess {
             ReplicaProcess::haltProcess);
     ReplicaProcess process =
         new ReplicaProcess(network, storage, startReplica(network, storage, factory));
+    if (Runtime.getRuntime().availableProcessors() > 1) {
+      network.execute(
+          () ->
+              process.replica.enableBackgroundExecution(
+                  process.executionThread, MIN_BACKGROUND_REQUESTS));
+    }
     network.listen();
     ClusterConfig.Member member = directory.getConfig().getMember(principal);
     LOGGER.info("{} listens on port {}", principal, member.port());
@@ -143,6 +156,7 @@ public final class ReplicaProcess {
     try {
       handOverLeadership();
       network.close();
+      executionThread.close();
       storage.close();
       LOGGER.info("stopped");
       Runtime.getRuntime().halt(0);

@@ -20,6 +20,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,8 @@ final class ExecutionChain {
   /** What it takes to execute a block again. */
   private record BlockSource(
       Block block, ByteString hash, List<byte[]> parts, @Nullable GroupConfig config) {}
+
+  private record StartedBlock(BlockSource source, List<ParsedBatch> batches) {}
 
   private record TentativeBlock(
       BlockSource source,
@@ -53,7 +56,17 @@ final class ExecutionChain {
   private final List<CommittedBlock> recentBlocks = new ArrayList<>();
 
   private final Map<ByteString, CommittedBatch> recentBatches = new HashMap<>();
+  private final BackgroundExecution background;
   private StateMachine engine;
+
+  /** The block that {@code background} has, until its output is in {@code tentativeBlocks}. */
+  private @Nullable StartedBlock startedBlock;
+
+  /** Values of the state machine before {@code startedBlock}, which are read without waiting. */
+  private @Nullable GroupConfig startConfig;
+
+  private long startClockOffsetMs;
+
   private long committedSequence;
   private long storedSequence;
   private long committedDecisionCount;
@@ -63,7 +76,9 @@ final class ExecutionChain {
       Environment environment,
       CertificateVerifier verifier,
       StateStore store,
+      BackgroundExecution background,
       BiConsumer<Long, StateStore.View> onCheckpointStored) {
+    this.background = background;
     this.config = environment.config();
     this.group = environment.keyring().getPrincipal().group();
     this.verifier = verifier;
@@ -75,9 +90,31 @@ final class ExecutionChain {
     this.storedSequence = committedSequence;
   }
 
-  /** Returns the state at the last executed block. A rollback replaces it. */
+  /**
+   * Returns the state at the last executed block, after any execution in the background has ended.
+   * A rollback replaces it.
+   */
   StateMachine getEngine() {
+    awaitExecution();
     return engine;
+  }
+
+  @Nullable GroupConfig getGroupConfig() {
+    return background.isRunning() ? startConfig : getEngine().getGroupConfig();
+  }
+
+  long getGroupClockMs(long wallClockMs) {
+    return background.isRunning()
+        ? wallClockMs + startClockOffsetMs
+        : getEngine().getGroupClockMs(wallClockMs);
+  }
+
+  void awaitExecution() {
+    StateMachine.BlockOutput output = background.awaitOutput();
+    if (output != null) {
+      addTentativeBlock(Objects.requireNonNull(startedBlock), output);
+      startedBlock = null;
+    }
   }
 
   long getCommittedSequence() {
@@ -96,25 +133,51 @@ final class ExecutionChain {
     return staleEpochCount;
   }
 
-  /** Executes the next block and returns its serialized receipt. */
+  /** Starts the next block in the background, or returns false. */
+  boolean startExecution(Block block, ByteString hash, BlockContent content, long wallClockMs) {
+    StartedBlock started = createStartedBlock(block, hash, content);
+    startConfig = engine.getGroupConfig();
+    startClockOffsetMs = engine.getGroupClockMs(wallClockMs) - wallClockMs;
+    int requestCount = 0;
+    for (ParsedBatch batch : content.batches()) {
+      requestCount += batch.requests().size();
+    }
+    if (background.startExecution(requestCount, () -> runEngine(started.source, started.batches))) {
+      startedBlock = started;
+    }
+    return startedBlock != null;
+  }
+
+  /** Executes the next block, unless it has been started, and returns its serialized receipt. */
   ByteString executeBlock(Block block, ByteString hash, BlockContent content) {
-    if (block.getSequence() != getExecutedSequence() + 1) {
+    awaitExecution();
+    if (tentativeBlocks.isEmpty() || !tentativeBlocks.getLast().source.hash.equals(hash)) {
+      StartedBlock started = createStartedBlock(block, hash, content);
+      addTentativeBlock(started, runEngine(started.source, started.batches));
+    }
+    return tentativeBlocks.getLast().output.results().getReceipt();
+  }
+
+  private StartedBlock createStartedBlock(Block block, ByteString hash, BlockContent content) {
+    if (startedBlock != null || block.getSequence() != getExecutedSequence() + 1) {
       throw new IllegalStateException(
           "sequence=%d does not follow executedSequence=%d"
               .formatted(block.getSequence(), getExecutedSequence()));
     }
-    BlockSource source = new BlockSource(block, hash, content.parts(), content.config());
-    StateMachine.BlockOutput output = runEngine(source, content.batches());
-    List<CommittedBlock.BatchRange> ranges = new ArrayList<>(content.batches().size());
+    return new StartedBlock(
+        new BlockSource(block, hash, content.parts(), content.config()), content.batches());
+  }
+
+  private void addTentativeBlock(StartedBlock block, StateMachine.BlockOutput output) {
+    List<CommittedBlock.BatchRange> ranges = new ArrayList<>(block.batches.size());
     int resultIndex = 0;
-    for (ParsedBatch batch : content.batches()) {
+    for (ParsedBatch batch : block.batches) {
       ranges.add(
           new CommittedBlock.BatchRange(
               batch.digest(), batch.sender(), resultIndex, batch.requests().size()));
       resultIndex += batch.requests().size();
     }
-    tentativeBlocks.add(new TentativeBlock(source, ranges, output));
-    return output.results().getReceipt();
+    tentativeBlocks.add(new TentativeBlock(block.source, ranges, output));
   }
 
   /** Commits the blocks up to {@code sequence} and returns them. */
@@ -258,7 +321,7 @@ final class ExecutionChain {
         block -> block.batches().forEach(range -> recentBatches.remove(range.digest())));
     evicted.clear();
     storedSequence = sequence;
-    engine.onCheckpointStored(sequence);
+    background.runWhenIdle(() -> getEngine().onCheckpointStored(sequence));
     onCheckpointStored.accept(sequence, view);
   }
 }

@@ -33,6 +33,7 @@ import dev.fenceline.server.storage.StateStore;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -60,6 +61,7 @@ public final class Replica implements Endpoint, FramePreparer {
   private final ForkDetector forkDetector;
   private final ProvisionalStore provisional;
   private final SnapshotTransfer snapshots;
+  private final BackgroundExecution background;
   private final ExecutionChain chain;
   private final GroupConfig fileConfig;
   private final InputParser parser;
@@ -92,8 +94,10 @@ public final class Replica implements Endpoint, FramePreparer {
             environment.config(),
             environment.scheduler().getMonotonicNanos(),
             environment.random().nextLong());
-    snapshots = new SnapshotTransfer(environment, store, _ -> loadSnapshot());
-    chain = new ExecutionChain(environment, verifier, store, snapshots::onCheckpointStored);
+    background = new BackgroundExecution(environment.scheduler(), this::onExecutionFinished);
+    snapshots = new SnapshotTransfer(environment, store, this::awaitExecution, _ -> loadSnapshot());
+    chain =
+        new ExecutionChain(environment, verifier, store, background, snapshots::onCheckpointStored);
     pool = new RequestPool(self.group(), provisional);
     fileConfig = GroupConfigs.createConfig(environment.config(), self.group());
     parser = new InputParser(environment);
@@ -103,7 +107,7 @@ public final class Replica implements Endpoint, FramePreparer {
     readBarrier = new ReadBarrier(environment, chain);
     submitService = new SubmitService(environment, parser, consensus, pool, chain, store);
     speculationService =
-        new SpeculationService(environment, consensus, chain, readBarrier, provisional);
+        new SpeculationService(environment, consensus, chain, background, readBarrier, provisional);
     readService = new ReadService(consensus, chain, readBarrier);
     streamService = new StreamService(environment, chain, store);
     resolver = new Resolver(environment, consensus, chain, submitService, verifier, forkDetector);
@@ -115,6 +119,13 @@ public final class Replica implements Endpoint, FramePreparer {
     consensus.start(chain.getEngine().getLastReceipt());
     synchronizeEpoch();
     environment.scheduler().schedule(TICK_NANOS, this::onTick);
+  }
+
+  /**
+   * From now on, executes blocks of at least {@code minRequestCount} requests on {@code executor}.
+   */
+  public void enableBackgroundExecution(Executor executor, int minRequestCount) {
+    background.enableExecutor(executor, minRequestCount);
   }
 
   /** As leader, hands over to the next one. */
@@ -226,7 +237,7 @@ public final class Replica implements Endpoint, FramePreparer {
       case LAUNCH -> speculationService.onLaunchBatch(connection, frame.getLaunch());
       case SUBMIT -> submitService.onSubmit(connection, frame.getSubmit());
       case SUBMIT_REPLY -> resolver.onSubmitReply(connection, frame.getSubmitReply());
-      case READ -> readService.onRead(connection, frame.getRead());
+      case READ -> background.runWhenIdle(() -> readService.onRead(connection, frame.getRead()));
       case RELAY_KEY -> relayService.onKey(connection, frame.getRelayKey());
       case RELAY_REQUEST -> relayService.onRequest(connection, frame.getRelayRequest());
       case RELAY_REPLY -> relayService.onReply(connection, frame.getRelayReply());
@@ -273,7 +284,7 @@ public final class Replica implements Endpoint, FramePreparer {
       consensus.onRequestsPending();
     }
     streamService.servePolls();
-    resolver.onTick(now);
+    background.runWhenIdle(() -> resolver.onTick(now));
     consensus.releaseBlocksThrough(
         Math.min(store.getDurableSequence(), snapshots.getOldestRetainedSequence()));
   }
@@ -281,7 +292,7 @@ public final class Replica implements Endpoint, FramePreparer {
   /** Compares the contents only when the state has another instance. */
   @SuppressWarnings("ReferenceEquality")
   private boolean isFileConfigApplied() {
-    GroupConfig applied = chain.getEngine().getGroupConfig();
+    GroupConfig applied = chain.getGroupConfig();
     if (applied != comparedConfig) {
       comparedConfig = applied;
       isComparedConfigEqual = fileConfig.equals(applied);
@@ -291,7 +302,7 @@ public final class Replica implements Endpoint, FramePreparer {
 
   /** A change needs a block even on an idle group. The first configuration waits for a request. */
   private boolean isConfigChangePending() {
-    return chain.getEngine().getGroupConfig() != null && !isFileConfigApplied();
+    return chain.getGroupConfig() != null && !isFileConfigApplied();
   }
 
   private void schedulePreverification(BlockContent content) {
@@ -308,6 +319,17 @@ public final class Replica implements Endpoint, FramePreparer {
       speculationService.enterEpoch(epoch);
       submitService.enterEpoch(epoch);
     }
+  }
+
+  private void awaitExecution() {
+    chain.awaitExecution();
+  }
+
+  private void onExecutionFinished() {
+    chain.awaitExecution();
+    readBarrier.onBlockExecuted();
+    background.runDeferredTasks();
+    consensus.onExecutionFinished();
   }
 
   private void loadSnapshot() {
@@ -357,6 +379,18 @@ public final class Replica implements Endpoint, FramePreparer {
         schedulePreverification((BlockContent) valid.content());
       }
       return validation;
+    }
+
+    @Override
+    public boolean startExecution(Block block, ByteString blockHash, Content content) {
+      background.runDeferredTasks();
+      return chain.startExecution(
+          block, blockHash, (BlockContent) content, environment.scheduler().getWallClockMillis());
+    }
+
+    @Override
+    public boolean isExecuting() {
+      return background.isRunning();
     }
 
     @Override

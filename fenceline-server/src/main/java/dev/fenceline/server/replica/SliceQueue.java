@@ -1,9 +1,9 @@
 package dev.fenceline.server.replica;
 
-import dev.fenceline.protocol.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.Executor;
 
 /**
  * Runs each source's jobs in order and the sources in turn, in slices between which the scheduler
@@ -40,7 +40,7 @@ final class SliceQueue {
     }
   }
 
-  private final Scheduler scheduler;
+  private final Executor executor;
   private final Runnable onSliceFinished;
 
   /** In the order in which they are served. */
@@ -48,8 +48,8 @@ final class SliceQueue {
 
   private boolean isSliceScheduled;
 
-  SliceQueue(Scheduler scheduler, Runnable onSliceFinished) {
-    this.scheduler = scheduler;
+  SliceQueue(Executor executor, Runnable onSliceFinished) {
+    this.executor = executor;
     this.onSliceFinished = onSliceFinished;
   }
 
@@ -78,7 +78,7 @@ final class SliceQueue {
   private void scheduleSlice() {
     if (!isSliceScheduled && !queues.isEmpty()) {
       isSliceScheduled = true;
-      scheduler.execute(this::runSlice);
+      executor.execute(this::runSlice);
     }
   }
 

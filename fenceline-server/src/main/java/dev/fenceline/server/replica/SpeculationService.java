@@ -75,6 +75,7 @@ final class SpeculationService {
       Environment environment,
       Consensus consensus,
       ExecutionChain chain,
+      BackgroundExecution background,
       ReadBarrier readBarrier,
       ProvisionalStore provisional) {
     this.environment = environment;
@@ -83,7 +84,10 @@ final class SpeculationService {
     this.chain = chain;
     this.readBarrier = readBarrier;
     this.provisional = provisional;
-    this.queue = new SliceQueue(environment.scheduler(), this::sendReplies);
+    this.queue =
+        new SliceQueue(
+            slice -> environment.scheduler().execute(() -> background.runWhenIdle(slice)),
+            this::sendReplies);
     this.throttle =
         new LaunchThrottle(
             (int) environment.config().getSetting(Setting.LAUNCH_RATE_FLOOR),
@@ -155,8 +159,7 @@ final class SpeculationService {
         iterator.remove();
       }
     }
-    long groupClockMs =
-        chain.getEngine().getGroupClockMs(environment.scheduler().getWallClockMillis());
+    long groupClockMs = chain.getGroupClockMs(environment.scheduler().getWallClockMillis());
     replies.forEach(
         (connection, reply) ->
             connection.send(

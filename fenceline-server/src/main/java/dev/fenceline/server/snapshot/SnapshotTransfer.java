@@ -32,6 +32,7 @@ public final class SnapshotTransfer {
   private final Environment environment;
   private final Scheduler scheduler;
   private final StateStore store;
+  private final Runnable onInstalling;
   private final LongConsumer onInstalled;
   private final SnapshotPeers peers;
   private final RetainedCheckpoints checkpoints;
@@ -46,8 +47,14 @@ public final class SnapshotTransfer {
   /** Set while a snapshot is requested. */
   private Scheduler.@Nullable Timer resendTimer;
 
-  /** {@code store} must have received no checkpoint since it was opened. */
-  public SnapshotTransfer(Environment environment, StateStore store, LongConsumer onInstalled) {
+  /**
+   * {@code store} must have received no checkpoint since it was opened.
+   *
+   * @param onInstalling runs before the store's state is replaced, and must end all reads of it
+   */
+  public SnapshotTransfer(
+      Environment environment, StateStore store, Runnable onInstalling, LongConsumer onInstalled) {
+    this.onInstalling = onInstalling;
     this.environment = environment;
     scheduler = environment.scheduler();
     this.store = store;
@@ -191,6 +198,7 @@ public final class SnapshotTransfer {
     installedSequence = finished.getSequence();
     catchUpDeadlineNanos =
         scheduler.getMonotonicNanos() + Pin.getCatchUpTimeoutNanos(finished.getProgressNanos());
+    onInstalling.run();
     store.installReplacement(replacement, installedSequence);
     retainDurableCheckpoint();
     LOGGER.info(

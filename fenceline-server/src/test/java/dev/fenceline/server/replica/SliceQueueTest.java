@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class SliceQueueTest {
   private final ManualScheduler scheduler = new ManualScheduler();
   private final List<String> events = new ArrayList<>();
-  private final SliceQueue queue = new SliceQueue(scheduler, () -> {});
+  private final SliceQueue queue = new SliceQueue(scheduler::execute, () -> {});
 
   @Test
   void alternatesBetweenSourcesAndYieldsToOtherTasks() {

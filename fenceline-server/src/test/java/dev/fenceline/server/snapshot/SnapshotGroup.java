@@ -65,6 +65,7 @@ final class SnapshotGroup {
         new Environment(
             config, new DigestKeyring(Principal.ofReplica(0, index)), scheduler, network, random),
         stores.get(index),
+        () -> {},
         installedSequences::add);
   }
 

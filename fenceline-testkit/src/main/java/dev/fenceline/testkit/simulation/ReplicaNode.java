@@ -25,6 +25,9 @@ public final class ReplicaNode extends Node {
   /** A copy of a replica's durable files. */
   public record DiskImage(SimulatedLog log, @Nullable MemoryStateStore store) {}
 
+  /** Half of the processes execute blocks in the background, which takes up to this time. */
+  private static final long MAX_EXECUTION_NANOS = 3_000_000;
+
   private final SplittableRandom random;
   private SimulatedLog log;
   private @Nullable MemoryStateStore store;
@@ -59,6 +62,11 @@ public final class ReplicaNode extends Node {
     FaultyBehavior behavior = cluster.getPlan().liars().get(getPrincipal());
     if (behavior == null) {
       replica = new Replica(environment, log, monitoredStore, new Observer());
+      if (random.nextBoolean()) {
+        replica.enableBackgroundExecution(
+            task -> environment.scheduler().schedule(random.nextLong(MAX_EXECUTION_NANOS), task),
+            1 + random.nextInt(2));
+      }
       replica.start();
       return replica;
     }
