@@ -49,7 +49,8 @@ final class DecisionIndex {
 
   private static RowKey createDecisionId(long date, ByteString serializedDecision) {
     byte[] key = KeySpace.DECISION.startKey(date, serializedDecision.size()).array();
-    serializedDecision.copyTo(key, key.length - serializedDecision.size()); return new RowKey(key);
+    serializedDecision.copyTo(key, key.length - serializedDecision.size());
+    return new RowKey(key);
   }
 
   static boolean isDecided(DecisionRow row) {

@@ -3,10 +3,9 @@ package dev.fenceline.server.replica;
 import dev.fenceline.engine.StateMachine;
 import dev.fenceline.protocol.runtime.Scheduler;
 import java.util.ArrayDeque;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
+import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,12 +14,33 @@ import org.jspecify.annotations.Nullable;
  * #awaitOutput}, or defers its task with {@link #runWhenIdle}. See journal/execution-thread.md.
  */
 final class BackgroundExecution {
+  /** Work that the first of two threads does, while the second waits for it. */
+  private static final class Execution {
+    private final Supplier<StateMachine.BlockOutput> work;
+    private StateMachine.@Nullable BlockOutput output;
+    private boolean isStarted;
+    volatile boolean isDone;
+
+    Execution(Supplier<StateMachine.BlockOutput> work) {
+      this.work = work;
+    }
+
+    synchronized StateMachine.BlockOutput getOutput() {
+      if (!isStarted) {
+        isStarted = true;
+        output = work.get();
+        isDone = true;
+      }
+      return Objects.requireNonNull(output, "the execution of a block failed on another thread");
+    }
+  }
+
   private final Scheduler scheduler;
   private final Runnable onFinished;
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
   private @Nullable Executor executor;
   private int minRequestCount;
-  private @Nullable FutureTask<StateMachine.BlockOutput> execution;
+  private @Nullable Execution execution;
 
   /** {@code onFinished} runs on the scheduler's thread after each execution. */
   BackgroundExecution(Scheduler scheduler, Runnable onFinished) {
@@ -34,44 +54,29 @@ final class BackgroundExecution {
   }
 
   /** Returns false, and does nothing, if there is no executor or the block is small. */
-  boolean startExecution(int requestCount, Callable<StateMachine.BlockOutput> work) {
+  boolean startExecution(int requestCount, Supplier<StateMachine.BlockOutput> work) {
     if (executor == null || requestCount < minRequestCount) {
       return false;
     }
-    FutureTask<StateMachine.BlockOutput> task = new FutureTask<>(work);
+    Execution task = new Execution(work);
     execution = task;
     executor.execute(
         () -> {
-          task.run();
+          task.getOutput();
           scheduler.execute(this::finishExecution);
         });
     return true;
   }
 
   boolean isRunning() {
-    return execution != null && !execution.isDone();
+    return execution != null && !execution.isDone;
   }
 
   /** Returns the output of the started execution once, and otherwise null. */
   StateMachine.@Nullable BlockOutput awaitOutput() {
-    FutureTask<StateMachine.BlockOutput> task = execution;
-    if (task == null) {
-      return null;
-    }
+    Execution task = execution;
     execution = null;
-    // This does nothing if the executor has begun the task.
-    task.run();
-    try {
-      return task.get();
-    } catch (ExecutionException exception) {
-      if (exception.getCause() instanceof RuntimeException cause) {
-        throw cause;
-      }
-      throw new IllegalStateException("the execution of a block failed", exception.getCause());
-    } catch (InterruptedException exception) {
-      Thread.currentThread().interrupt();
-      throw new IllegalStateException("interrupted during the execution of a block", exception);
-    }
+    return task == null ? null : task.getOutput();
   }
 
   /** Runs {@code task} now, or else between the running execution and the next one. */

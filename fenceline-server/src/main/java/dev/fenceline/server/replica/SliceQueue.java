@@ -11,7 +11,7 @@ import java.util.concurrent.Executor;
  */
 final class SliceQueue {
   /** Launches of this total size take up to 1 ms. A shorter slice has more cache misses. */
-  private static final int SLICE_BYTES = 128 << 10;
+  static final int SLICE_BYTES = 128 << 10;
 
   /** Above this size a source's jobs run at once, which stops the reads from its socket. */
   private static final int MAX_SOURCE_BYTES = 2 << 20;

@@ -14,8 +14,8 @@ class SliceQueueTest {
 
   @Test
   void alternatesBetweenSourcesAndYieldsToOtherTasks() {
-    addJob(0, "a1", 30_000);
-    addJob(0, "a2", 30_000);
+    addJob(0, "a1", SliceQueue.SLICE_BYTES + 1);
+    addJob(0, "a2", SliceQueue.SLICE_BYTES + 1);
     addJob(1, "b1", 100);
     addJob(1, "b2", 100);
     scheduler.execute(() -> events.add("vote"));
