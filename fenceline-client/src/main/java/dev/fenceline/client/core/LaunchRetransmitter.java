@@ -8,8 +8,8 @@ import java.util.Set;
 
 /** Tracks one group's unanswered launches, and repeats those that a replica or the relay delays. */
 final class LaunchRetransmitter {
-  /** A relayed launch that a choice is waiting for is repeated directly after this time. */
-  private static final long AWAITED_RELAY_TIMEOUT_NANOS = ClientContext.toNanos(50);
+  /** The relay's hops take at most about this time. */
+  private static final long RELAY_DELAY_NANOS = ClientContext.toNanos(50);
 
   private final ClientContext context;
   private final GroupLink link;
@@ -45,7 +45,7 @@ final class LaunchRetransmitter {
   /** Repeats directly a sent launch that a choice is waiting for, if the relay is late. */
   void expediteLaunch(PartLaunch launch) {
     if (launch.isRelayed
-        && context.getNowNanos() - launch.sentAtNanos > AWAITED_RELAY_TIMEOUT_NANOS) {
+        && context.getNowNanos() - launch.sentAtNanos > computeAwaitedTimeoutNanos()) {
       bypassRelay(List.of(launch));
     }
   }
@@ -90,15 +90,25 @@ final class LaunchRetransmitter {
     bypassRelay(repeated);
   }
 
+  /**
+   * Returns the age at which a relayed launch that a choice is waiting for is repeated directly.
+   * The read barrier takes about two rounds, and a repeated launch would wait for it again.
+   */
+  private long computeAwaitedTimeoutNanos() {
+    return RELAY_DELAY_NANOS + 2 * link.submitter.getLatencyNanos() + link.relay.computeLagMarginNanos();
+  }
+
   private void checkRelayedLaunches(long nowNanos) {
+    long awaitedTimeoutNanos = computeAwaitedTimeoutNanos();
+    long timeoutNanos = link.relay.computeTimeoutNanos();
     List<PartLaunch> awaited = new ArrayList<>();
     for (PartLaunch launch : unanswered) {
       long ageNanos = launch.isRelayed ? nowNanos - launch.sentAtNanos : 0;
-      if (ageNanos > Relay.TIMEOUT_NANOS && !launch.isAnswered()) {
+      if (ageNanos > timeoutNanos && !launch.isAnswered()) {
         link.relay.suspend();
         return;
       }
-      if (ageNanos > AWAITED_RELAY_TIMEOUT_NANOS && launch.decision.isAwaited()) {
+      if (ageNanos > awaitedTimeoutNanos && launch.decision.isAwaited()) {
         awaited.add(launch);
       }
     }

@@ -86,7 +86,8 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
     if (!isRelayed) {
       sendRequests(recipientMask);
     }
-    retryAtNanos = context.getNowNanos() + (isRelayed ? Relay.TIMEOUT_NANOS : FIRST_RETRY_NANOS);
+    retryAtNanos =
+        context.getNowNanos() + (isRelayed ? link.relay.computeTimeoutNanos() : FIRST_RETRY_NANOS);
   }
 
   /** Repeats the request directly, if it went only through the relay. */

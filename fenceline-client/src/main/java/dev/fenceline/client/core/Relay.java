@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Relay {
   /** A relayed request that has no quorum of answers after this time is repeated directly. */
-  static final long TIMEOUT_NANOS = ClientContext.toNanos(300);
+  private static final long TIMEOUT_NANOS = ClientContext.toNanos(300);
+
+  private static final int LAG_MULTIPLE = 32;
 
   private static final long SUSPENSION_NANOS = ClientContext.toNanos(3000);
 
@@ -50,6 +52,18 @@ final class Relay {
         && link.getEpoch() != GroupLink.UNKNOWN_EPOCH
         && link.isActive(getRelayIndex())
         && context.getNowNanos() - suspendedUntilNanos >= 0;
+  }
+
+  long computeTimeoutNanos() {
+    return TIMEOUT_NANOS + computeLagMarginNanos();
+  }
+
+  /**
+   * Returns the time by which the client's own lag extends the relay's timeouts. Direct requests
+   * cost it 14 packets each, so a saturated client that bypassed the relay would stay saturated.
+   */
+  long computeLagMarginNanos() {
+    return LAG_MULTIPLE * context.getLagNanos();
   }
 
   /** Returns false if the caller must send {@code frame} to {@code recipientMask} directly. */

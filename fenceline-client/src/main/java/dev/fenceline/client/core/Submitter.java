@@ -90,6 +90,11 @@ final class Submitter {
     requestFlush(0);
   }
 
+  /** Returns the mean time from sending a batch to its reply. */
+  long getLatencyNanos() {
+    return smoothedLatencyNanos;
+  }
+
   /** Returns whether a round of {@code roundNanos} is well above this group's mean. */
   boolean isSlowRound(long roundNanos) {
     return roundNanos > smoothedLatencyNanos * SLOW_ROUND_PERCENT / 100;

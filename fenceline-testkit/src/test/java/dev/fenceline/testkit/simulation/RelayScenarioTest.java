@@ -78,6 +78,34 @@ final class RelayScenarioTest {
   }
 
   @Test
+  void keepsTheRelayWhileTheClientItselfIsLate() {
+    startCluster(Map.of());
+    for (int count = 0; count < 30; count++) {
+      pauseClient(Duration.ofMillis(50));
+    }
+    recordFrames(Frame::hasLaunch);
+    List<Scenario.HeldFrame> held = new ArrayList<>();
+    Runnable stopHolding =
+        scenario.holdFrames(
+            held,
+            (_, receiver, frame) ->
+                frame.hasRelayReply() && receiver.equals(Principal.ofCoordinator(0)));
+    CompletableFuture<?> launch = launchDecision("late").awaitSpeculations();
+    scenario.cluster.runFor(Duration.ofMillis(1));
+    pauseClient(Duration.ofMillis(350));
+    assertThat(frames).as("direct launches after the late timer").isEmpty();
+    stopHolding.run();
+    scenario.awaitResult(launch);
+  }
+
+  private void pauseClient(Duration duration) {
+    scenario.cluster.getCoordinator(0).getProcess().pause();
+    scenario.cluster.runFor(duration);
+    scenario.cluster.getCoordinator(0).getProcess().resume();
+    scenario.cluster.runFor(Duration.ofMillis(1));
+  }
+
+  @Test
   void ignoresRequestThatAFollowerForwards() {
     startCluster(Map.of());
     List<Scenario.HeldFrame> held = new ArrayList<>();
