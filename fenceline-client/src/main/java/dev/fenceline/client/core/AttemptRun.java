@@ -210,7 +210,7 @@ final class AttemptRun {
     if (implied == null) {
       isUrgent |=
           votes.isBestCandidateInfeasible()
-              || home.submitter.isSlowRound(context.getNowNanos() - startNanos);
+              || home.submitter.pacer.isSlowRound(context.getNowNanos() - startNanos);
       sendCommit();
       return;
     }

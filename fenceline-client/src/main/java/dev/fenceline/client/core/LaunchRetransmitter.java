@@ -95,7 +95,9 @@ final class LaunchRetransmitter {
    * The read barrier takes about two rounds, and a repeated launch would wait for it again.
    */
   private long computeAwaitedTimeoutNanos() {
-    return RELAY_DELAY_NANOS + 2 * link.submitter.getLatencyNanos() + link.relay.computeLagMarginNanos();
+    return RELAY_DELAY_NANOS
+        + 2 * link.submitter.pacer.getLatencyNanos()
+        + link.relay.computeLagMarginNanos();
   }
 
   private void checkRelayedLaunches(long nowNanos) {

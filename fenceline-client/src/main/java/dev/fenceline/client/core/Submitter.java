@@ -31,10 +31,10 @@ final class Submitter {
 
   private static final long MIN_TIMEOUT_NANOS = ClientContext.toNanos(150);
   private static final long MAX_TIMEOUT_NANOS = ClientContext.toNanos(2000);
-  private static final long MAX_BATCH_GAP_NANOS = ClientContext.toNanos(8);
-  private static final int SLOW_ROUND_PERCENT = 140;
   private static final int MIN_OVERLOAD_REQUESTS = 64;
   private static final long WITNESS_NANOS = ClientContext.toNanos(5000);
+
+  final BatchPacer pacer;
 
   private final ClientContext context;
   private final GroupLink link;
@@ -49,7 +49,6 @@ final class Submitter {
   private final LeaderProbe probe;
   private final RequestQueue queue = new RequestQueue();
   private final Map<ByteString, SentBatch> sentBatches = new LinkedHashMap<>();
-  private long smoothedLatencyNanos;
   private long lastFlushNanos;
   private boolean isFlushPending;
   private boolean hasUrgentRequest;
@@ -68,6 +67,7 @@ final class Submitter {
   Submitter(ClientContext context, GroupLink link) {
     this.context = context;
     this.link = link;
+    this.pacer = new BatchPacer(context.getNowNanos());
     this.maxFirstTimeoutNanos =
         Math.min(
             ClientContext.toNanos(AttemptRun.computeLifetimeMs(context.config, 0)) / 4,
@@ -86,18 +86,9 @@ final class Submitter {
   /** An urgent request skips the gap between batches, and asks the leader for an early block. */
   void submit(Submission submission, boolean isUrgent) {
     queue.addRequest(submission);
+    pacer.recordRequest(context.getNowNanos());
     hasUrgentRequest |= isUrgent;
     requestFlush(0);
-  }
-
-  /** Returns the mean time from sending a batch to its reply. */
-  long getLatencyNanos() {
-    return smoothedLatencyNanos;
-  }
-
-  /** Returns whether a round of {@code roundNanos} is well above this group's mean. */
-  boolean isSlowRound(long roundNanos) {
-    return roundNanos > smoothedLatencyNanos * SLOW_ROUND_PERCENT / 100;
   }
 
   /** Carries a home group's verdict to this group. Unless urgent, it waits for another request. */
@@ -213,23 +204,16 @@ final class Submitter {
     failed.forEach(submission -> submission.fail(failure, false));
   }
 
-  /**
-   * Flushes after {@code lingerNanos}. While a batch is in flight, the next one also waits for a
-   * quarter of the latency, so that under load one signature covers many requests. A client short
-   * of CPU waits longer, because each batch costs it two messages and 5 signature checks.
-   */
+  /** Flushes after {@code lingerNanos}, and while a batch is in flight also after the gap. */
   private void requestFlush(long lingerNanos) {
     if (isFlushPending) {
       return;
     }
     long nowNanos = context.getNowNanos();
-    long gapNanos =
-        Math.min(smoothedLatencyNanos / 4, MAX_BATCH_GAP_NANOS)
-            + Math.min(2 * context.getLagNanos(), MAX_BATCH_GAP_NANOS);
     long delayNanos =
         sentBatches.isEmpty() || hasUrgentRequest
             ? lingerNanos
-            : Math.max(lingerNanos, lastFlushNanos + gapNanos - nowNanos);
+            : Math.max(lingerNanos, lastFlushNanos + pacer.computeGapNanos() - nowNanos);
     if (delayNanos == 0) {
       isFlushPending = true;
       context.scheduler.execute(this::flushQueue);
@@ -250,14 +234,14 @@ final class Submitter {
             context.environment.keyring(), link.group, requests, context.createMessageId());
     lastFlushNanos = context.getNowNanos();
     long timeoutNanos =
-        Math.min(Math.max(MIN_TIMEOUT_NANOS, 4 * smoothedLatencyNanos), maxFirstTimeoutNanos);
+        Math.min(Math.max(MIN_TIMEOUT_NANOS, 4 * pacer.getLatencyNanos()), maxFirstTimeoutNanos);
     SentBatch batch = new SentBatch(signed, submissions, lastFlushNanos, timeoutNanos);
     sentBatches.put(signed.digest(), batch);
     context.requestTick();
     int leaderIndex = Quorums.getLeaderIndex(link.getEpoch());
     LeaderProbe.Mode mode =
         probe.selectMode(
-            sentBatches.size() * batch.countRequests(), smoothedLatencyNanos, lastFlushNanos);
+            sentBatches.size() * batch.countRequests(), pacer.getLatencyNanos(), lastFlushNanos);
     batch.isUrgent = hasUrgentRequest;
     hasUrgentRequest = false;
     batch.isProbe = mode == LeaderProbe.Mode.PROBE;
@@ -341,7 +325,7 @@ final class Submitter {
   private void recordLatency(int replicaIndex, SentBatch batch) {
     long nowNanos = context.getNowNanos();
     if (batch.isProbe) {
-      probe.recordProbe(nowNanos - batch.sentAtNanos, smoothedLatencyNanos, nowNanos);
+      probe.recordProbe(nowNanos - batch.sentAtNanos, pacer.getLatencyNanos(), nowNanos);
     }
     if (batch.isOverdue && !isLeader(replicaIndex)) {
       witnessIndex = replicaIndex;
@@ -350,10 +334,7 @@ final class Submitter {
     // The pause after a refusal is the timeout itself, which must not feed its own estimate.
     long startNanos =
         batch.isRefused && batch.isBroadcast ? batch.broadcastAtNanos : batch.sentAtNanos;
-    // One stall must not lengthen the timeouts for long, so each sample is capped.
-    long sampleNanos =
-        Math.min(nowNanos - startNanos, 2 * smoothedLatencyNanos + MAX_BATCH_GAP_NANOS);
-    smoothedLatencyNanos += (sampleNanos - smoothedLatencyNanos) / 8;
+    pacer.recordLatency(nowNanos - startNanos);
   }
 
   private void deliverResults(SentBatch batch, SubmitReply reply, List<Result> results) {
