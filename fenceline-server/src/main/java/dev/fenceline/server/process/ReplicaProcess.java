@@ -142,6 +142,7 @@ public final class ReplicaProcess {
           }
           node.start.run();
           savedEvidence.forEach(node.replica::addEvidence);
+          new HostLoadMonitor(environment.scheduler(), node.replica::recordHostLoad).takeSample();
           started.complete(node.replica);
           return node.endpoint;
         });

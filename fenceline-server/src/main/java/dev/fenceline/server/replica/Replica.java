@@ -24,6 +24,7 @@ import dev.fenceline.protocol.wire.EpochNotice;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.GroupConfig;
+import dev.fenceline.protocol.wire.HostLoad;
 import dev.fenceline.protocol.wire.ReplicaState;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.StatusRequest;
@@ -76,6 +77,7 @@ public final class Replica implements Endpoint, FramePreparer {
   private final StreamService streamService;
   private final Resolver resolver;
   private final RelayService relayService;
+  private final HandoverPolicy handoverPolicy;
   private final Set<Connection> clients = new LinkedHashSet<>();
   private long epoch;
   private @Nullable GroupConfig comparedConfig;
@@ -112,6 +114,7 @@ public final class Replica implements Endpoint, FramePreparer {
     streamService = new StreamService(environment, chain, store);
     resolver = new Resolver(environment, consensus, chain, submitService, verifier, forkDetector);
     relayService = new RelayService(environment, consensus, this::onFrame);
+    handoverPolicy = new HandoverPolicy(environment, consensus);
   }
 
   /** Replays the log and starts recovery. */
@@ -131,6 +134,11 @@ public final class Replica implements Endpoint, FramePreparer {
   /** As leader, hands over to the next one. */
   public void startHandover() {
     consensus.startHandover();
+  }
+
+  /** Takes a periodic sample of the host's load, which can make a leader hand over. */
+  public void recordHostLoad(HostLoad load) {
+    handoverPolicy.recordLoad(load);
   }
 
   /** Adds evidence, if it verifies. */
@@ -154,6 +162,7 @@ public final class Replica implements Endpoint, FramePreparer {
             .setPruningPausedAtSequence(engine.getPruningPausedAtSequence())
             .setCommittedDecisionCount(chain.getCommittedDecisionCount())
             .setStaleEpochCount(chain.getStaleEpochCount())
+            .setHostLoad(handoverPolicy.getLoad())
             .setRefusalCount(
                 submitService.getRefusalCount() + speculationService.getRefusalCount());
     submitService.addLatencies(status);
@@ -243,6 +252,7 @@ public final class Replica implements Endpoint, FramePreparer {
       case RELAY_REPLY -> relayService.onReply(connection, frame.getRelayReply());
       case STREAM -> streamService.onStreamRequest(connection, frame.getStream());
       case STATUS -> sendStatus(connection, frame.getStatus());
+      case STATUS_REPLY -> handoverPolicy.onStatus(peer, frame.getStatusReply());
       case EVIDENCE -> addEvidence(frame.getEvidence());
       default -> {}
     }

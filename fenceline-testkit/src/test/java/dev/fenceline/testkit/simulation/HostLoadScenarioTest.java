@@ -1,0 +1,56 @@
+package dev.fenceline.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.protocol.wire.HostLoad;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A leader, replica 0, whose hypervisor withholds CPU time. */
+final class HostLoadScenarioTest {
+  private final Scenario scenario = new Scenario(ClusterPlan.createDefault(1));
+
+  private void recordLoad(int replicaIndex, int busyPercent, int stealPercent) {
+    scenario
+        .cluster
+        .listReplicas(0)
+        .get(replicaIndex)
+        .getReplica()
+        .recordHostLoad(
+            HostLoad.newBuilder()
+                .setBusyPercent(busyPercent)
+                .setStealPercent(stealPercent)
+                .build());
+    scenario.commitCommands(0, 2, Duration.ofMillis(200));
+  }
+
+  @Test
+  void handsOverAfterTwoConsecutiveSamples() {
+    recordLoad(1, 30, 1);
+    recordLoad(0, 80, 25);
+    recordLoad(0, 60, 2);
+    recordLoad(0, 80, 25);
+    assertThat(scenario.cluster.getEpoch(0)).isZero();
+    recordLoad(0, 80, 25);
+    assertThat(scenario.cluster.getEpoch(0)).isEqualTo(1);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "the leader is busy but not starved, 100, 0, 30, 0",
+    "the leader is nearly idle, 20, 25, 5, 0",
+    "the next leader has two replicas, 80, 25, 60, 0",
+    "the next leader is starved too, 80, 25, 35, 20",
+    "the load of the next leader is unknown, 80, 25, 0, 0"
+  })
+  void keepsTheLeadership(
+      String reason, int busyPercent, int stealPercent, int nextBusyPercent, int nextStealPercent) {
+    recordLoad(1, nextBusyPercent, nextStealPercent);
+    for (int count = 0; count < 3; count++) {
+      recordLoad(0, busyPercent, stealPercent);
+    }
+    assertThat(scenario.cluster.getEpoch(0)).as(reason).isZero();
+  }
+}
