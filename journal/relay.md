@@ -43,3 +43,22 @@ and is earlier in its warm-up. The tunnel's TCP segments stand in for packets.
 | commit p50 of all decisions, ms | about 52 | about 41 |
 
 The cost is a read's latency, whose p50 is 25 ms with the relay, and about 3 hops of 15 ms at worst for a launch, against a linger that fell from 80 to 25 ms.
+
+## A saturated client must keep the relay
+
+A coordinator on a slow host, about 80% busy, repeatedly stayed at a median of 300 to 500 ms for tens of seconds. Its own lag made relayed launches look late, so it repeated them directly and
+suspended the relay. With TCP acknowledgements a direct launch is up to 28 packets, which kept it saturated.
+
+The 50 ms limit for a launch that a choice awaits was also too short without any lag. A launch takes about 100 ms, half of it at the read barrier, and a repeat waits there again.
+
+That limit now adds two commit latencies, and both limits add 32 times the mean lateness of the client's timers. A leader controls only the first term, and the 300 ms limit still bounds it.
+
+The test was a busy loop beside each coordinator for 3 s, with the old and new rules alternating in one warm cluster, without `check`:
+
+| | old | new |
+| --- | --- | --- |
+| slow host: the worst second's median, ms | 388; 410; 389 | 78; 78; 54 |
+| slow host: seconds with a median above 100 ms | 7; 11; 14 | 0; 0; 0 |
+| typical host: the worst second's median, ms | 78; 67; 123 | 32; 44; 42 |
+
+Without the busy loop the change gains little: p99 was 53 / 85 ms (single-group / multi-group) before and 49 / 78 after on the typical host, and 76 / 118 against 77 / 121 on the slow one.
