@@ -22,7 +22,8 @@ commit without a wait, and a full block is followed by the next at once. When a 
 
 Not built: a common time grid for the groups of a terminal, so that a `Commit` arrives just before its block. It needs clocks that agree within
 a millisecond or two. Also not built: a prepare vote without a sync, which a durable ceiling on the voted sequence would make safe. It would save
-about 1.3 of 23 ms, but a replica that restarts in an idle group could then not vote on the next block.
+about 1.3 of 23 ms, but a replica that restarts in an idle group could then not vote on the next block. It was [built later](vote-ceiling.md), and the interval
+is now 1.5 times the time to a commit proof: see [the cost of a round](round-costs.md).
 
 ## Gain
 

@@ -7,7 +7,6 @@ package dev.fenceline.consensus;
  * group does not wait. See journal/block-pacing.md.
  */
 final class BlockPacer {
-  private static final int INTERVAL_PERCENT_OF_COMMIT_TIME = 150;
   private static final int BURST_BLOCK_COUNT = 2;
 
   /** Urgent requests raise the block rate by at most the inverse of this factor. */
@@ -15,6 +14,7 @@ final class BlockPacer {
 
   private static final int EARLY_BURST_INTERVALS = 8;
 
+  private final long intervalPercent;
   private final long maxIntervalNanos;
   private long smoothedCommitNanos;
   private long nextBlockNanos;
@@ -22,14 +22,15 @@ final class BlockPacer {
   private long sampledSequence = Long.MAX_VALUE;
   private long sampleStartNanos;
 
-  BlockPacer(long maxIntervalNanos, long nowNanos) {
+  BlockPacer(long intervalPercent, long maxIntervalNanos, long nowNanos) {
+    this.intervalPercent = intervalPercent;
     this.maxIntervalNanos = maxIntervalNanos;
     nextBlockNanos = nowNanos;
     nextEarlyBlockNanos = nowNanos;
   }
 
   long getIntervalNanos() {
-    return Math.min(maxIntervalNanos, smoothedCommitNanos * INTERVAL_PERCENT_OF_COMMIT_TIME / 100);
+    return Math.min(maxIntervalNanos, smoothedCommitNanos * intervalPercent / 100);
   }
 
   long getDelayNanos(long nowNanos, boolean isUrgent) {

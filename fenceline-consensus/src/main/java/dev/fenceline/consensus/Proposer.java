@@ -29,6 +29,7 @@ final class Proposer {
   private final VoteCollector collector;
   private final BlockPacer pacer;
   private final long proofDelayNanos;
+  private final long proofIntervalNanos;
   private final long pipelineDepth;
   private final NavigableMap<Integer, EpochReport> reports = new TreeMap<>();
   private List<EpochReport> justification = List.of();
@@ -39,6 +40,7 @@ final class Proposer {
   private boolean isStopped;
   private long sentPreparedSequence;
   private long sentCommittedSequence;
+  private long nextProofNanos;
   private @Nullable Long proofDeadlineNanos;
   private Scheduler.@Nullable Timer wakeUpTimer;
   private long wakeUpNanos;
@@ -49,8 +51,14 @@ final class Proposer {
     this.voter = voter;
     this.collector = collector;
     long intervalNanos = context.config.getSetting(Setting.MAX_BLOCK_INTERVAL_US) * 1_000;
-    pacer = new BlockPacer(intervalNanos, context.getNowNanos());
+    pacer =
+        new BlockPacer(
+            context.config.getSetting(Setting.BLOCK_INTERVAL_PERCENT),
+            intervalNanos,
+            context.getNowNanos());
     proofDelayNanos = context.config.getSetting(Setting.COMMIT_PROOF_DELAY_US) * 1_000;
+    proofIntervalNanos = context.config.getSetting(Setting.COMMIT_PROOF_INTERVAL_US) * 1_000;
+    nextProofNanos = context.getNowNanos();
     pipelineDepth = context.config.getSetting(Setting.PIPELINE_DEPTH);
   }
 
@@ -182,15 +190,21 @@ final class Proposer {
       return !isStopped;
     }
     long uncertifiedCount = tip.getSequence() - context.chain.getHighest().getSequence();
-    boolean isSaturated =
-        !tip.isCertified && tip.getBody().location().byteCount() >= PIPELINED_BLOCK_BYTES;
+    boolean isSaturated = !tip.isCertified && isTipLarge();
     return uncertifiedCount < (isSaturated ? pipelineDepth : 1)
         && tip.getSequence() - context.chain.getCommitted().getSequence() < MAX_UNCOMMITTED_BLOCKS;
   }
 
+  private boolean isTipLarge() {
+    return tip != null && tip.getBody().location().byteCount() >= PIPELINED_BLOCK_BYTES;
+  }
+
   private void relayCommitProof(long nowNanos) {
     if (proofDeadlineNanos == null) {
-      proofDeadlineNanos = nowNanos + Math.max(proofDelayNanos, pacer.getIntervalNanos());
+      proofDeadlineNanos =
+          nowNanos
+              + (isProofWithheld() ? nextProofNanos - nowNanos : 0)
+              + Math.max(proofDelayNanos, pacer.getIntervalNanos());
     }
     if (proofDeadlineNanos - nowNanos > 0) {
       scheduleWakeUp(nowNanos, proofDeadlineNanos - nowNanos);
@@ -211,9 +225,14 @@ final class Proposer {
       collector.addProposedBlock(tip);
       voter.addCandidate(tip);
     }
+    if (isProofWithheld()) {
+      message.clearCommitProof();
+    } else if (sentCommittedSequence < context.chain.getCommitted().getSequence()) {
+      sentCommittedSequence = context.chain.getCommitted().getSequence();
+      nextProofNanos = context.getNowNanos() + proofIntervalNanos;
+    }
     context.broadcast(message);
     sentPreparedSequence = context.chain.getHighest().getSequence();
-    sentCommittedSequence = context.chain.getCommitted().getSequence();
     proofDeadlineNanos = null;
     ticksSinceSend = 0;
     cancelWakeUp();
@@ -221,6 +240,18 @@ final class Proposer {
     if (message.hasProposal()) {
       context.scheduleStep();
     }
+  }
+
+  /**
+   * Returns whether the followers' next proof is not due yet. It will commit its ancestors too. A
+   * large block's proof is never withheld, because its verification is a small share of its cost.
+   */
+  private boolean isProofWithheld() {
+    ChainBlock committed = context.chain.getCommitted();
+    return nextProofNanos - context.getNowNanos() > 0
+        && !isTipLarge()
+        && committed.rank.epoch() == context.getEpoch()
+        && committed.getSequence() - sentCommittedSequence < MAX_UNCOMMITTED_BLOCKS;
   }
 
   private Block createBlock(ChainBlock parent, Application.Content content) {

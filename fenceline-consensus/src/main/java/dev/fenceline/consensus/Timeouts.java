@@ -37,7 +37,10 @@ final class Timeouts {
     slowMarginNanos = config.getSetting(Setting.SLOW_LEADER_MARGIN_MS) * 1_000_000;
     // A commit gets 6 rounds, and its proof may wait for one interval.
     pacingNanos = config.getSetting(Setting.MAX_BLOCK_INTERVAL_US) * 1_000 / 6;
-    proofDelayNanos = config.getSetting(Setting.COMMIT_PROOF_DELAY_US) * 1_000;
+    proofDelayNanos =
+        (config.getSetting(Setting.COMMIT_PROOF_DELAY_US)
+                + config.getSetting(Setting.COMMIT_PROOF_INTERVAL_US))
+            * 1_000;
     this.peers = peers;
   }
 

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 final class BlockPacerTests {
   private static final long INTERVAL_NANOS = 16_000_000;
 
-  private final BlockPacer pacer = new BlockPacer(INTERVAL_NANOS, 0);
+  private final BlockPacer pacer = new BlockPacer(150, INTERVAL_NANOS, 0);
   private long nowNanos;
   private long sequence;
 

@@ -68,6 +68,23 @@ final class NormalPathTests {
   }
 
   @Test
+  void spacesCommitProofsAndSendsLastOneWhenIdle() {
+    TestGroup group = TestGroup.createWarm(Map.of(Setting.COMMIT_PROOF_INTERVAL_US, 20_000L));
+    TestReplica follower = group.getReplica(3);
+    long firstSequence = group.checker.getCommittedSequence();
+    follower.keyring.verificationCount = 0;
+
+    group.runLoad(15 * SECOND, MILLISECOND);
+    group.runFor(40 * MILLISECOND);
+
+    int blockCount = (int) (group.checker.getCommittedSequence() - firstSequence);
+    assertThat(follower.keyring.verificationCount).isLessThan(6 * blockCount);
+    assertThat(follower.application.committed.getSequence())
+        .isEqualTo(group.checker.getCommittedSequence());
+    assertThat(group.getHighestEpoch()).isZero();
+  }
+
+  @Test
   void overlapsPhasesOfSuccessiveBlocksWhenRoundIsLongerThanInterval() {
     TestGroup group = TestGroup.createWarm(Map.of(Setting.MAX_BLOCK_INTERVAL_US, 1_000L));
     TestReplica follower = group.getReplica(3);

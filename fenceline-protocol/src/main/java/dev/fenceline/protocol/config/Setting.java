@@ -36,10 +36,19 @@ public enum Setting {
   SLOW_LEADER_MARGIN_MS(100, 10, 600_000),
   /** A leader hands over to a better host if the hypervisor takes more of its busy time. */
   HANDOVER_STEAL_PERCENT(12, 0, 100),
+  /** A busy leader's block interval, as a percentage of its time from a proposal to the proof. */
+  BLOCK_INTERVAL_PERCENT(150, 0, 1_000),
   /** The cap on the interval between a busy leader's blocks, which adapts to the hosts. */
   MAX_BLOCK_INTERVAL_US(16_000, 0, 100_000),
   /** How long a commit proof waits for a round that can carry it to the followers. */
   COMMIT_PROOF_DELAY_US(2_000, 0, 50_000),
+  /**
+   * The least time between two commit proofs to the followers, unless blocks are large. 20,000
+   * saves an eighth of the replicas' CPU time at 150 decisions/s. It is off because reads, launches
+   * and the followers' replies wait for the proof. Turn it on where CPU time matters more than
+   * those. See journal/round-costs.md.
+   */
+  COMMIT_PROOF_INTERVAL_US(0, 0, 50_000),
   /** The most blocks without a prepare certificate that a saturated leader has in flight. */
   PIPELINE_DEPTH(2, 1, 6),
   /** The size of the blocks before the last checkpoint that stay in the log for lagging peers. */

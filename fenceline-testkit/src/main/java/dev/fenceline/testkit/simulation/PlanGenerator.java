@@ -53,6 +53,7 @@ final class PlanGenerator {
     drawSetting(Setting.LEADER_TIMEOUT_MS, 70, 105, 175);
     drawSetting(Setting.LEADER_STARTUP_GRACE_MS, 0, 200, 1_000);
     drawSetting(Setting.MAX_BLOCK_INTERVAL_US, 0, 10_000);
+    drawSetting(Setting.COMMIT_PROOF_INTERVAL_US, 0, 20_000);
     drawSetting(Setting.COMMIT_PROOF_DELAY_US, 0, 20_000);
     drawSetting(Setting.RETAINED_LOG_BYTES, 0, 0, 8_000);
     drawSetting(Setting.CHECKPOINT_INTERVAL_MS, 50, 200, 500);
