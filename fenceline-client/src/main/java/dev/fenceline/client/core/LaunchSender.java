@@ -15,8 +15,11 @@ import java.util.function.Consumer;
 
 /** Packs one group's launches and withdrawals into frames, and chooses their route. */
 final class LaunchSender {
-  /** With the largest launch added, a frame stays below a listener's limit of 4 MiB. */
-  private static final int FRAME_TARGET_BYTES = 512 << 10;
+  /**
+   * A frame of this size stays in a replica's cache from its decryption until it is stored. With
+   * the largest launch added, it is below a listener's limit of 4 MiB.
+   */
+  private static final int FRAME_TARGET_BYTES = 48 << 10;
 
   /** A withdrawal waits this long, so that a slow follower still holds the winner's part. */
   private static final long WITHDRAWAL_DELAY_NANOS = ClientContext.toNanos(100);
