@@ -69,3 +69,35 @@ A p99 of 25 ms needs a block every 5 ms or so. Without pacing the phases took lo
 
 A leader collects its young generation for 12 to 27 ms every 12 s, and a coordinator for 20 to 45 ms every 30 s. In one run, all groups were also 30 to 50% slower for 0.2 s
 of every 2 s, at the same wall-clock phase. The hosts' tunnel process wakes with that period.
+
+## All changes together
+
+Six clusters of 50 one-core machines ran at once: 10 groups on 46 hosts, 3 terminals, 2 coordinators and 2 ledger shards. Each ran both versions, in seconds 300 to 420 of a cold start.
+The first three ran `f167fa2` and then `332a722`; the others `3618081`, which has the same defaults, and then `f167fa2`. Each cell lists the clusters in that order.
+**All 12 runs pass `check`**, with `--signature-interval 16`. Each committed 1,484 decisions/s, with none refused or unknown, and a first-choice share within 0.3 points of the reference's 20 s sample.
+CPU is the whole host's, with the tunnel and stolen time. The difference includes every commit between the versions, such as [the vote ceiling](vote-ceiling.md).
+
+```sh
+fenceline bench --profile port --rate 150 --ramp 15:70:10 --seconds 420 --warmup-seconds 300 --history history.bin --compact-history
+```
+
+Servers add `-XX:+AlwaysPreTouch -XX:ThreadPriorityPolicy=1 -XX:CompilerThreadPriority=10`, and coordinators `-Xmn1500m -Xms1800m -XX:+AlwaysPreTouch`. `leader_startup_grace_ms` is 180000.
+
+| measure | `f167fa2` | after | target |
+| --- | --- | --- | --- |
+| single-group p50, ms | 26.3; 26.4; 27.4; 28.1; 26.7; 29.8 | 20.7; 22.9; 23.3; 20.6; 21.6; 20.3 | |
+| single-group p99 | 60; 67; 65; 68; 69; 98 | **42; 51; 52; 45; 45; 44** | 25 |
+| single-group p99.9 | 93; 107; 101; 111; 110; 218 | 61; 74; 92; 62; 61; 65 | |
+| multi-group p50 | 52.6; 53.1; 54.9; 56.3; 53.6; 58.8 | 37.7; 41.5; 43.0; 37.7; 39.1; 37.1 | |
+| multi-group p99 | 96; 108; 106; 109; 109; 156 | **64; 80; 78; 68; 67; 67** | 50 |
+| multi-group p99.9 | 128; 157; 140; 156; 152; 340 | 83; 105; 145; 86; 85; 92 | |
+| delivery p99 | 166; 174; 180; 184; 185; 233 | 131; 161; 149; 135; 130; 133 | 250 |
+| read p99 | 112; 114; 119; 124; 122; 147 | 88; 108; 99; 88; 88; 88 | |
+| attempts for each decision | 1.021 to 1.022 | 1.004 | |
+| a host with one follower, % busy | 29; 30; 32; 29; 33; 33 | **33; 36; 34; 32; 33; 35** | 30 |
+| with two followers | 62; 63; 63; 59; 56; 58 | **63; 65; 63; 61; 64; 62** | 60 |
+| with a leader | 51; 49; 50; 56; 54; 55 | **55; 56; 55; 57; 52; 55** | 50 |
+| with a coordinator at 750/s | 65, 62; 73, 50; 74, 54; 65, 72; 68, 66; 80, 74 | 61, 48; 57, 55; **75**, 60; 66, 58; 59, 62; 62, 64 | 70 |
+| leader changes, all of them [handovers from a starved host](leader-host.md) | 0 | 0; 1; 2; 1; 1; 0 | |
+
+The p99 fell by about a third, and still misses both targets. Followers and leaders use about 3 points more, presumably for the larger number of blocks.
