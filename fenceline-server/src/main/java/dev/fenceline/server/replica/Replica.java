@@ -5,7 +5,6 @@ import dev.fenceline.consensus.Application;
 import dev.fenceline.consensus.Consensus;
 import dev.fenceline.consensus.ConsensusNode;
 import dev.fenceline.consensus.WriteAheadLog;
-import dev.fenceline.engine.StateMachine;
 import dev.fenceline.engine.provisional.ProvisionalStore;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
@@ -25,10 +24,7 @@ import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.HostLoad;
-import dev.fenceline.protocol.wire.ReplicaState;
 import dev.fenceline.protocol.wire.ReplicaStatus;
-import dev.fenceline.protocol.wire.StatusRequest;
-import dev.fenceline.protocol.wire.WaitingReservation;
 import dev.fenceline.server.snapshot.SnapshotTransfer;
 import dev.fenceline.server.storage.StateStore;
 import java.util.LinkedHashSet;
@@ -51,8 +47,6 @@ public final class Replica implements Endpoint, FramePreparer {
   static final long AFTER_VOTE_NANOS = 500_000;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
-  private static final int STATUS_LIST_SIZE = 10;
-  private static final long MIN_WAITING_RESERVATION_AGE_MS = 250;
 
   private final Environment environment;
   private final Principal self;
@@ -78,6 +72,7 @@ public final class Replica implements Endpoint, FramePreparer {
   private final Resolver resolver;
   private final RelayService relayService;
   private final HandoverPolicy handoverPolicy;
+  private final StatusService statusService;
   private final Set<Connection> clients = new LinkedHashSet<>();
   private long epoch;
   private @Nullable GroupConfig comparedConfig;
@@ -115,6 +110,17 @@ public final class Replica implements Endpoint, FramePreparer {
     resolver = new Resolver(environment, consensus, chain, submitService, verifier, forkDetector);
     relayService = new RelayService(environment, consensus, this::onFrame);
     handoverPolicy = new HandoverPolicy(environment, consensus);
+    statusService =
+        new StatusService(
+            environment,
+            consensus,
+            chain,
+            provisional,
+            forkDetector,
+            submitService,
+            speculationService,
+            streamService,
+            handoverPolicy);
   }
 
   /** Replays the log and starts recovery. */
@@ -147,46 +153,7 @@ public final class Replica implements Endpoint, FramePreparer {
   }
 
   public ReplicaStatus getStatus(boolean includeDetails) {
-    StateMachine engine = chain.getEngine();
-    ReplicaStatus.Builder status =
-        ReplicaStatus.newBuilder()
-            .setState(consensus.isActive() ? ReplicaState.ACTIVE : ReplicaState.RECOVERING)
-            .setEpoch(consensus.getEpoch())
-            .setIsLeader(consensus.isLeader())
-            .setCommittedSequence(chain.getCommittedSequence())
-            .setProvisionalEntryCount(provisional.getEntryCount())
-            .setProvisionalByteCount(provisional.getByteCount())
-            .setFencedEntryCount(provisional.getFencedEntryCount())
-            .setReservationCount(engine.getReservationCount())
-            .addAllConsumers(engine.listConsumerPositions())
-            .setPruningPausedAtSequence(engine.getPruningPausedAtSequence())
-            .setCommittedDecisionCount(chain.getCommittedDecisionCount())
-            .setStaleEpochCount(chain.getStaleEpochCount())
-            .setHostLoad(handoverPolicy.getLoad())
-            .setRefusalCount(
-                submitService.getRefusalCount() + speculationService.getRefusalCount());
-    submitService.addLatencies(status);
-    forkDetector.listForks().forEach(fork -> status.addEvidence(fork.evidence()));
-    CommitProof head = chain.findProof(chain.getCommittedSequence());
-    if (head != null) {
-      status.setHead(head);
-    }
-    if (includeDetails) {
-      status.addAllHotResources(provisional.listHotResources(STATUS_LIST_SIZE));
-      for (StateMachine.Reservation reservation :
-          engine.listReservations(
-              environment.scheduler().getWallClockMillis(),
-              MIN_WAITING_RESERVATION_AGE_MS,
-              STATUS_LIST_SIZE)) {
-        status.addWaitingReservations(
-            WaitingReservation.newBuilder()
-                .setDecision(reservation.attempt().attempt().getDecision())
-                .setHomeGroup(reservation.attempt().homeGroup())
-                .setAgeMs(reservation.ageMs())
-                .addAllResources(reservation.resources()));
-      }
-    }
-    return status.build();
+    return statusService.getStatus(includeDetails);
   }
 
   @Override
@@ -251,21 +218,11 @@ public final class Replica implements Endpoint, FramePreparer {
       case RELAY_REQUEST -> relayService.onRequest(connection, frame.getRelayRequest());
       case RELAY_REPLY -> relayService.onReply(connection, frame.getRelayReply());
       case STREAM -> streamService.onStreamRequest(connection, frame.getStream());
-      case STATUS -> sendStatus(connection, frame.getStatus());
+      case STATUS -> statusService.sendStatus(connection, frame.getStatus());
       case STATUS_REPLY -> handoverPolicy.onStatus(peer, frame.getStatusReply());
       case EVIDENCE -> addEvidence(frame.getEvidence());
       default -> {}
     }
-  }
-
-  /** The details name resources and decisions, so they need the grants that a stream needs. */
-  private void sendStatus(Connection connection, StatusRequest request) {
-    ReplicaStatus status =
-        getStatus(request.getIncludeDetails() && streamService.mayReadGroup(connection.getPeer()));
-    connection.send(
-        Frame.newBuilder()
-            .setStatusReply(status.toBuilder().setRequestId(request.getRequestId()))
-            .build());
   }
 
   /** A status query on a replica's own host connects with that replica's identity. */

@@ -1,0 +1,104 @@
+package dev.fenceline.server.replica;
+
+import dev.fenceline.consensus.Consensus;
+import dev.fenceline.engine.StateMachine;
+import dev.fenceline.engine.provisional.ProvisionalStore;
+import dev.fenceline.protocol.evidence.ForkDetector;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.ReplicaState;
+import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.protocol.wire.StatusRequest;
+import dev.fenceline.protocol.wire.WaitingReservation;
+
+/** Reports a replica's status. */
+final class StatusService {
+  private static final int STATUS_LIST_SIZE = 10;
+  private static final long MIN_WAITING_RESERVATION_AGE_MS = 250;
+
+  private final Environment environment;
+  private final Consensus consensus;
+  private final ExecutionChain chain;
+  private final ProvisionalStore provisional;
+  private final ForkDetector forkDetector;
+  private final SubmitService submitService;
+  private final SpeculationService speculationService;
+  private final StreamService streamService;
+  private final HandoverPolicy handoverPolicy;
+
+  StatusService(
+      Environment environment,
+      Consensus consensus,
+      ExecutionChain chain,
+      ProvisionalStore provisional,
+      ForkDetector forkDetector,
+      SubmitService submitService,
+      SpeculationService speculationService,
+      StreamService streamService,
+      HandoverPolicy handoverPolicy) {
+    this.environment = environment;
+    this.consensus = consensus;
+    this.chain = chain;
+    this.provisional = provisional;
+    this.forkDetector = forkDetector;
+    this.submitService = submitService;
+    this.speculationService = speculationService;
+    this.streamService = streamService;
+    this.handoverPolicy = handoverPolicy;
+  }
+
+  ReplicaStatus getStatus(boolean includeDetails) {
+    StateMachine engine = chain.getEngine();
+    ReplicaStatus.Builder status =
+        ReplicaStatus.newBuilder()
+            .setState(consensus.isActive() ? ReplicaState.ACTIVE : ReplicaState.RECOVERING)
+            .setEpoch(consensus.getEpoch())
+            .setIsLeader(consensus.isLeader())
+            .setCommittedSequence(chain.getCommittedSequence())
+            .setProvisionalEntryCount(provisional.getEntryCount())
+            .setProvisionalByteCount(provisional.getByteCount())
+            .setFencedEntryCount(provisional.getFencedEntryCount())
+            .setReservationCount(engine.getReservationCount())
+            .addAllConsumers(engine.listConsumerPositions())
+            .setPruningPausedAtSequence(engine.getPruningPausedAtSequence())
+            .setCommittedDecisionCount(chain.getCommittedDecisionCount())
+            .setStaleEpochCount(chain.getStaleEpochCount())
+            .setHostLoad(handoverPolicy.getLoad())
+            .setRefusalCount(
+                submitService.getRefusalCount() + speculationService.getRefusalCount());
+    submitService.addLatencies(status);
+    forkDetector.listForks().forEach(fork -> status.addEvidence(fork.evidence()));
+    CommitProof head = chain.findProof(chain.getCommittedSequence());
+    if (head != null) {
+      status.setHead(head);
+    }
+    if (includeDetails) {
+      status.addAllHotResources(provisional.listHotResources(STATUS_LIST_SIZE));
+      for (StateMachine.Reservation reservation :
+          engine.listReservations(
+              environment.scheduler().getWallClockMillis(),
+              MIN_WAITING_RESERVATION_AGE_MS,
+              STATUS_LIST_SIZE)) {
+        status.addWaitingReservations(
+            WaitingReservation.newBuilder()
+                .setDecision(reservation.attempt().attempt().getDecision())
+                .setHomeGroup(reservation.attempt().homeGroup())
+                .setAgeMs(reservation.ageMs())
+                .addAllResources(reservation.resources()));
+      }
+    }
+    return status.build();
+  }
+
+  /** The details name resources and decisions, so they need the grants that a stream needs. */
+  void sendStatus(Connection connection, StatusRequest request) {
+    ReplicaStatus status =
+        getStatus(request.getIncludeDetails() && streamService.mayReadGroup(connection.getPeer()));
+    connection.send(
+        Frame.newBuilder()
+            .setStatusReply(status.toBuilder().setRequestId(request.getRequestId()))
+            .build());
+  }
+}
