@@ -70,14 +70,60 @@ final class HintAssignmentTest extends ScriptedTestBase {
     assertThat(home.takeBatches(0)).hasSize(1);
   }
 
+  @Test
+  void excludesAtMostTwoLateReplicas() {
+    cluster.scheduler.advance(340);
+    home.acknowledge(0, 4, 5, 6);
+    launchWithLateReplica(4);
+    launchWithLateReplica(5);
+    int firstMask = launchDecisions(LAUNCH_COUNT);
+    assertThat(firstMask | launchDecisions(LAUNCH_COUNT)).isEqualTo(0b1100110);
+  }
+
+  @Test
+  void urgentLaunchDoesNotFlushALongQueue() {
+    queueDecisions(1);
+    assertThat(takeLaunchCount()).isEqualTo(1);
+    queueDecisions(12);
+    assertThat(takeLaunchCount()).isZero();
+    assertThat(decision.commit()).isNotDone();
+    assertThat(takeLaunchCount()).isEqualTo(1);
+    cluster.scheduler.advance(20);
+    assertThat(takeLaunchCount()).isEqualTo(11);
+  }
+
+  private int takeLaunchCount() {
+    return home.takeFrames(4, Frame.KindCase.LAUNCH).stream()
+        .mapToInt(frame -> frame.getLaunch().getLaunchesCount())
+        .sum();
+  }
+
+  private void launchWithLateReplica(int lateIndex) {
+    int mask = launchDecisions(LAUNCH_COUNT);
+    assertThat(mask & 1 << lateIndex).isNotZero();
+    for (int index = 0; index < home.replicas.size(); index++) {
+      if ((mask & 1 << index) == 0) {
+        home.answerLaunches((launch, answer) -> {}, index);
+      } else if (index != lateIndex) {
+        home.acknowledge(index);
+      }
+    }
+    cluster.scheduler.advance(340);
+    home.acknowledge(0, 1, 2, 3, 4, 5, 6);
+  }
+
   /** Returns the mask of the replicas that the resulting frame asks for hints. */
   private int launchDecisions(int count) {
+    queueDecisions(count);
+    cluster.scheduler.advance(20);
+    return findHintMask();
+  }
+
+  private void queueDecisions(int count) {
     for (int index = 0; index < count; index++) {
       DecisionId id = new DecisionId("T01/g0", 0, "decision-" + decisionCount++);
       decision = client.launch(id, List.of(createBranch("a", 0)));
     }
-    cluster.scheduler.advance(20);
-    return findHintMask();
   }
 
   private int findHintMask() {

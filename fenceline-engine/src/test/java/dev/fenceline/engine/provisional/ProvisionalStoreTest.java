@@ -160,6 +160,18 @@ class ProvisionalStoreTest {
   }
 
   @Test
+  void listsNoHotResourceWithAMisreportedHash() {
+    int holdCount = 0;
+    for (int branch = 0; branch < 20; branch++) {
+      byte[] records = createLaunch(branch).getBytes().clone();
+      records[PartRecords.HASHES_OFFSET] ^= 1;
+      holdCount = store.storeLaunch(0, new PartRecords(ByteString.copyFrom(records)))[0];
+    }
+    assertThat(holdCount).isEqualTo(19);
+    assertThat(store.listHotResources(5)).isEmpty();
+  }
+
+  @Test
   void matchesReferenceSetUnderRandomOperations() {
     Random random = new Random(1);
     Set<Integer> expected = new HashSet<>();
