@@ -1,5 +1,7 @@
 # One group at saturation
 
+This entry ends at `f42c82a`. [Launch records](launch-records.md) and [the execution thread](execution-thread.md) continue it.
+
 The target is twice BFT-SMaRt's peak for one group on 14 cores at p99 <= 100 ms, on half its CPU time. **It is missed by a factor of about 3
 in rate and 2 in CPU.** On an idle machine, p99 stays under 100 ms up to 13,800 to 15,600 decisions/s in a ramp, and goodput peaks at about 17,400.
 A commit costs about 650 us over the 7 replicas, as much as the peer's request. All runs use the port profile with TLS, signatures, fsync and external delivery.
