@@ -8,12 +8,12 @@ set output "../images/latency-against-load.png"
 set xlabel "offered decisions/s"
 set ylabel "commit latency, ms"
 set logscale y
-set xrange [0:22000]
+set xrange [0:28000]
 set yrange [5:2000]
 select_value(version, field) = strcol(1) eq version && $2 == 14 ? column(field) : NaN
 plot "latency-against-load.csv" skip 1 using 4:(select_value("baseline", 7)) with points pt 6 lc "gray50" title "baseline, p99 of the worst second", \
-  "" skip 1 using 4:(select_value("f42c82a", 7)) with points pt 7 lc "#c0392b" title "current, p99 of the worst second", \
-  "" skip 1 using 4:(select_value("f42c82a", 6)) with points pt 7 lc "#2471a3" title "current, p50", \
+  "" skip 1 using 4:(select_value("bfb45fb", 7)) with points pt 7 lc "#c0392b" title "current, p99 of the worst second", \
+  "" skip 1 using 4:(select_value("bfb45fb", 6)) with points pt 7 lc "#2471a3" title "current, p50", \
   100 dt 2 lc "black" title "100 ms"
 
 set terminal pngcairo size 1000,720 font "sans,11"
