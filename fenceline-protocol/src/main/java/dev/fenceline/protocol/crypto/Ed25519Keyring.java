@@ -29,6 +29,12 @@ public final class Ed25519Keyring implements Keyring {
   private static final String ALGORITHM = "Ed25519";
   private static final int SIGNATURE_BYTES = 64;
 
+  /**
+   * The longest signed message, a receipt, has under 200 bytes. The provider throws an unchecked
+   * exception for a message above 1 MiB, so a peer's message must not reach it unchecked.
+   */
+  private static final int MAX_MESSAGE_BYTES = 1024;
+
   /** The DER encoding of a SubjectPublicKeyInfo, up to the raw key. */
   private static final ByteString PUBLIC_KEY_PREFIX =
       ByteString.fromHex("302a300506032b6570032100");
@@ -98,7 +104,7 @@ public final class Ed25519Keyring implements Keyring {
 
   @Override
   public boolean verify(Principal signer, Domain domain, ByteString message, ByteString signature) {
-    if (signature.size() != SIGNATURE_BYTES) {
+    if (signature.size() != SIGNATURE_BYTES || message.size() > MAX_MESSAGE_BYTES) {
       return false;
     }
     Signature verifier = verifiers.get(signer);

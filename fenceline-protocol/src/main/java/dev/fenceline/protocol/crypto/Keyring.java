@@ -28,6 +28,6 @@ public interface Keyring {
 
   ByteString sign(Domain domain, ByteString message);
 
-  /** Returns false for an unknown signer or a malformed signature too. */
+  /** Returns false for an unknown signer, a malformed signature or an oversized message too. */
   boolean verify(Principal signer, Domain domain, ByteString message, ByteString signature);
 }

@@ -87,6 +87,13 @@ class Ed25519KeyringTest {
   }
 
   @Test
+  void rejectsAMessageAboveTheProviderLimitAndStaysUsable() {
+    ByteString oversized = ByteString.copyFrom(new byte[1_100_000]);
+    assertThat(verifier.verify(SIGNER, Domain.COMMIT, oversized, signature)).isFalse();
+    assertThat(verifier.verify(SIGNER, Domain.COMMIT, MESSAGE, signature)).isTrue();
+  }
+
+  @Test
   void rejectsAScalarThatIsNotReduced() {
     BigInteger scalar =
         new BigInteger(
