@@ -2,6 +2,7 @@ package dev.fenceline.engine;
 
 import dev.fenceline.engine.state.ResidentRows;
 import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.ClaimRow;
 import dev.fenceline.protocol.wire.ObservedBalance;
 import java.util.List;
@@ -54,6 +55,10 @@ final class Claim implements ResidentRows.Source {
       entries.get(index).sinceTimestamp = row.getBalances(index).getSinceTimestamp();
       entries.get(index).lowestBalance = row.getBalances(index).getLowestBalance();
     }
+  }
+
+  boolean belongsToCall(Attempt attempt) {
+    return terms.getCallId() == attempt.getCallId();
   }
 
   /** Returns false for the claim's own decision. */

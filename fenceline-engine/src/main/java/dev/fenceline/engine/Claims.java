@@ -80,18 +80,18 @@ final class Claims {
    */
   long determineAge(ParsedAttempt attempt, RowKey decisionId, Certificate proof)
       throws RefusalException {
+    Claim claim = claims.get(decisionId);
+    if (claim != null && (!proof.hasProof() || !claim.belongsToCall(attempt.attempt()))) {
+      // A balance from before the start of this call must not make its candidates infeasible.
+      claim.forgetBalances(clock.getTimestamp());
+      markChanged(claim);
+    }
     if (proof.hasProof()) {
       long provenAge = verifyAge(attempt.attempt().getDecision(), proof);
       clock.observeTimestamp(provenAge);
       if (isLive(provenAge)) {
         return provenAge;
       }
-    }
-    Claim claim = claims.get(decisionId);
-    if (claim != null && !proof.hasProof()) {
-      // The attempt may belong to a new call, which no earlier balance may judge.
-      claim.forgetBalances(clock.getTimestamp());
-      markChanged(claim);
     }
     return claim != null && isLive(claim.terms.getAge()) ? claim.terms.getAge() : NO_AGE;
   }
@@ -108,6 +108,7 @@ final class Claims {
               .setCoordinator(attempt.getCoordinator())
               .setCreatedTimestamp(clock.issueTimestamp())
               .setAge(age)
+              .setCallId(attempt.getCallId())
               .setExpiryMs(clock.getNowMs() + computeLifetimeMs(intervalMs))
               .setRetryIntervalMs(intervalMs)
               .setPart(part.toByteString())

@@ -71,6 +71,7 @@ final class AttemptRun {
       ClientContext context,
       LiveDecision liveDecision,
       CandidateSelector selection,
+      long callId,
       boolean isLast,
       @Nullable Certificate ageProof) {
     this.context = context;
@@ -87,6 +88,7 @@ final class AttemptRun {
             .setDecision(decision)
             .setCoordinator(context.principal.index())
             .setNonce(context.createMessageId())
+            .setCallId(callId)
             .setIsLast(isLast);
     candidates.forEach(
         candidate -> attempt.addCandidates(EncodedBranch.createCandidate(candidate.parts)));

@@ -47,6 +47,7 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
 
   private final LiveDecision decision;
   private final List<EncodedBranch> ranking;
+  private final long callId;
   private final boolean isRejectionAllowed;
   private final List<Infeasibility> failures = new ArrayList<>(0);
 
@@ -71,6 +72,7 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
     super(context, timeout);
     this.decision = decision;
     this.ranking = ranking;
+    this.callId = context.createMessageId();
     // A rejection is final, and would make the original decision irreversible.
     this.isRejectionAllowed = !decision.id.isCompensation();
   }
@@ -139,7 +141,8 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
       missingLaunch = null;
       attemptCount++;
       attempt =
-          new AttemptRun(context, decision, selection, isLast && isRejectionAllowed, ageProof);
+          new AttemptRun(
+              context, decision, selection, callId, isLast && isRejectionAllowed, ageProof);
       attempt.start(this, !isBlockedAtHome && attemptCount % HOME_VISIT_INTERVAL != 0, isLate);
     }
   }
