@@ -9,6 +9,7 @@ import dev.fenceline.engine.state.RowCache;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.engine.state.WriteBuffer;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
@@ -22,11 +23,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The components of one group's replicated state, restored from the store's last checkpoint. */
 final class GroupState {
-  private static final int FORMAT_VERSION = 3;
-
   final ClusterConfig config;
   final int group;
 
+  final ExecutionRules rules;
   final Authorizer authorizer;
   final GroupClock clock;
   final Retention retention;
@@ -72,6 +72,10 @@ final class GroupState {
 
     EngineRow row = loadEngineRow(reader);
     lastReceipt = row.getLastReceipt();
+    rules =
+        row.hasLastReceipt()
+            ? ExecutionRules.restoreRules(row.getFormatVersion())
+            : new ExecutionRules(RulesVersion.V1);
     authorizer = new Authorizer(config, group, verifier);
     byte[] configRow = reader.get(KeySpace.CONFIG.createKey(0));
     if (configRow != null) {
@@ -105,6 +109,7 @@ final class GroupState {
   }
 
   void startBlock(StateMachine.BlockInput block) {
+    rules.advanceVersion(block.rules());
     GroupConfig blockConfig = block.config();
     if (blockConfig != null) {
       authorizer.applyConfig(blockConfig);
@@ -156,7 +161,7 @@ final class GroupState {
     }
     EngineRow row =
         EngineRow.newBuilder()
-            .setFormatVersion(FORMAT_VERSION)
+            .setFormatVersion(rules.getFormatVersion())
             .setLastReceipt(lastReceipt)
             .setFlushedAtMs(redoLog.getFlushedAtMs())
             .setClock(clock.captureState())
@@ -174,15 +179,8 @@ final class GroupState {
 
   private static EngineRow loadEngineRow(StateReader reader) {
     byte[] value = reader.get(KeySpace.ENGINE.createKey(0));
-    if (value == null) {
-      return EngineRow.getDefaultInstance();
-    }
-    EngineRow row = KeySpace.parseRow(EngineRow.parser(), value);
-    if (row.getFormatVersion() != FORMAT_VERSION) {
-      throw new IllegalStateException(
-          "the state has format_version=%d; expected %d"
-              .formatted(row.getFormatVersion(), FORMAT_VERSION));
-    }
-    return row;
+    return value == null
+        ? EngineRow.getDefaultInstance()
+        : KeySpace.parseRow(EngineRow.parser(), value);
   }
 }

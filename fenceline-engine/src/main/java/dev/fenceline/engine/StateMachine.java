@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.crypto.MerkleTree;
@@ -37,8 +38,9 @@ public interface StateMachine {
       ByteString blockHash,
       List<ParsedBatch> batches,
       List<byte[]> parts,
-      @Nullable GroupConfig config) {
-    /** Creates the input of a block that keeps the configuration. */
+      @Nullable GroupConfig config,
+      RulesVersion rules) {
+    /** Creates the input of a new block that keeps the configuration. */
     public BlockInput(
         long sequence,
         long epoch,
@@ -46,7 +48,7 @@ public interface StateMachine {
         ByteString blockHash,
         List<ParsedBatch> batches,
         List<byte[]> parts) {
-      this(sequence, epoch, timeMs, blockHash, batches, parts, null);
+      this(sequence, epoch, timeMs, blockHash, batches, parts, null, RulesVersion.CURRENT);
     }
   }
 

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * keepalive. Integers have 4 bytes and are big-endian.
  */
 final class FrameCodec {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
   static final int GREETING_BYTES = 8;
   static final int HEADER_BYTES = 4;
   private static final int MAGIC = 0x464e434c;

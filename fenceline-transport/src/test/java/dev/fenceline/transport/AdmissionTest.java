@@ -98,7 +98,7 @@ class AdmissionTest extends TransportFixture {
     TestNode server = startNode(REPLICA_0);
     Socket socket = openTlsSocket();
 
-    socket.getOutputStream().write(HexFormat.of().parseHex("464e434c00000002"));
+    socket.getOutputStream().write(HexFormat.of().parseHex("464e434c00000001"));
 
     assertClosed(socket);
     assertThat(server.endpoint().connected).isEmpty();

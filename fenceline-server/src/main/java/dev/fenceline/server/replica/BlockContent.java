@@ -6,6 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fenceline.consensus.Application;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.wire.BlockPayload;
@@ -15,7 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A block's verified batches, the parts that they require, and its configuration if it has one. */
 record BlockContent(
-    ByteString payload, List<ParsedBatch> batches, List<byte[]> parts, @Nullable GroupConfig config)
+    ByteString payload,
+    List<ParsedBatch> batches,
+    List<byte[]> parts,
+    @Nullable GroupConfig config,
+    RulesVersion rules)
     implements Application.Content {
   private static final Parser<BlockPayload> PARSER =
       DiscardUnknownFieldsParser.wrap(BlockPayload.parser());

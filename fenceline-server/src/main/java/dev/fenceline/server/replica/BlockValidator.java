@@ -3,6 +3,7 @@ package dev.fenceline.server.replica;
 import com.google.protobuf.ByteString;
 import dev.fenceline.consensus.Application;
 import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.batch.RequiredParts;
 import dev.fenceline.protocol.config.ConfigException;
@@ -48,6 +49,10 @@ final class BlockValidator {
         return new Application.Validation.Invalid(
             "the leader's cluster file differs from this replica's");
       }
+      RulesVersion rules = RulesVersion.decodeVersion(payload.getRulesVersion());
+      if (!isTrusted && rules != RulesVersion.CURRENT) {
+        return new Application.Validation.Invalid("the block has the outdated rules " + rules);
+      }
       List<ParsedBatch> batches = parsed.batches();
       List<byte[]> parts =
           attachments == null
@@ -61,7 +66,7 @@ final class BlockValidator {
         checkSignatures(batches);
       }
       return new Application.Validation.Valid(
-          new BlockContent(block.getPayload(), batches, parts, config));
+          new BlockContent(block.getPayload(), batches, parts, config, rules));
     } catch (ConfigException exception) {
       // The block is certified, so the fault is in this replica's cluster file.
       throw exception;

@@ -6,6 +6,7 @@ import dev.fenceline.engine.Engine;
 import dev.fenceline.engine.StateMachine;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -31,7 +32,11 @@ import org.jspecify.annotations.Nullable;
 final class ExecutionChain {
   /** What it takes to execute a block again. */
   private record BlockSource(
-      Block block, ByteString hash, List<byte[]> parts, @Nullable GroupConfig config) {}
+      Block block,
+      ByteString hash,
+      List<byte[]> parts,
+      @Nullable GroupConfig config,
+      RulesVersion rules) {}
 
   private record StartedBlock(BlockSource source, List<ParsedBatch> batches) {}
 
@@ -165,7 +170,8 @@ final class ExecutionChain {
               .formatted(block.getSequence(), getExecutedSequence()));
     }
     return new StartedBlock(
-        new BlockSource(block, hash, content.parts(), content.config()), content.batches());
+        new BlockSource(block, hash, content.parts(), content.config(), content.rules()),
+        content.batches());
   }
 
   private void addTentativeBlock(StartedBlock block, StateMachine.BlockOutput output) {
@@ -290,7 +296,8 @@ final class ExecutionChain {
             source.hash(),
             batches,
             source.parts(),
-            source.config()));
+            source.config(),
+            source.rules()));
   }
 
   private void storeCheckpoint(Checkpoint checkpoint, @Nullable CommitProof proof) {

@@ -5,6 +5,7 @@ import dev.fenceline.engine.provisional.ProvisionalStore;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.batch.RequiredParts;
 import dev.fenceline.protocol.wire.BlockPayload;
@@ -207,13 +208,14 @@ final class RequestPool {
   /** Takes the batches of the next block. They stay findable until they commit. */
   BlockContent takeContent(@Nullable GroupConfig config) {
     hasUrgentBatch = false;
-    BlockPayload.Builder payload = BlockPayload.newBuilder();
+    BlockPayload.Builder payload =
+        BlockPayload.newBuilder().setRulesVersion(RulesVersion.CURRENT.getCode());
     if (config != null) {
       payload.setConfig(config);
     }
     List<ParsedBatch> batches = new ArrayList<>();
     List<byte[]> parts = new ArrayList<>();
-    int byteCount = config == null ? 0 : BATCH_OVERHEAD_BYTES + config.getSerializedSize();
+    int byteCount = payload.build().getSerializedSize();
     int requestCount = 0;
     while (!queues.isEmpty()) {
       SourceQueue queue = queues.firstEntry().getValue();
@@ -230,7 +232,8 @@ final class RequestPool {
       batches.add(pending.batch);
       parts.addAll(pending.parts);
     }
-    return new BlockContent(payload.build().toByteString(), batches, parts, config);
+    return new BlockContent(
+        payload.build().toByteString(), batches, parts, config, RulesVersion.CURRENT);
   }
 
   /** Lists up to {@code depth} of each source's oldest queued batches, the first of each first. */

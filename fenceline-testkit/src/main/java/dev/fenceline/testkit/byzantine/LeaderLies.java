@@ -44,10 +44,10 @@ final class LeaderLies {
         BlockData.Builder data =
             altered.getConsensusBuilder().getProposalBuilder().getDataBuilder();
         Block block = Forgeries.parseOrDefault(Block.getDefaultInstance(), data.getBlock());
-        BlockPayload.Builder payload = BlockPayload.newBuilder();
-        Forgeries.parseOrDefault(BlockPayload.getDefaultInstance(), block.getPayload())
-            .getBatchesList()
-            .forEach(batch -> payload.addBatches(alterBatch(batch)));
+        BlockPayload original =
+            Forgeries.parseOrDefault(BlockPayload.getDefaultInstance(), block.getPayload());
+        BlockPayload.Builder payload = original.toBuilder().clearBatches();
+        original.getBatchesList().forEach(batch -> payload.addBatches(alterBatch(batch)));
         data.setBlock(
             block.toBuilder().setPayload(payload.build().toByteString()).build().toByteString());
       }
