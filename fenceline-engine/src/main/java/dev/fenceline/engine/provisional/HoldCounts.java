@@ -27,23 +27,23 @@ final class HoldCounts {
     namedSlots = new BitSet(slotCount);
   }
 
-  /** Returns the holds on a part's slots, and records the names of the hot ones. */
+  /** Returns the holds on a part's slots. */
   int countHolds(PartRecords records, int index) {
     long total = 0;
     for (int effectIndex = records.getEffectCount(index) - 1; effectIndex >= 0; effectIndex--) {
-      int slot = getSlot(records.getResourceHash(index, effectIndex));
-      total += counts[slot];
-      if (!namedSlots.get(slot) && counts[slot] >= HOT_HOLD_COUNT) {
-        hotNames[slot] = readResourceName(records.copyPart(index), effectIndex, slot);
-        namedSlots.set(slot);
-      }
+      total += counts[getSlot(records.getResourceHash(index, effectIndex))];
     }
     return (int) Math.min(total, Integer.MAX_VALUE);
   }
 
+  /** Adds a part's holds, and records the name of each resource that becomes hot. */
   void addHolds(PartRecords records, int index) {
     for (int effectIndex = records.getEffectCount(index) - 1; effectIndex >= 0; effectIndex--) {
-      counts[getSlot(records.getResourceHash(index, effectIndex))]++;
+      int slot = getSlot(records.getResourceHash(index, effectIndex));
+      if (++counts[slot] >= HOT_HOLD_COUNT && !namedSlots.get(slot)) {
+        hotNames[slot] = readResourceName(records.copyPart(index), effectIndex, slot);
+        namedSlots.set(slot);
+      }
     }
   }
 

@@ -148,6 +148,17 @@ class ProvisionalStoreTest {
   }
 
   @Test
+  void listsAResourceAsHotFromItsEighthHold() {
+    for (int branch = 0; branch < 8; branch++) {
+      assertThat(store.listHotResources(5)).isEmpty();
+      storeBranch(0, branch);
+    }
+    assertThat(store.listHotResources(5))
+        .extracting(HotResource::getResource)
+        .containsExactly(BERTH);
+  }
+
+  @Test
   void listsNoHotResourceWithAnInvalidName() {
     for (int branch = 0; branch < 20; branch++) {
       String records =

@@ -22,11 +22,14 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** Admits submitted batches to the pool, and replies to their senders once they commit. */
 final class SubmitService {
   private static final int MAX_WAITERS_PER_BATCH = 8;
   private static final int LATENCY_SAMPLE_COUNT = 1024;
+  private static final long MAX_LATENCY_SAMPLE_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final Environment environment;
   private final InputParser parser;
@@ -37,6 +40,7 @@ final class SubmitService {
   private final StateStore store;
   private final RequestForwarder forwarder;
   private final int[] latencySamplesMicros = new int[LATENCY_SAMPLE_COUNT];
+  private final long[] latencySampleTimesNanos = new long[LATENCY_SAMPLE_COUNT];
   private long latencySampleCount;
   private long refusalCount;
   private boolean isDispatchScheduled;
@@ -127,10 +131,11 @@ final class SubmitService {
       if (pending != null) {
         pending.waiters.forEach(connection -> sendReply(connection, block, range));
         forwarder.onBatchCommitted(pending);
-        long latencyMicros =
-            (environment.scheduler().getMonotonicNanos() - pending.arrivalNanos) / 1000;
-        latencySamplesMicros[(int) (latencySampleCount++ % LATENCY_SAMPLE_COUNT)] =
-            (int) Math.min(latencyMicros, Integer.MAX_VALUE);
+        long nowNanos = environment.scheduler().getMonotonicNanos();
+        int slot = (int) (latencySampleCount++ % LATENCY_SAMPLE_COUNT);
+        latencySampleTimesNanos[slot] = nowNanos;
+        latencySamplesMicros[slot] =
+            Math.clamp((nowNanos - pending.arrivalNanos) / 1000, 1, Integer.MAX_VALUE);
       }
     }
     if (pool.hasQueuedBatches() && !consensus.isLeader()) {
@@ -161,9 +166,12 @@ final class SubmitService {
   }
 
   void addLatencies(ReplicaStatus.Builder status) {
+    long nowNanos = environment.scheduler().getMonotonicNanos();
     int[] samples =
-        Arrays.copyOf(
-            latencySamplesMicros, (int) Math.min(latencySampleCount, LATENCY_SAMPLE_COUNT));
+        IntStream.range(0, (int) Math.min(latencySampleCount, LATENCY_SAMPLE_COUNT))
+            .filter(slot -> nowNanos - latencySampleTimesNanos[slot] < MAX_LATENCY_SAMPLE_AGE_NANOS)
+            .map(slot -> latencySamplesMicros[slot])
+            .toArray();
     if (samples.length > 0) {
       Arrays.sort(samples);
       status
