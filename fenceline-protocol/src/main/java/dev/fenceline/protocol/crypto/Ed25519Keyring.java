@@ -30,10 +30,10 @@ public final class Ed25519Keyring implements Keyring {
   private static final int SIGNATURE_BYTES = 64;
 
   /**
-   * The longest signed message, a receipt, has under 200 bytes. The provider throws an unchecked
-   * exception for a message above 1 MiB, so a peer's message must not reach it unchecked.
+   * Above the longest signed message, a receipt. The provider throws an unchecked exception for a
+   * message above 1 MiB, so a peer's message must not reach it unchecked.
    */
-  private static final int MAX_MESSAGE_BYTES = 1024;
+  private static final int MAX_MESSAGE_BYTES = 4096;
 
   /** The DER encoding of a SubjectPublicKeyInfo, up to the raw key. */
   private static final ByteString PUBLIC_KEY_PREFIX =
