@@ -20,6 +20,12 @@ public final class Limits {
   /** A block's payload and parts together. */
   public static final int MAX_BLOCK_BYTES = 4 << 20;
 
+  /** A block's results or a row of the state above this size travels in several messages. */
+  public static final int MAX_FRAGMENT_BYTES = 2 << 20;
+
+  /** The size of a value that a recipient assembles from fragments. */
+  public static final int MAX_ASSEMBLED_BYTES = 64 << 20;
+
   public static final int MAX_FRAME_BYTES = 16 << 20;
   public static final int MAX_RECEIPTS_PER_PROOF = 256;
 

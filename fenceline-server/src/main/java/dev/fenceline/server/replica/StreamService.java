@@ -2,6 +2,8 @@ package dev.fenceline.server.replica;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.Fragments;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.runtime.Connection;
@@ -31,8 +33,7 @@ final class StreamService {
   private final ExecutionChain chain;
   private final StateStore store;
 
-  /** The first sequence that each waiting connection asked for. */
-  private final Map<Connection, Long> polls = new LinkedHashMap<>();
+  private final Map<Connection, StreamRequest> polls = new LinkedHashMap<>();
 
   private final Map<Principal, Boolean> permissions = new HashMap<>();
 
@@ -58,8 +59,8 @@ final class StreamService {
           connection,
           fromSequence,
           createRefusal(ErrorCode.INVALID_ARGUMENT, "from_sequence must be at least 1"));
-    } else if (!tryServe(connection, fromSequence)) {
-      polls.put(connection, fromSequence);
+    } else if (!tryServe(connection, request)) {
+      polls.put(connection, request);
     }
   }
 
@@ -88,22 +89,40 @@ final class StreamService {
             });
   }
 
-  private boolean tryServe(Connection connection, long fromSequence) {
+  private boolean tryServe(Connection connection, StreamRequest request) {
+    long fromSequence = request.getFromSequence();
     if (fromSequence > chain.getCommittedSequence() || !connection.isWritable()) {
       return false;
     }
     List<CommittedBlock> recent = chain.listRecentBlocks(fromSequence);
-    sendPage(
-        connection,
-        fromSequence,
-        recent.isEmpty() ? readStoredPage(fromSequence) : createRecentPage(recent));
+    StreamPage.Builder page =
+        recent.isEmpty() ? readStoredPage(fromSequence) : createRecentPage(recent);
+    if (page.getBlocksCount() == 1
+        && page.getBlocks(0).getSerializedSize() > Limits.MAX_FRAGMENT_BYTES) {
+      page.setFragment(
+              Fragments.createFragment(
+                  page.getBlocks(0).toByteArray(), request.getFragmentOffset()))
+          .clearBlocks();
+      if (!Fragments.isLast(page.getFragment())) {
+        page.clearProof();
+      }
+    }
+    sendPage(connection, fromSequence, page);
     return true;
+  }
+
+  /** A block that needs fragments is the only one of its page. */
+  private static boolean needsNewPage(int blockCount, int nextBlockBytes) {
+    return blockCount > 0 && nextBlockBytes > Limits.MAX_FRAGMENT_BYTES;
   }
 
   private static StreamPage.Builder createRecentPage(List<CommittedBlock> blocks) {
     StreamPage.Builder page = StreamPage.newBuilder();
     for (int byteCount = 0; page.getBlocksCount() < blocks.size() && byteCount < MAX_PAGE_BYTES; ) {
       BlockResults results = blocks.get(page.getBlocksCount()).results();
+      if (needsNewPage(page.getBlocksCount(), results.getSerializedSize())) {
+        break;
+      }
       byteCount += results.getSerializedSize();
       page.addBlocks(results);
     }
@@ -119,8 +138,8 @@ final class StreamService {
         createKey(StateReader.OUTBOX_SPACE, fromSequence),
         createKey(StateReader.OUTBOX_SPACE, Long.MAX_VALUE),
         (key, value) -> {
-          if (!Arrays.equals(
-              key, createKey(StateReader.OUTBOX_SPACE, fromSequence + blocks.size()))) {
+          if (!Arrays.equals(key, createKey(StateReader.OUTBOX_SPACE, fromSequence + blocks.size()))
+              || needsNewPage(blocks.size(), value.length)) {
             return false;
           }
           blocks.add(parseResults(value));

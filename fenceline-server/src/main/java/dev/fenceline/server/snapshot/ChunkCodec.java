@@ -1,19 +1,23 @@
 package dev.fenceline.server.snapshot;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.Fragments;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.crypto.Digests;
-import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.Fragment;
 import dev.fenceline.protocol.wire.ReplicaSignature;
 import dev.fenceline.protocol.wire.SnapshotChunk;
 import dev.fenceline.protocol.wire.SnapshotRows;
 import dev.fenceline.server.storage.StorageException;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -30,16 +34,22 @@ final class ChunkCodec {
 
   private final SnapshotRows.Builder rows = SnapshotRows.newBuilder();
   private final int chunkBytes;
+  private final int firstOffset;
   private int byteCount;
 
-  private ChunkCodec(int chunkBytes) {
+  /** Empty until the chunk is full. */
+  private ByteString nextKey = ByteString.EMPTY;
+
+  private ChunkCodec(int chunkBytes, int firstOffset) {
     this.chunkBytes = chunkBytes;
+    this.firstOffset = firstOffset;
   }
 
   /** Reads the chunk that starts at {@code fromKey}, which must not be empty. */
   static EncodedChunk readChunk(StateReader view, ByteString fromKey, int chunkBytes) {
-    ChunkCodec codec = new ChunkCodec(chunkBytes);
-    byte[] lowerBound = fromKey.toByteArray();
+    ChunkPosition position = ChunkPosition.decodeKey(fromKey);
+    ChunkCodec codec = new ChunkCodec(chunkBytes, position.offset());
+    byte[] lowerBound = position.key().toByteArray();
     while (Byte.toUnsignedInt(lowerBound[0]) < END_SPACE && !codec.isFull()) {
       byte[] nextSpace = {(byte) (lowerBound[0] + 1)};
       view.scan(lowerBound, nextSpace, codec::addRow);
@@ -49,9 +59,7 @@ final class ChunkCodec {
     SnapshotChunk.Builder chunk =
         SnapshotChunk.newBuilder().setFromKey(fromKey).setRows(rows.toByteString());
     attachProofs(view, rows, chunk);
-    ByteString nextKey =
-        codec.isFull() ? rows.getKeysList().getLast().concat(FIRST_KEY) : ByteString.EMPTY;
-    return new EncodedChunk(chunk.build(), nextKey);
+    return new EncodedChunk(chunk.build(), codec.nextKey);
   }
 
   static ByteString computeDigest(SnapshotChunk chunk) {
@@ -63,6 +71,7 @@ final class ChunkCodec {
       SnapshotChunk chunk,
       ByteString expectedDigest,
       CertificateVerifier verifier,
+      PartialRows partialRows,
       Checkpoint.Writer writer) {
     if (!computeDigest(chunk).equals(expectedDigest)) {
       return false;
@@ -75,24 +84,41 @@ final class ChunkCodec {
                   writer.put(
                       StateReader.createSequenceKey(StateReader.PROOF_SPACE, sequence),
                       proof.toByteArray()));
-      for (int index = 0; index < rows.getKeysCount(); index++) {
+      if (rows.hasFragment()) {
+        partialRows.addFragment(rows.getKeys(0), rows.getFragment(), writer);
+      }
+      for (int index = 0; index < rows.getValuesCount(); index++) {
         writer.put(rows.getKeys(index).toByteArray(), rows.getValues(index).toByteArray());
       }
       return true;
-    } catch (InvalidProtocolBufferException | InvalidCertificateException exception) {
+    } catch (IOException | InvalidCertificateException exception) {
       return false;
     }
   }
 
   private boolean addRow(byte[] key, byte[] value) {
-    rows.addKeys(UnsafeByteOperations.unsafeWrap(key));
-    rows.addValues(UnsafeByteOperations.unsafeWrap(value));
-    byteCount += key.length + value.length;
+    ByteString rowKey = UnsafeByteOperations.unsafeWrap(key);
+    if (value.length <= Limits.MAX_FRAGMENT_BYTES) {
+      rows.addKeys(rowKey).addValues(UnsafeByteOperations.unsafeWrap(value));
+      byteCount += key.length + value.length;
+      if (byteCount >= chunkBytes) {
+        nextKey = rowKey.concat(FIRST_KEY);
+      }
+    } else if (rows.getKeysCount() > 0) {
+      nextKey = rowKey;
+    } else {
+      Fragment fragment = Fragments.createFragment(value, firstOffset);
+      rows.addKeys(rowKey).setFragment(fragment);
+      nextKey =
+          Fragments.isLast(fragment)
+              ? rowKey.concat(FIRST_KEY)
+              : new ChunkPosition(rowKey, Fragments.getEndOffset(fragment)).encodeKey();
+    }
     return !isFull();
   }
 
   private boolean isFull() {
-    return byteCount >= chunkBytes;
+    return !nextKey.isEmpty();
   }
 
   private static void attachProofs(
@@ -117,19 +143,25 @@ final class ChunkCodec {
   /** Returns the proofs by sequence, if each one's first receipt is that of a distinct row. */
   private static Map<Long, CommitProof> verifyProofs(
       List<CommitProof> proofs, SnapshotRows rows, CertificateVerifier verifier)
-      throws InvalidCertificateException, InvalidProtocolBufferException {
+      throws InvalidCertificateException, IOException {
     Map<Long, ByteString> blocks = collectBlocks(rows);
     Map<Long, CommitProof> verified = new TreeMap<>();
     for (CommitProof proof : proofs) {
       long sequence = verifier.verifyProof(proof).getSequence();
       ByteString block = blocks.remove(sequence);
-      if (block == null
-          || !BlockResults.parseFrom(block).getReceipt().equals(proof.getReceipts(0))) {
+      if (block == null || !readReceipt(block).equals(proof.getReceipts(0))) {
         throw new InvalidCertificateException("no row matches the proof of sequence=" + sequence);
       }
       verified.put(sequence, removeUnknownFields(proof));
     }
     return verified;
+  }
+
+  /** The receipt is the first field of an outbox row, so the row's first fragment has it. */
+  private static ByteString readReceipt(ByteString row) throws IOException {
+    CodedInputStream input = row.newCodedInput();
+    input.readTag();
+    return input.readBytes();
   }
 
   private static CommitProof removeUnknownFields(CommitProof proof) {
@@ -142,13 +174,17 @@ final class ChunkCodec {
     return copy.build();
   }
 
-  /** Returns the values of the outbox rows by sequence. */
+  /** Returns the value or first fragment of each outbox row, by sequence. */
   private static NavigableMap<Long, ByteString> collectBlocks(SnapshotRows rows) {
     NavigableMap<Long, ByteString> blocks = new TreeMap<>();
     for (int index = 0; index < rows.getKeysCount(); index++) {
       ByteString key = rows.getKeys(index);
-      if (key.size() == 1 + Long.BYTES && key.byteAt(0) == StateReader.OUTBOX_SPACE) {
-        blocks.put(key.substring(1).asReadOnlyByteBuffer().getLong(), rows.getValues(index));
+      if (key.size() == 1 + Long.BYTES
+          && key.byteAt(0) == StateReader.OUTBOX_SPACE
+          && rows.getFragment().getOffset() == 0) {
+        blocks.put(
+            key.substring(1).asReadOnlyByteBuffer().getLong(),
+            rows.hasFragment() ? rows.getFragment().getData() : rows.getValues(index));
       }
     }
     return blocks;

@@ -108,7 +108,8 @@ final class Pin {
     boolean isPageFull = manifest.getProofCountsCount() == CHUNKS_PER_PAGE;
     manifestCursor = isPageFull ? ByteString.EMPTY : encoded.nextKey();
     if (!encoded.nextKey().isEmpty()
-        && ByteString.unsignedLexicographicalComparator().compare(chunk.getFromKey(), creditedKey)
+        && ChunkPosition.decodeKey(chunk.getFromKey())
+                .compareTo(ChunkPosition.decodeKey(creditedKey))
             >= 0) {
       creditedKey = encoded.nextKey();
       deadlineNanos += chunk.getRows().size() * NANOS_PER_BYTE;

@@ -57,6 +57,9 @@ final class SnapshotDownload {
   /** Used only by background work. */
   private final CertificateVerifier verifier;
 
+  /** Used only by background work. */
+  private final PartialRows partialRows = new PartialRows();
+
   private ManifestPage page = new ManifestPage(ChunkCodec.FIRST_KEY);
   private @Nullable ManifestPage previousPage;
   private StateStore.@Nullable Replacement replacement;
@@ -154,7 +157,8 @@ final class SnapshotDownload {
     store.runInBackground(
         () ->
             isValid.set(
-                hasAllProofs && ChunkCodec.writeChunk(reply, chunk.digest, verifier, target)),
+                hasAllProofs
+                    && ChunkCodec.writeChunk(reply, chunk.digest, verifier, partialRows, target)),
         () -> onChunkChecked(senderIndex, reply.getFromKey(), chunk, isValid.get()));
   }
 

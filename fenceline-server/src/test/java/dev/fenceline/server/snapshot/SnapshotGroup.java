@@ -70,7 +70,7 @@ final class SnapshotGroup {
   }
 
   /** Stores the next checkpoint on replicas 1 to 6: random rows, one block and its proof. */
-  void storeCheckpoint(int rowCount) {
+  void storeCheckpoint(int rowCount, ByteString... results) {
     long stored = ++sequence;
     Checkpoint checkpoint = new Checkpoint(stored);
     for (int row = 0; row < rowCount; row++) {
@@ -80,7 +80,12 @@ final class SnapshotGroup {
       checkpoint.addChange(writer -> writer.put(key, value));
     }
     CommitProof proof = createProof(stored, 0);
-    byte[] block = BlockResults.newBuilder().setReceipt(proof.getReceipts(0)).build().toByteArray();
+    byte[] block =
+        BlockResults.newBuilder()
+            .setReceipt(proof.getReceipts(0))
+            .addAllResults(List.of(results))
+            .build()
+            .toByteArray();
     checkpoint.addChange(
         writer -> {
           writer.put(StateReader.createSequenceKey(StateReader.OUTBOX_SPACE, stored), block);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.SnapshotChunk;
@@ -53,6 +54,23 @@ class SnapshotTransferTest {
               sender == 6 ? null : sender == 1 || sender == 2 ? applyLie(lie, message) : message;
       assertInstallsLatestState(30);
     }
+  }
+
+  @Test
+  void transfersRowsLargerThanAFrameInFragments() {
+    for (int resultBytes : new int[] {Limits.MAX_FRAME_BYTES + 1, Limits.MAX_FRAGMENT_BYTES}) {
+      byte[] result = new byte[resultBytes];
+      group.random.nextBytes(result);
+      group.storeCheckpoint(3, ByteString.copyFrom(result));
+    }
+    group.runSeconds(1);
+    group.filter =
+        (sender, _, message) -> {
+          assertThat(message.getSerializedSize()).isLessThan(Limits.MAX_FRAGMENT_BYTES + 4096);
+          // The chunks that one source withholds arrive after those that follow them.
+          return sender == 1 ? applyLie(Lie.WITHHELD_CHUNKS, message) : message;
+        };
+    assertInstallsLatestState(30);
   }
 
   @Test
