@@ -82,9 +82,9 @@ final class AttemptResolution {
     return verdict.setRelease(release);
   }
 
-  /** The date floor, the clock and the epoch never decrease, so these releases need no record. */
+  /** The permanent date floor, the clock and the epoch never decrease, so these need no record. */
   private @Nullable Release findPermanentRelease() {
-    if (decision.getDate() < state.retention.getDateFloor()) {
+    if (decision.getDate() < state.retention.getPermanentDateFloor()) {
       return OUT_OF_RETENTION;
     }
     if (fence.getExpiryMs() <= state.clock.getNowMs()) {
@@ -108,7 +108,7 @@ final class AttemptResolution {
     };
   }
 
-  /** Returns a release if the attempt's date or expiry is further ahead than the group accepts. */
+  /** Returns a release if the attempt's date or expiry is not accepted yet. */
   private @Nullable Release findPrematureRelease() {
     if (!state.retention.acceptsDate(decision.getDate())) {
       return OUT_OF_RETENTION;

@@ -124,7 +124,7 @@ final class GroupState {
     long timeMs = GroupClock.clampTimeMs(block.timeMs());
     clock.advanceTime(timeMs);
     clock.observeTimestamp(reservations.findElapsedTimestampLimit(clock.getNowMs()));
-    retention.advanceTime(sequence, timeMs);
+    retention.advanceTime(sequence, timeMs, rules);
     claims.removeExpired();
     recentRecords.removeExpired(clock.getNowMs());
   }

@@ -96,7 +96,7 @@ final class ParticipantRequests {
   ByteString issueWatermark(Principal sender, int homeGroup) throws RefusalException {
     Authorizer.checkRole(
         sender.isReplicaOf(homeGroup), sender, "request the watermark for group=" + homeGroup);
-    long settledBeforeDate = state.retention.getDateFloor();
+    long settledBeforeDate = state.retention.getPermanentDateFloor();
     for (ReservedAttempt reserved : state.reservations.listAttempts()) {
       if (reserved.attempt().homeGroup() == homeGroup) {
         settledBeforeDate =

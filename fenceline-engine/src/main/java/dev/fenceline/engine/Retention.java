@@ -4,6 +4,7 @@ import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.ConsumerPosition;
@@ -42,6 +43,12 @@ final class Retention {
   private long prunedSequence;
   private long prunedBeforeDate;
 
+  /**
+   * The first block's time, or 0 once a retention period has passed since. No earlier time exposes
+   * a wrong clock at that block, so until then the group does nothing irreversible on its basis.
+   */
+  private long unconfirmedStartMs;
+
   Retention(ClusterConfig config, List<Integer> consumers, RetentionState state) {
     retentionSeconds = config.getSetting(Setting.RETENTION_SECONDS);
     granularitySeconds = config.getSetting(Setting.DATE_GRANULARITY_SECONDS);
@@ -50,6 +57,7 @@ final class Retention {
     pausedAtSequence = state.getPausedAtSequence();
     prunedSequence = state.getPrunedSequence();
     prunedBeforeDate = state.getPrunedBeforeDate();
+    unconfirmedStartMs = state.getUnconfirmedStartMs();
     marks = new ArrayDeque<>(state.getMarksList());
     state.getParticipantsList().forEach(dates -> unsettledDates.put(dates.getGroup(), dates));
     setConsumers(consumers);
@@ -65,13 +73,22 @@ final class Retention {
   }
 
   /** A large step forward stops the retention time until the clock returns or an operator acts. */
-  void advanceTime(long sequence, long newBlockTimeMs) {
+  void advanceTime(long sequence, long newBlockTimeMs, ExecutionRules rules) {
     blockTimeMs = newBlockTimeMs;
+    boolean wasStartWrong = unconfirmedStartMs - blockTimeMs > forwardJumpMs;
+    if (wasStartWrong || (sequence == 1 && rules.isAtLeast(RulesVersion.V2))) {
+      unconfirmedStartMs = blockTimeMs;
+      timeMs = blockTimeMs;
+      marks.clear();
+    }
     if (sequence == 1 || blockTimeMs - timeMs <= forwardJumpMs) {
       timeMs = Math.max(timeMs, blockTimeMs);
       pausedAtSequence = 0;
     } else if (pausedAtSequence == 0) {
       pausedAtSequence = sequence;
+    }
+    if (timeMs - unconfirmedStartMs >= retentionSeconds * 1000) {
+      unconfirmedStartMs = 0;
     }
   }
 
@@ -82,9 +99,14 @@ final class Retention {
     }
   }
 
-  /** Returns the lowest date that the group accepts. It never decreases. */
+  /** Returns the lowest date that the group accepts. */
   long getDateFloor() {
     return computeDateFloor(timeMs);
+  }
+
+  /** Returns a date below which the group will never accept one again. */
+  long getPermanentDateFloor() {
+    return unconfirmedStartMs == 0 ? getDateFloor() : 0;
   }
 
   boolean acceptsDate(long date) {
@@ -184,6 +206,7 @@ final class Retention {
         .setPausedAtSequence(pausedAtSequence)
         .setPrunedSequence(prunedSequence)
         .setPrunedBeforeDate(prunedBeforeDate)
+        .setUnconfirmedStartMs(unconfirmedStartMs)
         .addAllMarks(marks)
         .addAllConsumers(listConsumerPositions())
         .addAllParticipants(unsettledDates.values())
@@ -241,7 +264,7 @@ final class Retention {
       }
       dateFloor = computeDateFloor(mark.getTimeMs());
     }
-    return dateFloor;
+    return Math.min(dateFloor, getPermanentDateFloor());
   }
 
   private long computeDateFloor(long atTimeMs) {

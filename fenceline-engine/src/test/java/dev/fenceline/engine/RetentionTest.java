@@ -157,6 +157,44 @@ class RetentionTest {
   }
 
   @Test
+  void acceptsCurrentDatesAfterWrongClockAtFirstBlock() {
+    cluster.groups.forEach(group -> group.clockSkewMs = 1000 * HOUR_MS);
+    advanceTime(0);
+    advanceTime(30_000);
+    acknowledgeBlocks(home, 0);
+    Reply earlyWatermark = requestWatermark();
+    Attempt released = cluster.createAttempt(postLine(HOME_ACCOUNT, 5));
+    assertThat(cluster.resolveAttempt(Principal.ofCoordinator(0), released).getReleaseReason())
+        .isEqualTo(ReleaseReason.OUT_OF_RETENTION);
+
+    cluster.groups.forEach(group -> group.clockSkewMs = 0);
+    assertThat(cluster.commitAttempt(released).getReleaseReason())
+        .isEqualTo(ReleaseReason.OUT_OF_RETENTION);
+    assertThat(earlyWatermark.result().getWatermark().getSettledBeforeDate()).isZero();
+    Attempt attempt = cluster.createAttempt(postLine(HOME_ACCOUNT, 1));
+    assertThat(cluster.commitAttempt(attempt).getOutcome().getKind())
+        .isEqualTo(OutcomeKind.COMMITTED);
+    cluster.commitAttempt(cluster.createRetry(attempt));
+    assertThat(home.readResource(HOME_ACCOUNT).getBalance()).isEqualTo(1);
+
+    advanceTime(100_000);
+    acknowledgeBlocks(home, 0);
+    assertThat(home.store.countRows(KeySpace.DECISION)).isZero();
+  }
+
+  @Test
+  void keepsDateFloorAfterBackwardJumpOnceDecisionsArePruned() {
+    Attempt attempt = cluster.createAttempt(postLine(HOME_ACCOUNT, 1));
+    cluster.commitAttempt(attempt);
+    advanceTime(100_000);
+    acknowledgeBlocks(home, 0);
+
+    home.clockSkewMs = -HOUR_MS;
+    assertThat(cluster.commitAttempt(cluster.createRetry(attempt)).getErrorCode())
+        .isEqualTo(ErrorCode.DATE_OUT_OF_RETENTION);
+  }
+
+  @Test
   void keepsClockRateUnderLeaderThatAlternatesBlockTimes() {
     long toleranceMs = Setting.CLOCK_TOLERANCE_MS.getDefaultValue();
     for (int index = 0; index < 100; index++) {
@@ -181,14 +219,16 @@ class RetentionTest {
         Request.newBuilder().setAcknowledge(acknowledgement).build());
   }
 
+  private Reply requestWatermark() {
+    return participant.submitRequest(
+        Principal.ofReplica(0, 0),
+        Request.newBuilder().setGetWatermark(WatermarkRequest.getDefaultInstance()).build());
+  }
+
   private void reportWatermark() {
-    Principal replica = Principal.ofReplica(0, 0);
-    Reply watermark =
-        participant.submitRequest(
-            replica,
-            Request.newBuilder().setGetWatermark(WatermarkRequest.getDefaultInstance()).build());
+    Reply watermark = requestWatermark();
     home.submitRequest(
-        replica,
+        Principal.ofReplica(0, 0),
         Request.newBuilder()
             .setReportWatermark(WatermarkReport.newBuilder().setWatermark(watermark.certificate()))
             .build());
