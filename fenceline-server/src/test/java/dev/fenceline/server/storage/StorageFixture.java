@@ -5,6 +5,9 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.wire.Block;
+import dev.fenceline.protocol.wire.BlockData;
+import dev.fenceline.protocol.wire.LogRecord;
 import dev.fenceline.server.storage.log.FileLog;
 import dev.fenceline.server.storage.rocks.RocksStateStore;
 import java.io.IOException;
@@ -46,6 +49,13 @@ public final class StorageFixture implements Executor {
     byte[] bytes = new byte[byteCount];
     random.nextBytes(bytes);
     return BytesValue.of(ByteString.copyFrom(bytes));
+  }
+
+  public static LogRecord createBlockRecord(long sequence) {
+    Block block = Block.newBuilder().setSequence(sequence).build();
+    return LogRecord.newBuilder()
+        .setBlock(BlockData.newBuilder().setBlock(block.toByteString()))
+        .build();
   }
 
   public static NavigableMap<Long, ByteString> replayLog(FileLog log) {

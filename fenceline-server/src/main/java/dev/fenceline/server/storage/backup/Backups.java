@@ -11,6 +11,8 @@ import dev.fenceline.protocol.wire.LogRecord;
 import dev.fenceline.protocol.wire.VotingRecord;
 import dev.fenceline.server.storage.DataDirectory;
 import dev.fenceline.server.storage.DurableFiles;
+import dev.fenceline.server.storage.RestartMarker;
+import dev.fenceline.server.storage.log.DamagedLogException;
 import dev.fenceline.server.storage.log.FileLog;
 import dev.fenceline.server.storage.log.LogReader;
 import dev.fenceline.server.storage.rocks.StateFiles;
@@ -63,7 +65,8 @@ public final class Backups {
     Path staging = dataPath.resolve(STAGING_DIRECTORY);
     try {
       captureReplica(dataPath, staging);
-      LogSummary log = LogSummary.readSummary(staging.resolve(DataDirectory.LOG_DIRECTORY));
+      Map<String, String> digests = copyData(staging, output);
+      LogSummary log = BackupVerifier.verifyCopy(output, "data directory " + dataPath, staging);
       BackupManifest manifest =
           new BackupManifest(
               BackupManifest.FORMAT_VERSION,
@@ -74,9 +77,14 @@ public final class Backups {
               log.epoch(),
               log.certifiedEpoch(),
               log.certifiedSequence(),
-              copyData(staging, output));
+              digests);
       manifest.writeManifest(output);
       return manifest;
+    } catch (IOException exception) {
+      for (Path copied : DurableFiles.listFiles(output)) {
+        DurableFiles.deleteRecursively(copied);
+      }
+      throw exception;
     } finally {
       DurableFiles.deleteRecursively(staging);
     }
@@ -97,6 +105,8 @@ public final class Backups {
     DurableFiles.deleteRecursively(staging);
     try {
       checkDigests(input, manifest.files(), copyData(input, staging));
+      checkSummary(input, manifest, BackupVerifier.verifyCopy(staging, "backup " + input, staging));
+      RestartMarker.writeEpoch(data, restartEpoch.orElse(0));
       Files.move(staging.resolve(DataDirectory.STATE_DIRECTORY), data.getStatePath());
       DurableFiles.renameFile(staging.resolve(DataDirectory.LOG_DIRECTORY), data.getLogPath());
     } finally {
@@ -125,10 +135,14 @@ public final class Backups {
             && log.copyRecords(staging.resolve(DataDirectory.LOG_DIRECTORY))) {
           return;
         }
+      } catch (DamagedLogException exception) {
+        throw new IOException(
+            "the log of data directory " + dataPath + " is damaged: " + exception.getMessage(),
+            exception);
       }
     }
     throw new IOException(
-        "data directory %s is damaged, or changed during each of %d attempts to capture it"
+        "data directory %s is damaged: in each of %d attempts to capture it, a file was missing or a synced log record was invalid"
             .formatted(dataPath, MAX_CAPTURE_ATTEMPTS));
   }
 
@@ -142,6 +156,17 @@ public final class Backups {
                   VotingRecord.newBuilder().setEpochProof(EpochProof.newBuilder().setEpoch(epoch)))
               .build());
       log.setMayHaveLostRecords(false);
+    }
+  }
+
+  private static void checkSummary(Path input, BackupManifest manifest, LogSummary actual)
+      throws IOException {
+    LogSummary expected =
+        new LogSummary(manifest.epoch(), manifest.certifiedEpoch(), manifest.certifiedSequence());
+    if (!actual.equals(expected)) {
+      throw new IOException(
+          "backup %s is damaged: its manifest has %s, and its log has %s"
+              .formatted(input, expected, actual));
     }
   }
 

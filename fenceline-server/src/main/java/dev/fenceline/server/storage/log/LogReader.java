@@ -30,7 +30,16 @@ public final class LogReader implements AutoCloseable {
   /** Visits the valid records, and returns whether they include all that are known as synced. */
   public boolean visitRecords(WriteAheadLog.Visitor visitor) throws IOException {
     RecordCodec codec = new RecordCodec(manifest.salt());
-    return codec.visitRecords(this::readBytes, manifest.startPosition(), visitor) >= syncedPosition;
+    long endPosition = codec.visitRecords(this::readBytes, manifest.startPosition(), visitor);
+    long durablePosition = syncedPosition;
+    // The sync mark is stale after a power loss, but later headers show what was synced.
+    for (RecordCodec.Header header :
+        codec.findHeaders(this::readBytes, endPosition, manifest.allocatedPosition()).values()) {
+      durablePosition = Math.max(durablePosition, header.durablePosition());
+    }
+    // A process that uses the log may have appended those records after the first pass.
+    endPosition = codec.visitRecords(this::readBytes, endPosition, visitor);
+    return endPosition >= durablePosition && hasSegmentsFrom(endPosition);
   }
 
   /**
@@ -69,6 +78,20 @@ public final class LogReader implements AutoCloseable {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  /** Returns whether each allocated segment from {@code position} on has its full size. */
+  private boolean hasSegmentsFrom(long position) throws IOException {
+    int segmentBytes = manifest.segmentBytes();
+    for (long index = position / segmentBytes;
+        index * segmentBytes < manifest.allocatedPosition();
+        index++) {
+      FileChannel channel = openSegment(index);
+      if (channel == null || channel.size() < segmentBytes) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean readBytes(long position, ByteBuffer target) throws IOException {

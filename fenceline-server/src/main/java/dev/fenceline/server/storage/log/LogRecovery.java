@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,7 +60,8 @@ final class LogRecovery {
     LogManifest manifest = segments.getManifest();
     long endPosition = codec.visitRecords(segments, manifest.startPosition(), (_, _) -> {});
     long syncedPosition = Math.max(manifest.startPosition(), segments.readSyncMark());
-    Map<Long, RecordCodec.Header> laterHeaders = findHeaders(endPosition);
+    Map<Long, RecordCodec.Header> laterHeaders =
+        codec.findHeaders(segments, endPosition, manifest.allocatedPosition());
     for (RecordCodec.Header header : laterHeaders.values()) {
       syncedPosition = Math.max(syncedPosition, header.durablePosition());
     }
@@ -78,23 +78,6 @@ final class LogRecovery {
     segments.syncRange(syncedPosition, manifest.allocatedPosition());
     segments.writeSyncMark(endPosition);
     return endPosition;
-  }
-
-  private Map<Long, RecordCodec.Header> findHeaders(long fromPosition) throws IOException {
-    Map<Long, RecordCodec.Header> headers = new TreeMap<>();
-    long allocatedPosition = segments.getManifest().allocatedPosition();
-    ByteBuffer window = ByteBuffer.allocate(SCAN_BYTES + RecordCodec.HEADER_BYTES);
-    for (long start = fromPosition; start < allocatedPosition; start += SCAN_BYTES) {
-      segments.readBytes(start, window.clear());
-      int lastOffset = window.position() - RecordCodec.HEADER_BYTES;
-      for (int offset = 0; offset <= lastOffset; offset += RecordCodec.ALIGNMENT) {
-        RecordCodec.Header header = codec.decodeHeader(window, offset, start + offset);
-        if (header != null) {
-          headers.put(start + offset, header);
-        }
-      }
-    }
-    return headers;
   }
 
   /** After a failed sync Linux keeps unwritten pages as clean, and a second sync skips them. */

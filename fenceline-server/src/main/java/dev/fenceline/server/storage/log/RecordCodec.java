@@ -5,6 +5,8 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.fenceline.consensus.WriteAheadLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,7 @@ record RecordCodec(long salt) {
   static final int ALIGNMENT = 8;
 
   private static final int HEADER_CHECKSUM_OFFSET = 24;
+  private static final int SCAN_BYTES = 1 << 20;
 
   /**
    * A verified header.
@@ -84,6 +87,24 @@ record RecordCodec(long salt) {
       next += getRecordBytes(payload.size());
     }
     return next;
+  }
+
+  /** Returns the valid headers in {@code [fromPosition, toPosition)}, by position. */
+  Map<Long, Header> findHeaders(Source source, long fromPosition, long toPosition)
+      throws IOException {
+    Map<Long, Header> headers = new TreeMap<>();
+    ByteBuffer window = ByteBuffer.allocate(SCAN_BYTES + HEADER_BYTES);
+    for (long start = fromPosition; start < toPosition; start += SCAN_BYTES) {
+      source.readBytes(start, window.clear());
+      int lastOffset = window.position() - HEADER_BYTES;
+      for (int offset = 0; offset <= lastOffset; offset += ALIGNMENT) {
+        Header header = decodeHeader(window, offset, start + offset);
+        if (header != null) {
+          headers.put(start + offset, header);
+        }
+      }
+    }
+    return headers;
   }
 
   private long computeHeaderChecksum(ByteBuffer buffer, int offset) {

@@ -66,6 +66,10 @@ final class Database {
 
   /** Returns the sequence of the last checkpoint that was written, or 0. */
   long readSequence() throws RocksDBException {
+    return readSequence(rocks);
+  }
+
+  static long readSequence(RocksDB rocks) throws RocksDBException {
     byte[] value = rocks.get(SEQUENCE_KEY);
     return value == null ? 0 : ByteBuffer.wrap(value).getLong();
   }

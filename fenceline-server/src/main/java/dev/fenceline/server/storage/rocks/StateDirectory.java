@@ -19,6 +19,7 @@ final class StateDirectory {
   static final String CURRENT_FILE = "current";
   static final String DAMAGE_FILE = "damaged";
   private static final String GENERATION_PREFIX = "generation-";
+  static final String GENERATION_PATTERN = GENERATION_PREFIX + "[0-9]{1,18}";
 
   private final Path path;
   private final RocksOptions options;
@@ -83,7 +84,7 @@ final class StateDirectory {
   private Database openCurrentGeneration() throws IOException, RocksDBException {
     Path currentFile = path.resolve(CURRENT_FILE);
     String name = Files.readString(currentFile, StandardCharsets.ISO_8859_1).strip();
-    if (!name.matches(GENERATION_PREFIX + "[0-9]{1,18}")) {
+    if (!name.matches(GENERATION_PATTERN)) {
       throw createCorruption("the file 'current' has invalid content");
     }
     Path databasePath = path.resolve(name);

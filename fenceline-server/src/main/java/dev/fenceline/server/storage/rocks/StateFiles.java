@@ -2,13 +2,14 @@ package dev.fenceline.server.storage.rocks;
 
 import dev.fenceline.server.storage.DurableFiles;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /** Captures the last flushed state of a store, which another process may be using. */
 public final class StateFiles {
-  private static final String MANIFEST_PREFIX = "MANIFEST-";
+  private static final String CURRENT_PATTERN = "MANIFEST-[0-9]+\n";
 
   private StateFiles() {}
 
@@ -20,7 +21,7 @@ public final class StateFiles {
    */
   public static boolean linkState(Path source, Path target) throws IOException {
     DurableFiles.deleteRecursively(target);
-    String generation = Files.readString(source.resolve(StateDirectory.CURRENT_FILE)).strip();
+    String generation = readGeneration(source);
     Path database = source.resolve(generation);
     if (Files.exists(database.resolve(StateDirectory.DAMAGE_FILE))) {
       throw new IOException("state " + source + " is damaged");
@@ -28,9 +29,9 @@ public final class StateFiles {
     Path copy = Files.createDirectories(target.resolve(generation));
     Files.writeString(target.resolve(StateDirectory.CURRENT_FILE), generation);
     try {
-      String current = Files.readString(database.resolve("CURRENT"));
-      if (!current.startsWith(MANIFEST_PREFIX)) {
-        throw new IOException("database " + database + " has an invalid CURRENT file");
+      String current = Files.readString(database.resolve("CURRENT"), StandardCharsets.ISO_8859_1);
+      if (!current.matches(CURRENT_PATTERN)) {
+        throw new IOException("database " + database + " is damaged: its CURRENT file is invalid");
       }
       Path manifest = database.resolve(current.strip());
       Path manifestCopy = Files.copy(manifest, copy.resolve(manifest.getFileName()));
@@ -43,11 +44,19 @@ public final class StateFiles {
       // RocksDB appends to its manifest before it deletes a file that the manifest names.
       return Files.size(manifest) == Files.size(manifestCopy)
           && Files.readString(database.resolve("CURRENT")).equals(current)
-          && Files.readString(source.resolve(StateDirectory.CURRENT_FILE))
-              .strip()
-              .equals(generation);
+          && readGeneration(source).equals(generation);
     } catch (NoSuchFileException exception) {
       return false;
     }
+  }
+
+  /** Returns the name of the database that the state at {@code directory} uses. */
+  static String readGeneration(Path directory) throws IOException {
+    Path file = directory.resolve(StateDirectory.CURRENT_FILE);
+    String name = Files.readString(file, StandardCharsets.ISO_8859_1).strip();
+    if (!name.matches(StateDirectory.GENERATION_PATTERN)) {
+      throw new IOException(file + " is damaged: it names no generation");
+    }
+    return name;
   }
 }

@@ -73,7 +73,8 @@ class OnlineBackupTest {
       LogRecord.Builder record =
           LogRecord.newBuilder().setBlockDigest(ByteString.copyFrom(new byte[2000]));
       record.getPrepareCertificateBuilder().getBlockBuilder().setSequence(sequence);
-      positions.put(sequence, log.append(record.build()));
+      positions.put(sequence, log.append(StorageFixture.createBlockRecord(sequence)));
+      log.append(record.build());
       fixture.syncLog(log);
       syncedSequence = sequence;
       Checkpoint checkpoint = new Checkpoint(sequence);
@@ -96,8 +97,10 @@ class OnlineBackupTest {
             FROM_KEY, TO_KEY, (_, value) -> sequences.add(ByteBuffer.wrap(value).getLong(1)));
         assertThat(sequences).isNotEmpty().hasSize((int) store.getDurableSequence());
         for (ByteString record : replayLog(log).values()) {
-          sequences.add(
-              LogRecord.parseFrom(record).getPrepareCertificate().getBlock().getSequence());
+          LogRecord parsed = LogRecord.parseFrom(record);
+          if (parsed.hasPrepareCertificate()) {
+            sequences.add(parsed.getPrepareCertificate().getBlock().getSequence());
+          }
         }
         assertThat(sequences)
             .containsExactlyElementsOf(
