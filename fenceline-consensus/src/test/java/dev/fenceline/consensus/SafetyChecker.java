@@ -100,7 +100,7 @@ final class SafetyChecker {
             .as("report of replica %d", index)
             .isGreaterThanOrEqualTo(history.highestCommitVote);
       }
-      case SUSPECT, BATCH -> {}
+      case SUSPECT, BATCH, RESTORE -> {}
     }
   }
 

@@ -9,6 +9,7 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.crypto.MerkleTree;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.IncludedResult;
@@ -54,6 +55,10 @@ public final class CertificateVerifier {
     return new CertificateVerifier(newConfig, keyring, verifiedProofs);
   }
 
+  public Keyring getKeyring() {
+    return keyring;
+  }
+
   public static Certificate createCertificate(IncludedResult included, CommitProof proof) {
     return Certificate.newBuilder()
         .setFormatVersion(FORMAT_VERSION)
@@ -81,6 +86,7 @@ public final class CertificateVerifier {
     }
     try {
       Result result = Result.parseFrom(included.getResult());
+      Restores.checkResult(receipt, result.getKindCase());
       if (result.hasVerdict()
           && config.getGroup(result.getVerdict().getDecision().getHome()) != receipt.getGroup()) {
         throw new InvalidCertificateException(

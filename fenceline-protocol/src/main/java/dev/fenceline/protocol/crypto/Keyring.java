@@ -17,6 +17,8 @@ public interface Keyring {
     /** The message is a serialized receipt. */
     COMMIT,
     SUSPECT,
+    /** The operator accepts a restore of a group. */
+    RESTORE,
     EPOCH_REPORT;
 
     public String getTag() {

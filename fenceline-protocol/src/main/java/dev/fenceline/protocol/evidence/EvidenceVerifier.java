@@ -21,13 +21,16 @@ import java.util.Map;
 
 /**
  * Verifies evidence offline. It accepts nothing that 2 faulty members can produce: both sides must
- * carry 5 valid signatures, and must contradict each other. Not thread-safe.
+ * carry 5 valid signatures, and must contradict each other in a way that no restore explains. Not
+ * thread-safe.
  */
 public final class EvidenceVerifier {
   private final CertificateVerifier verifier;
+  private final RestoreExemption exemption;
 
   public EvidenceVerifier(CertificateVerifier verifier) {
     this.verifier = verifier;
+    this.exemption = new RestoreExemption(verifier.getKeyring());
   }
 
   /** Pairs {@code first} with {@code second} and the receipts that directly precede it. */
@@ -61,14 +64,17 @@ public final class EvidenceVerifier {
           "the proofs are of group=%d and group=%d"
               .formatted(firstReceipt.getGroup(), secondReceipt.getGroup()));
     }
-    Map<Long, ByteString> hashes = new HashMap<>();
+    Map<Long, ReceiptLink> firstLinks = new HashMap<>();
     ReceiptLink.listLinks(first, firstReceipt)
-        .forEach(link -> hashes.put(link.sequence(), link.hash()));
+        .forEach(link -> firstLinks.put(link.sequence(), link));
     List<ReceiptLink> links = ReceiptLink.listLinks(second, secondReceipt);
     addAncestorLinks(links, evidence.getReceipts().getSecondAncestorsList());
     for (ReceiptLink link : links) {
-      ByteString hash = hashes.get(link.sequence());
-      if (hash != null && !hash.equals(link.hash())) {
+      ReceiptLink firstLink = firstLinks.get(link.sequence());
+      if (firstLink != null
+          && !firstLink.hash().equals(link.hash())
+          && !exemption.isAcrossCut(
+              parseReceipt(firstLink.witness()), parseReceipt(link.witness()), link.sequence())) {
         return new Fork(
             firstReceipt.getGroup(),
             "two certified receipts for sequence=" + link.sequence(),
@@ -76,7 +82,8 @@ public final class EvidenceVerifier {
             evidence);
       }
     }
-    throw new InvalidCertificateException("the two proofs do not conflict");
+    throw new InvalidCertificateException(
+        "the two proofs do not conflict within one history of the group");
   }
 
   /** Follows parent hashes backward from the first of {@code links}. */
@@ -91,7 +98,10 @@ public final class EvidenceVerifier {
       }
       link =
           new ReceiptLink(
-              link.sequence() - 1, parseReceipt(ancestor).getParentReceiptHash(), link.proof());
+              link.sequence() - 1,
+              parseReceipt(ancestor).getParentReceiptHash(),
+              ancestor,
+              link.proof());
       links.add(link);
     }
   }
@@ -100,7 +110,8 @@ public final class EvidenceVerifier {
     ConflictingOutcomes outcomes = evidence.getOutcomes();
     CertifiedResult certified = verifier.verifyCertificate(outcomes.getFirst());
     Verdict first = certified.result().getVerdict();
-    Verdict second = verifier.verifyCertificate(outcomes.getSecond()).result().getVerdict();
+    CertifiedResult secondCertified = verifier.verifyCertificate(outcomes.getSecond());
+    Verdict second = secondCertified.result().getVerdict();
     if (!first.hasOutcome() || !second.hasOutcome()) {
       throw new InvalidCertificateException("a certificate of the evidence holds no outcome");
     }
@@ -110,6 +121,13 @@ public final class EvidenceVerifier {
     }
     if (first.getOutcome().equals(second.getOutcome())) {
       throw new InvalidCertificateException("the two certificates hold the same outcome");
+    }
+    if (exemption.isSeparated(
+            secondCertified.receipt(), certified.receipt(), first.getOutcome().getSequence())
+        || exemption.isSeparated(
+            certified.receipt(), secondCertified.receipt(), second.getOutcome().getSequence())) {
+      throw new InvalidCertificateException(
+          "an accepted restore discarded the block that recorded one of the two outcomes");
     }
     return new Fork(
         certified.receipt().getGroup(),

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.ConflictingOutcomes;
@@ -69,8 +70,12 @@ public final class ForkDetector {
       if (known == null || known.sequence() != link.sequence()) {
         links[slot] = link;
       } else if (!known.hash().equals(link.hash())) {
-        observeEvidence(EvidenceVerifier.createEvidence(known.proof(), List.of(), proof));
-        return;
+        if (observeEvidence(EvidenceVerifier.createEvidence(known.proof(), List.of(), proof))) {
+          return;
+        }
+        if (isInLaterHistory(link.witness(), known.witness())) {
+          links[slot] = link;
+        }
       } else if (index == observed.size() - 1) {
         links[slot] = link;
       }
@@ -102,8 +107,22 @@ public final class ForkDetector {
                     ConflictingOutcomes.newBuilder().setFirst(first).setSecond(certificate))
                 .build());
       }
+      if (isInLaterHistory(
+          certificate.getProof().getReceipts(0), first.getProof().getReceipts(0))) {
+        outcomes.put(verdict.getDecision().toByteString(), certificate.toByteArray());
+      }
     } catch (InvalidProtocolBufferException exception) {
       throw new IllegalStateException("a verified certificate is malformed", exception);
+    }
+  }
+
+  /** After a restore, the windows must hold the new history, in which a fork is still a fork. */
+  private static boolean isInLaterHistory(ByteString receipt, ByteString otherReceipt) {
+    try {
+      return Restores.getRestartEpoch(Receipt.parseFrom(receipt))
+          > Restores.getRestartEpoch(Receipt.parseFrom(otherReceipt));
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IllegalStateException("a verified receipt is malformed", exception);
     }
   }
 

@@ -1,0 +1,103 @@
+package dev.fenceline.protocol.restore;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Restore;
+import dev.fenceline.protocol.wire.Result;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Interprets the restores that a receipt declares. See docs/restore.md. */
+public final class Restores {
+  /** A receipt declares its group's most recent restores, up to this number. */
+  public static final int MAX_RESTORES_PER_RECEIPT = 8;
+
+  private Restores() {}
+
+  /** Returns the restart epoch of the history that {@code receipt} is in, or 0 for the original. */
+  public static long getRestartEpoch(Receipt receipt) {
+    return getLastRestore(receipt).getRestartEpoch();
+  }
+
+  /** Returns the default instance if {@code receipt} declares no restore. */
+  public static Restore getLastRestore(Receipt receipt) {
+    int restoreCount = receipt.getRestoresCount();
+    return restoreCount == 0 ? Restore.getDefaultInstance() : receipt.getRestores(restoreCount - 1);
+  }
+
+  /** Returns whether {@code restore} discarded the block with this epoch and sequence. */
+  public static boolean isLost(Restore restore, long epoch, long sequence) {
+    return epoch < restore.getRestartEpoch() && sequence > restore.getKeptSequence();
+  }
+
+  /**
+   * Returns the earliest restore of {@code head} that discarded the block with this epoch and
+   * sequence, or null if none did.
+   */
+  public static @Nullable Restore findLoss(Receipt head, long epoch, long sequence) {
+    for (Restore restore : head.getRestoresList()) {
+      if (isLost(restore, epoch, sequence)) {
+        return restore;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the signature with which the operator's {@code keyring} accepts {@code restore}. */
+  public static ByteString signAcceptance(Keyring keyring, int group, Restore restore) {
+    return keyring.sign(Keyring.Domain.RESTORE, encodeAcceptance(group, restore));
+  }
+
+  /** Returns whether {@code restore} has the operator's valid signature for {@code group}. */
+  public static boolean isAccepted(Keyring keyring, int group, Restore restore) {
+    return keyring.verify(
+        Principal.OPERATOR,
+        Keyring.Domain.RESTORE,
+        encodeAcceptance(group, restore),
+        restore.getOperatorSignature());
+  }
+
+  /**
+   * Throws if {@code receipt} cannot certify a result of {@code kind}. A restore that the operator
+   * has not accepted raises no fork alarm, so nothing that a party acts on may follow from it.
+   */
+  public static void checkResult(Receipt receipt, Result.KindCase kind)
+      throws InvalidCertificateException {
+    if (awaitsAcceptance(receipt)
+        && kind != Result.KindCase.REFUSED
+        && kind != Result.KindCase.ACKNOWLEDGED
+        && kind != Result.KindCase.RESTORE) {
+      throw new InvalidCertificateException(
+          "the receipt declares a restore without operator_signature, and cannot certify a result of kind="
+              + kind);
+    }
+  }
+
+  /** Returns whether the last restore that {@code receipt} declares has no signature yet. */
+  public static boolean awaitsAcceptance(Receipt receipt) {
+    return receipt.getRestoresCount() > 0
+        && getLastRestore(receipt).getOperatorSignature().isEmpty();
+  }
+
+  /** Returns one line that tells a caller or an operator why {@code group} does not answer. */
+  public static String describeSuspension(int group) {
+    return "group="
+        + group
+        + " was restored from a backup and may have lost commits; it is suspended until the operator runs 'fenceline group accept-restore --group "
+        + group
+        + "'";
+  }
+
+  private static ByteString encodeAcceptance(int group, Restore restore) {
+    return ByteString.copyFrom(
+            ByteBuffer.allocate(Integer.BYTES + 2 * Long.BYTES)
+                .putInt(group)
+                .putLong(restore.getRestartEpoch())
+                .putLong(restore.getKeptSequence())
+                .array())
+        .concat(restore.getKeptReceiptHash());
+  }
+}
