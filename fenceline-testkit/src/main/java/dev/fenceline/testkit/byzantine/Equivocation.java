@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * As a follower, votes for every proposal. As the leader, shows some followers a rival of each
  * block, and certifies the rival if it gets enough votes.
  */
-final class Equivocation implements Lie {
+final class Equivocation implements ByzantineBehavior {
   private static final int MAX_REMEMBERED_BLOCKS = 64;
   private static final long MAX_LATE_RIVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 

@@ -25,7 +25,7 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** The production client behind lies that a compromised coordinator can tell with its own key. */
+/** The production client behind the behaviors of a compromised coordinator with its own key. */
 public final class FaultyCoordinator {
   /** A misbehavior of a coordinator. Crashes and races need no wrapper. */
   public enum Behavior {
@@ -49,7 +49,10 @@ public final class FaultyCoordinator {
     interceptor =
         new Interceptor(
             environment,
-            behaviors.stream().sorted().map(behavior -> createLie(behavior, environment)).toList());
+            behaviors.stream()
+                .sorted()
+                .map(behavior -> createBehavior(behavior, environment))
+                .toList());
     client = interceptor.createNode(intercepted -> ClientEndpoint.create(intercepted, options));
   }
 
@@ -62,13 +65,13 @@ public final class FaultyCoordinator {
     return interceptor;
   }
 
-  private static Lie createLie(Behavior behavior, Environment environment) {
+  private static ByzantineBehavior createBehavior(Behavior behavior, Environment environment) {
     return switch (behavior) {
-      case REPLAY -> new DeliveryLies.Replay(environment);
+      case REPLAY -> new DeliveryBehaviors.Replay(environment);
       case SPLIT_PARTS -> new SplitParts(environment.random());
       case STRAND_RESERVATIONS -> new StrandReservations();
       case TAMPER_REQUESTS -> new TamperRequests(environment);
-      case CORRUPT_FRAMES -> new DeliveryLies.Corruption(environment);
+      case CORRUPT_FRAMES -> new DeliveryBehaviors.Corruption(environment);
     };
   }
 
@@ -77,7 +80,7 @@ public final class FaultyCoordinator {
         .getRequestsList();
   }
 
-  private record SplitParts(RandomGenerator random) implements Lie {
+  private record SplitParts(RandomGenerator random) implements ByzantineBehavior {
     @Override
     public Frame rewriteOutbound(Connection connection, Frame frame) {
       Frame.Builder altered = frame.toBuilder();
@@ -108,7 +111,7 @@ public final class FaultyCoordinator {
     }
   }
 
-  private static final class StrandReservations implements Lie {
+  private static final class StrandReservations implements ByzantineBehavior {
     @Override
     public @Nullable Frame rewriteOutbound(Connection connection, Frame frame) {
       // The choice depends on the batch alone, so that a withheld batch stays withheld.
@@ -120,7 +123,7 @@ public final class FaultyCoordinator {
     }
   }
 
-  private record TamperRequests(Environment environment) implements Lie {
+  private record TamperRequests(Environment environment) implements ByzantineBehavior {
     @Override
     public Frame rewriteOutbound(Connection connection, Frame frame) {
       if (frame.hasSubmit() && environment.random().nextBoolean()) {

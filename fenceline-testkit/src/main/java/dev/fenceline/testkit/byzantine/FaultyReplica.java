@@ -19,8 +19,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An unmodified replica behind lies. It has the replica's key and needs only an {@link
- * Environment}, so it runs in the simulator and in a real process.
+ * An unmodified replica behind Byzantine behaviors. It has the replica's key and needs only an
+ * {@link Environment}, so it runs in the simulator and in a real process.
  */
 public final class FaultyReplica implements Endpoint {
   private static final long TWIN_SYNC_NANOS = 300_000;
@@ -51,7 +51,10 @@ public final class FaultyReplica implements Endpoint {
     PeerSubset sharedPeers = new PeerSubset(environment);
     primary =
         createReplica(
-            log, store, observer, hasTwin ? createRouter(0, twinPeers, sharedPeers) : new Lie() {});
+            log,
+            store,
+            observer,
+            hasTwin ? createRouter(0, twinPeers, sharedPeers) : new ByzantineBehavior() {});
     if (hasTwin) {
       SimulatedLog twinLog = new SimulatedLog(() -> TWIN_SYNC_NANOS);
       twinLog.open(environment.scheduler(), () -> {});
@@ -74,7 +77,7 @@ public final class FaultyReplica implements Endpoint {
     }
   }
 
-  private Lie createRouter(int side, PeerSubset twinPeers, PeerSubset sharedPeers) {
+  private ByzantineBehavior createRouter(int side, PeerSubset twinPeers, PeerSubset sharedPeers) {
     int group = environment.keyring().getPrincipal().group();
     Predicate<Principal> isOnSide =
         behavior.colluders().isEmpty()
@@ -87,44 +90,44 @@ public final class FaultyReplica implements Endpoint {
   }
 
   private Replica createReplica(
-      WriteAheadLog log, StateStore store, ReplicaObserver observer, Lie router) {
-    List<Lie> lies = new ArrayList<>(List.of(router));
-    behavior.behaviors().stream().sorted().map(this::createLie).forEach(lies::add);
-    Interceptor interceptor = new Interceptor(environment, lies);
+      WriteAheadLog log, StateStore store, ReplicaObserver observer, ByzantineBehavior router) {
+    List<ByzantineBehavior> behaviors = new ArrayList<>(List.of(router));
+    behavior.behaviors().stream().sorted().map(this::createBehavior).forEach(behaviors::add);
+    Interceptor interceptor = new Interceptor(environment, behaviors);
     interceptors.add(interceptor);
     return interceptor.createNode(intercepted -> new Replica(intercepted, log, store, observer));
   }
 
-  private Lie createLie(Behavior kind) {
+  private ByzantineBehavior createBehavior(Behavior kind) {
     return switch (kind) {
       case EQUIVOCATE -> new Equivocation(environment);
-      case CLAIM_EFFECTS -> new SpeculationLies.ClaimEffects(environment);
-      case HIDE_EFFECTS -> new SpeculationLies.HideEffects(environment);
-      case HIDE_CERTIFICATES -> new LeaderChangeLies.HideCertificates(environment);
-      case FORGE_CERTIFICATES -> new LeaderChangeLies.ForgeCertificates(environment);
-      case FALSE_REPLIES -> new ReadLies.FalseCertificates(environment);
-      case FALSE_HINTS -> new SpeculationLies.FalseHints(environment);
-      case STALE_READS -> new ReadLies.StaleReads();
-      case FALSE_SNAPSHOTS -> new LeaderChangeLies.FalseSnapshots(environment);
-      case OMIT_RESULTS -> new ReadLies.OmitResults(environment);
-      case PICK_WINNER -> new LeaderLies.PickWinner(environment);
-      case CENSOR -> new LeaderLies.Censorship();
-      case REFUSE_CLIENTS -> new LeaderLies.FalseOverload();
+      case CLAIM_EFFECTS -> new SpeculationBehaviors.ClaimEffects(environment);
+      case HIDE_EFFECTS -> new SpeculationBehaviors.HideEffects(environment);
+      case HIDE_CERTIFICATES -> new LeaderChangeBehaviors.HideCertificates(environment);
+      case FORGE_CERTIFICATES -> new LeaderChangeBehaviors.ForgeCertificates(environment);
+      case FALSE_REPLIES -> new ReadBehaviors.FalseCertificates(environment);
+      case FALSE_HINTS -> new SpeculationBehaviors.FalseHints(environment);
+      case STALE_READS -> new ReadBehaviors.StaleReads();
+      case FALSE_SNAPSHOTS -> new LeaderChangeBehaviors.FalseSnapshots(environment);
+      case OMIT_RESULTS -> new ReadBehaviors.OmitResults(environment);
+      case PICK_WINNER -> new LeaderBehaviors.PickWinner(environment);
+      case CENSOR -> new LeaderBehaviors.Censorship();
+      case REFUSE_CLIENTS -> new LeaderBehaviors.FalseOverload();
       case SLOW ->
-          new LeaderLies.Slowness(
+          new LeaderBehaviors.Slowness(
               environment.scheduler(), getSettingNanos(Setting.LEADER_TIMEOUT_MS) / 3);
       case DELAY_BLOCKS ->
-          new LeaderLies.Slowness(
+          new LeaderBehaviors.Slowness(
               environment.scheduler(), getSettingNanos(Setting.SLOW_LEADER_MARGIN_MS) * 2 / 5);
-      case TAMPER_RELAYED -> new RelayLies.Tampering(environment);
-      case DELAY_RELAYED -> new RelayLies.Delay(environment.scheduler());
-      case FORGE_RELAYED -> new RelayLies.Impersonation();
-      case SILENT -> new DeliveryLies.Silence();
-      case SELECTIVE -> new DeliveryLies.SelectiveSilence(environment);
+      case TAMPER_RELAYED -> new RelayBehaviors.Tampering(environment);
+      case DELAY_RELAYED -> new RelayBehaviors.Delay(environment.scheduler());
+      case FORGE_RELAYED -> new RelayBehaviors.Impersonation();
+      case SILENT -> new DeliveryBehaviors.Silence();
+      case SELECTIVE -> new DeliveryBehaviors.SelectiveSilence(environment);
       case FLOOD -> new Flood(environment, behavior.floodVotesPerSecond());
-      case REPLAY -> new DeliveryLies.Replay(environment);
-      case CORRUPT -> new DeliveryLies.Corruption(environment);
-      case TWINS, DELAY_REQUESTS, DELAY_DIRECT_REQUESTS -> new Lie() {};
+      case REPLAY -> new DeliveryBehaviors.Replay(environment);
+      case CORRUPT -> new DeliveryBehaviors.Corruption(environment);
+      case TWINS, DELAY_REQUESTS, DELAY_DIRECT_REQUESTS -> new ByzantineBehavior() {};
     };
   }
 

@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
  * Sends its peers validly signed votes for distant epochs and sequences, suspects every leader, and
  * asks for blocks and handovers.
  */
-final class Flood implements Lie {
+final class Flood implements ByzantineBehavior {
   private static final int MIN_MESSAGES_PER_SECOND = 20;
   private static final int MAX_VOTES_PER_MESSAGE = 16;
 

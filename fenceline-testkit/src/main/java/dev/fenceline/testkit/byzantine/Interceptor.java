@@ -14,16 +14,18 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Stands between a node and its network, and applies {@link Lie}s in both directions. */
+/**
+ * Stands between a node and its network, and applies {@link ByzantineBehavior}s in both directions.
+ */
 final class Interceptor implements Endpoint, Network {
   private final Environment environment;
-  private final List<Lie> lies;
+  private final List<ByzantineBehavior> behaviors;
   private final Map<Connection, InterceptedConnection> connections = new HashMap<>();
   private @Nullable Endpoint node;
 
-  Interceptor(Environment environment, List<Lie> lies) {
+  Interceptor(Environment environment, List<ByzantineBehavior> behaviors) {
     this.environment = environment;
-    this.lies = lies;
+    this.behaviors = behaviors;
   }
 
   /** Creates the node on an environment whose network is this interceptor. */
@@ -57,8 +59,8 @@ final class Interceptor implements Endpoint, Network {
   @Override
   public void onFrame(Connection connection, Frame frame) {
     Frame rewritten = frame;
-    for (int index = 0; index < lies.size() && rewritten != null; index++) {
-      rewritten = lies.get(index).rewriteInbound(connection, rewritten);
+    for (int index = 0; index < behaviors.size() && rewritten != null; index++) {
+      rewritten = behaviors.get(index).rewriteInbound(connection, rewritten);
     }
     if (rewritten != null) {
       Objects.requireNonNull(node).onFrame(interceptConnection(connection), rewritten);
@@ -97,8 +99,8 @@ final class Interceptor implements Endpoint, Network {
 
     private boolean sendRewritten(Frame frame, Predicate<Frame> sender) {
       Frame rewritten = frame;
-      for (int index = 0; index < lies.size() && rewritten != null; index++) {
-        rewritten = lies.get(index).rewriteOutbound(connection, rewritten);
+      for (int index = 0; index < behaviors.size() && rewritten != null; index++) {
+        rewritten = behaviors.get(index).rewriteOutbound(connection, rewritten);
       }
       return rewritten == null ? connection.isConnected() : sender.test(rewritten);
     }

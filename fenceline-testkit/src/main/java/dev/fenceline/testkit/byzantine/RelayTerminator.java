@@ -11,7 +11,7 @@ import java.util.function.BiConsumer;
 
 /**
  * Turns a replica's own share of a relayed request into a frame from the client's connection, so
- * that every {@link Lie} applies to relayed launches and reads too.
+ * that every {@link ByzantineBehavior} applies to relayed launches and reads too.
  */
 final class RelayTerminator {
   private record SessionId(int coordinator, long id) {}

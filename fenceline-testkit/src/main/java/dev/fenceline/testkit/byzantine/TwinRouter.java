@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * other on both sides: a frame between them travels with its side inside a read reply, which
  * members of a group never exchange otherwise.
  */
-final class TwinRouter implements Lie {
+final class TwinRouter implements ByzantineBehavior {
   private final int side;
   private final Predicate<Principal> isOnSide;
   private final Predicate<Principal> isColluder;

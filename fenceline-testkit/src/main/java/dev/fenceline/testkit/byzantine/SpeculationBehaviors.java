@@ -17,12 +17,12 @@ import java.util.Collections;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Lies about provisional effects. */
-final class SpeculationLies {
-  private SpeculationLies() {}
+/** False claims about provisional effects. */
+final class SpeculationBehaviors {
+  private SpeculationBehaviors() {}
 
   /** Acknowledges each launch at once, as feasible, without storing it or passing the barrier. */
-  static final class ClaimEffects implements Lie {
+  static final class ClaimEffects implements ByzantineBehavior {
     private final Environment environment;
     private long epoch;
 
@@ -58,7 +58,7 @@ final class SpeculationLies {
   }
 
   /** Stores launches and orders batches, but tells the client that it refused them. */
-  static final class HideEffects implements Lie {
+  static final class HideEffects implements ByzantineBehavior {
     private final RandomGenerator random;
 
     HideEffects(Environment environment) {
@@ -92,7 +92,7 @@ final class SpeculationLies {
   }
 
   /** Inverts feasibility, invents contention, and misreports the epoch and the group clock. */
-  static final class FalseHints implements Lie {
+  static final class FalseHints implements ByzantineBehavior {
     private static final long HOUR_MS = 3_600_000;
 
     private final RandomGenerator random;

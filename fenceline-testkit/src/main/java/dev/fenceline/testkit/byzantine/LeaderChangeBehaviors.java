@@ -16,9 +16,12 @@ import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.SnapshotMessage;
 import java.util.random.RandomGenerator;
 
-/** Lies about certificates, which matter most when the leader changes or a replica catches up. */
-final class LeaderChangeLies {
-  private LeaderChangeLies() {}
+/**
+ * False claims about certificates, which matter most when the leader changes or a replica catches
+ * up.
+ */
+final class LeaderChangeBehaviors {
+  private LeaderChangeBehaviors() {}
 
   private static EpochReport signReport(
       Keyring keyring, long epoch, long certifiedEpoch, long certifiedSequence) {
@@ -33,7 +36,7 @@ final class LeaderChangeLies {
   }
 
   /** Reports that it holds no certificate, and withholds certificates from some peers. */
-  static final class HideCertificates implements Lie {
+  static final class HideCertificates implements ByzantineBehavior {
     private final Keyring keyring;
     private final PeerSubset uninformedPeers;
 
@@ -61,7 +64,7 @@ final class LeaderChangeLies {
   }
 
   /** In a leader change, claims a newer certificate for a block that does not exist. */
-  static final class ForgeCertificates implements Lie {
+  static final class ForgeCertificates implements ByzantineBehavior {
     private final Keyring keyring;
     private final RandomGenerator random;
 
@@ -104,7 +107,7 @@ final class LeaderChangeLies {
   }
 
   /** Gives a recovering peer a false epoch, a huge height, altered blocks and altered snapshots. */
-  static final class FalseSnapshots implements Lie {
+  static final class FalseSnapshots implements ByzantineBehavior {
     private static final long HUGE_SEQUENCE = 1L << 40;
 
     private final Environment environment;

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * One misbehavior of a node, as a rewrite of the frames that its unmodified code sends and
  * receives. Connections passed here bypass every rewrite.
  */
-interface Lie {
+interface ByzantineBehavior {
   /** Returns the frame to send in place of {@code frame}, or null to send none. */
   default @Nullable Frame rewriteOutbound(Connection connection, Frame frame) {
     return frame;

@@ -9,12 +9,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Lies that need no knowledge of the protocol, and that any kind of node can tell. */
-final class DeliveryLies {
-  private DeliveryLies() {}
+/** Behaviors that need no knowledge of the protocol, and apply to any kind of node. */
+final class DeliveryBehaviors {
+  private DeliveryBehaviors() {}
 
   /** Keeps its connections open and sends nothing. */
-  static final class Silence implements Lie {
+  static final class Silence implements ByzantineBehavior {
     @Override
     public @Nullable Frame rewriteOutbound(Connection connection, Frame frame) {
       return null;
@@ -22,7 +22,7 @@ final class DeliveryLies {
   }
 
   /** Sends nothing to a changing subset of its peers. */
-  static final class SelectiveSilence implements Lie {
+  static final class SelectiveSilence implements ByzantineBehavior {
     private final PeerSubset ignoredPeers;
 
     SelectiveSilence(Environment environment) {
@@ -36,7 +36,7 @@ final class DeliveryLies {
   }
 
   /** Alters one field in a share of its frames. */
-  static final class Corruption implements Lie {
+  static final class Corruption implements ByzantineBehavior {
     private final RandomGenerator random;
 
     Corruption(Environment environment) {
@@ -52,7 +52,7 @@ final class DeliveryLies {
   /**
    * Later sends a share of the frames that it sent or received again, to any replica of the group.
    */
-  static final class Replay implements Lie {
+  static final class Replay implements ByzantineBehavior {
     private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
 
     private final Environment environment;

@@ -30,9 +30,9 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Lies about committed state. */
-final class ReadLies {
-  private ReadLies() {}
+/** False claims about committed state. */
+final class ReadBehaviors {
+  private ReadBehaviors() {}
 
   /** Returns a reply that shows the initial state. */
   static Frame createStaleReply(ReadRequest request) {
@@ -54,7 +54,7 @@ final class ReadLies {
   }
 
   /** Answers every read at once with the initial state, so that two liars always match. */
-  static final class StaleReads implements Lie {
+  static final class StaleReads implements ByzantineBehavior {
     @Override
     public @Nullable Frame rewriteInbound(Connection connection, Frame frame) {
       if (!frame.hasRead()) {
@@ -66,7 +66,7 @@ final class ReadLies {
   }
 
   /** Leaves a result, a block or the proof out of a consumer's stream, and hides the head. */
-  static final class OmitResults implements Lie {
+  static final class OmitResults implements ByzantineBehavior {
     private final RandomGenerator random;
 
     OmitResults(Environment environment) {
@@ -116,7 +116,7 @@ final class ReadLies {
   }
 
   /** Sends clients certificates that are forged, or genuine but for another request. */
-  static final class FalseCertificates implements Lie {
+  static final class FalseCertificates implements ByzantineBehavior {
     private final Environment environment;
     private SubmitReply previousReply = SubmitReply.getDefaultInstance();
 

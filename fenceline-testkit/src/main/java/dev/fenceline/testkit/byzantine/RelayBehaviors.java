@@ -17,8 +17,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Abuses of the relay of launches and reads. */
-final class RelayLies {
-  private RelayLies() {}
+final class RelayBehaviors {
+  private RelayBehaviors() {}
 
   private static boolean isRelayed(Frame frame) {
     return frame.hasRelayRequest() || frame.hasRelayReply();
@@ -28,7 +28,7 @@ final class RelayLies {
    * Drops, delays, reorders, repeats and corrupts what it relays. As a follower it also passes the
    * requests to its peers, so that their answers would come to it.
    */
-  record Tampering(Environment environment) implements Lie {
+  record Tampering(Environment environment) implements ByzantineBehavior {
     private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
 
     @Override
@@ -62,7 +62,7 @@ final class RelayLies {
   }
 
   /** Holds each relayed request for a little less than the client's timeout for the relay. */
-  record Delay(Scheduler scheduler) implements Lie {
+  record Delay(Scheduler scheduler) implements ByzantineBehavior {
     private static final long DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(230);
 
     @Override
@@ -76,7 +76,7 @@ final class RelayLies {
   }
 
   /** Answers each relayed read with the initial state in the name of all 7, under its own key. */
-  static final class Impersonation implements Lie {
+  static final class Impersonation implements ByzantineBehavior {
     private final Map<Long, RelayAuthenticator> authenticatorsBySession = new HashMap<>();
     private long sequence = 1L << 40;
 
@@ -95,7 +95,7 @@ final class RelayLies {
           || connection.getPeer().role() != Principal.Role.COORDINATOR) {
         return frame;
       }
-      ByteString answer = ReadLies.createStaleReply(relayed.getRead()).toByteString();
+      ByteString answer = ReadBehaviors.createStaleReply(relayed.getRead()).toByteString();
       RelayReply.Builder reply =
           RelayReply.newBuilder()
               .setSessionId(request.getSessionId())

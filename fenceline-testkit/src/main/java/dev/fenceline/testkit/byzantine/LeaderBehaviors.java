@@ -21,14 +21,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Abuses of the leader's power over what is ordered, and when. */
-final class LeaderLies {
-  private LeaderLies() {}
+final class LeaderBehaviors {
+  private LeaderBehaviors() {}
 
   /**
    * Reverses the ranking of each attempt, or aborts its decision if it has one candidate. It
    * proposes the altered batches as the leader, and forwards them as a follower.
    */
-  static final class PickWinner implements Lie {
+  static final class PickWinner implements ByzantineBehavior {
     private final Environment environment;
 
     PickWinner(Environment environment) {
@@ -91,7 +91,7 @@ final class LeaderLies {
   }
 
   /** Ignores the batches of coordinator 0, and serves everyone else. */
-  static final class Censorship implements Lie {
+  static final class Censorship implements ByzantineBehavior {
     @Override
     public @Nullable Frame rewriteInbound(Connection connection, Frame frame) {
       if (!frame.hasSubmit()) {
@@ -107,7 +107,7 @@ final class LeaderLies {
   /**
    * Refuses every batch that comes from its sender. It orders forwarded ones, so it stays leader.
    */
-  static final class FalseOverload implements Lie {
+  static final class FalseOverload implements ByzantineBehavior {
     @Override
     public @Nullable Frame rewriteInbound(Connection connection, Frame frame) {
       if (!frame.hasSubmit() || frame.getSubmit().getForwardedAtSequence() != 0) {
@@ -125,7 +125,7 @@ final class LeaderLies {
   }
 
   /** Delays each of its agreement messages. */
-  record Slowness(Scheduler scheduler, long delayNanos) implements Lie {
+  record Slowness(Scheduler scheduler, long delayNanos) implements ByzantineBehavior {
     @Override
     public @Nullable Frame rewriteOutbound(Connection connection, Frame frame) {
       if (!frame.hasConsensus()) {
