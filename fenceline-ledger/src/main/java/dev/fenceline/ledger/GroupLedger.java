@@ -1,28 +1,31 @@
 package dev.fenceline.ledger;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.client.delivery.DeliveredBlock;
+import dev.fenceline.client.delivery.Delivery;
+import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.ledger.storage.Journal;
 import dev.fenceline.ledger.storage.JournalView;
+import dev.fenceline.ledger.storage.Segments;
 import dev.fenceline.ledger.storage.SnapshotFile;
+import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.LedgerEntry;
+import dev.fenceline.protocol.wire.LedgerRecovery;
+import dev.fenceline.protocol.wire.LedgerRewind;
 import dev.fenceline.protocol.wire.Outage;
-import dev.fenceline.protocol.wire.Result;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,71 +48,67 @@ public final class GroupLedger implements Closeable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupLedger.class);
 
-  /** Keeps an entry well below the frame limit, so that a record page can carry it. */
-  private static final int ENTRY_BYTES = 1 << 20;
-
+  private final int group;
   private final Options options;
   private final Executor snapshotExecutor;
   private final SnapshotFile snapshotFile;
   private final GroupState state;
   private final Journal journal;
 
-  /** Completes with the first block after the latest snapshot, once that snapshot is durable. */
+  /** Completes with the key of the segment after the latest snapshot, once that is durable. */
   private CompletableFuture<Long> snapshotEnd;
 
-  public GroupLedger(Path directory, Options options, Executor snapshotExecutor)
+  /** Throws {@link IOException} if {@code directory} is missing, empty or damaged. */
+  public GroupLedger(Path directory, int group, Options options, Executor snapshotExecutor)
       throws IOException {
+    this.group = group;
     this.options = options;
     this.snapshotExecutor = snapshotExecutor;
-    Files.createDirectories(directory);
-    Journal.syncDirectory(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
     snapshotFile = new SnapshotFile(directory);
     state = snapshotFile.readState();
-    long firstSequence = state.getPosition().sequence() + 1;
-    snapshotEnd = CompletableFuture.completedFuture(firstSequence);
-    journal = Journal.recover(directory, firstSequence, state::applyEntry);
+    long firstKey = Segments.getNextKey(state);
+    snapshotEnd = CompletableFuture.completedFuture(firstKey);
+    journal = Journal.open(directory, firstKey, state::applyEntry);
   }
 
   static long getTimeMicros() {
     return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   }
 
-  /** Applies the blocks that follow the current position. {@code proof} is for the last one. */
-  public void applyBlocks(List<StreamBlock> blocks, @Nullable CommitProof proof)
-      throws IOException {
-    long firstSequence = blocks.getFirst().receipt().getSequence();
-    if (firstSequence != state.getPosition().sequence() + 1) {
+  /** Applies the blocks that follow the current position. */
+  public void applyDelivery(Delivery delivery) throws IOException {
+    long previousSequence = delivery.blocks().getFirst().getSequence() - 1;
+    if (previousSequence > state.getRecordedSequence()) {
       throw new IllegalStateException(
-          "block sequence=%d does not follow the applied sequence=%d"
-              .formatted(firstSequence, state.getPosition().sequence()));
+          "block sequence=%d does not follow the recorded sequence=%d"
+              .formatted(previousSequence + 1, state.getRecordedSequence()));
     }
-    LedgerEntry.Builder entry = LedgerEntry.newBuilder();
-    long byteCount = 0;
-    for (StreamBlock block : blocks) {
-      if (byteCount >= ENTRY_BYTES) {
-        appendDelivery(entry);
-        entry = LedgerEntry.newBuilder();
-        byteCount = 0;
-      }
-      entry.setSequence(block.receipt().getSequence());
-      for (ByteString result : block.results()) {
-        if (StreamBlock.getKind(result) == Result.KindCase.APPLIED) {
-          entry.addResults(result);
-          byteCount += result.size();
-        }
-      }
+    if (previousSequence < state.getRecordedSequence()) {
+      rewindJournal(previousSequence);
     }
-    appendDelivery(proof == null ? entry : entry.setProof(proof));
+    // An entry's commands are either all skipped or all executed.
+    List<DeliveredBlock> blocks = delivery.blocks();
+    int skippedCount =
+        (int)
+            blocks.stream()
+                .filter(block -> state.getRecoveries().skipsCommandsAt(block.getSequence()))
+                .count();
+    if (skippedCount > 0 && skippedCount < blocks.size()) {
+      appendDelivery(
+          createEntry(blocks.subList(0, skippedCount), blocks.get(skippedCount - 1).getPosition()));
+      blocks = blocks.subList(skippedCount, blocks.size());
+    }
+    appendDelivery(createEntry(blocks, delivery.position()));
   }
 
   public void setOutage(Outage outage) throws IOException {
-    journal.appendEntry(
-        state.applyEntry(
-            LedgerEntry.newBuilder()
-                .setSequence(state.getPosition().sequence())
-                .setDeliveredAtUs(getTimeMicros())
-                .setOutage(outage)
-                .build()));
+    appendEntry(
+        LedgerEntry.newBuilder().setSequence(state.getRecordedSequence()).setOutage(outage));
+  }
+
+  void addRecovery(LedgerRecovery recovery) throws IOException {
+    appendEntry(
+        LedgerEntry.newBuilder().setSequence(state.getRecordedSequence()).setRecovery(recovery));
   }
 
   /** Syncs first, so that nothing outside the process sees a state that a power loss can undo. */
@@ -119,7 +118,7 @@ public final class GroupLedger implements Closeable {
   }
 
   public JournalView createRecordView(long fromSequence) throws IOException {
-    return journal.createView(fromSequence);
+    return journal.createView(state.getGeneration(), fromSequence);
   }
 
   /** Deletes the segments that are past retention and that a durable snapshot covers. */
@@ -137,22 +136,61 @@ public final class GroupLedger implements Closeable {
     }
   }
 
+  private LedgerEntry.Builder createEntry(List<DeliveredBlock> blocks, Position position)
+      throws IOException {
+    long sequence = blocks.getLast().getSequence();
+    LedgerEntry.Builder entry =
+        LedgerEntry.newBuilder()
+            .setSequence(sequence)
+            .setAreCommandsSkipped(state.getRecoveries().skipsCommandsAt(sequence));
+    for (DeliveredBlock block : blocks) {
+      BlockResults results = BlockResults.parseFrom(block.encodeBlock());
+      List<ByteString> repeated =
+          results.getResultsList().subList(0, block.getRepeatedResultCount());
+      entry
+          .addBlocks(results)
+          .setRepeatedBranchCount(
+              entry.getRepeatedBranchCount() + StreamBlock.selectApplied(repeated).size());
+    }
+    boolean isRewinding = state.getRecordedGeneration() != state.getGeneration();
+    if (isRewinding && position.equals(state.getPosition(group))) {
+      return entry;
+    }
+    byte[] proof = position.getProof().orElse(null);
+    entry.setPosition(position.toString());
+    return proof == null ? entry : entry.setProof(CommitProof.parseFrom(proof));
+  }
+
+  /** Follows a restored group, whose blocks after {@code sequence} replace the recorded ones. */
+  private void rewindJournal(long sequence) throws IOException {
+    LedgerRewind.Builder rewind =
+        LedgerRewind.newBuilder()
+            .setGeneration(journal.startGeneration(sequence + 1))
+            .setSequence(sequence)
+            .setPreviousSequence(state.getRecordedSequence());
+    appendEntry(LedgerEntry.newBuilder().setSequence(sequence).setRewind(rewind));
+  }
+
+  private void appendEntry(LedgerEntry.Builder entry) throws IOException {
+    journal.appendEntry(state.applyEntry(entry.setDeliveredAtUs(getTimeMicros()).build()));
+  }
+
   private void appendDelivery(LedgerEntry.Builder entry) throws IOException {
     long violationCount = state.getViolationCount();
-    journal.appendEntry(state.applyEntry(entry.setDeliveredAtUs(getTimeMicros()).build()));
+    appendEntry(entry);
     if (violationCount == 0 && state.getViolationCount() > 0) {
       LOGGER.error("Skipped a certified effect: {}", state.getStatus().getViolations(0));
     }
     if (journal.getLastSegmentSize() >= options.segmentBytes()) {
       journal.startSegment(entry.getSequence() + 1);
-      startSnapshotIfDue(entry.getSequence() + 1);
+      startSnapshotIfDue();
     }
   }
 
   /**
    * A snapshot for every two snapshot sizes of journal bounds both replay time and extra writes.
    */
-  private void startSnapshotIfDue(long nextSequence) throws IOException {
+  private void startSnapshotIfDue() throws IOException {
     if (snapshotEnd.isDone()
         && journal.measureSegments(snapshotEnd.join()) >= 2 * snapshotFile.getSize()) {
       pruneRecord();
@@ -162,7 +200,7 @@ public final class GroupLedger implements Closeable {
               () -> {
                 try {
                   snapshotFile.writeState(copy);
-                  return nextSequence;
+                  return Segments.getNextKey(copy);
                 } catch (IOException exception) {
                   throw new UncheckedIOException(exception);
                 }

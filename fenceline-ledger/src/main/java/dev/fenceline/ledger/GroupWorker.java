@@ -1,19 +1,15 @@
 package dev.fenceline.ledger;
 
-import dev.fenceline.client.stream.GroupStream;
-import dev.fenceline.client.stream.StreamBlock;
-import dev.fenceline.client.stream.StreamConsumer;
-import dev.fenceline.client.stream.StreamListener;
-import dev.fenceline.client.stream.StreamPosition;
-import dev.fenceline.protocol.Names;
-import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.client.delivery.Delivery;
+import dev.fenceline.client.delivery.DeliveryException;
+import dev.fenceline.client.delivery.EffectConsumer;
+import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.delivery.Subscription;
+import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.LedgerStatus;
-import dev.fenceline.protocol.wire.Refusal;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.List;
-import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -21,51 +17,51 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Connects one group's stream, on the network thread, to its {@link GroupLedger}, on a worker
- * thread. A disk error ends the process, since the state in memory is then ahead of the journal.
+ * Runs one group's subscription and its {@link GroupLedger} on a worker thread. A disk error ends
+ * the process, since the state in memory is then ahead of the journal.
  */
-final class GroupWorker implements StreamListener {
+final class GroupWorker {
   /** A step on the worker thread. */
   interface Task {
     void run(GroupLedger ledger) throws IOException;
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupWorker.class);
-  private static final int MAX_QUEUED_PAGES = 4;
+  private static final Set<DeliveryException.Code> RETRIED_CODES =
+      Set.of(DeliveryException.Code.PERMISSION_DENIED, DeliveryException.Code.POSITION_BEYOND_HEAD);
 
   private final int group;
   private final GroupLedger ledger;
   private final Executor executor;
-  private final Scheduler scheduler;
   private final CompletableFuture<Void> termination;
-  private @Nullable GroupStream stream;
-  private int queuedPageCount;
-  private volatile String streamError = "";
+  private @Nullable Subscription subscription;
+  private boolean isClosed;
+  private String streamError = "";
   private volatile @Nullable Evidence evidence;
 
   GroupWorker(
-      int group,
-      GroupLedger ledger,
-      Executor executor,
-      Scheduler scheduler,
-      CompletableFuture<Void> termination) {
+      int group, GroupLedger ledger, Executor executor, CompletableFuture<Void> termination) {
     this.group = group;
     this.ledger = ledger;
     this.executor = executor;
-    this.scheduler = scheduler;
     this.termination = termination;
   }
 
-  /** Call it before any task is submitted. */
-  void startStream(StreamConsumer consumer) {
-    try {
-      stream = consumer.subscribe(group, ledger.getDurableState().getPosition(), this);
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
+  /** Returns the executor of the subscription's handler. */
+  Executor getExecutor() {
+    return task -> submitTask(_ -> task.run());
   }
 
-  void submitTask(Task task) {
+  /** Closes the ledger after the pending tasks, and ignores later ones. */
+  synchronized void close() {
+    submitTask(GroupLedger::close);
+    isClosed = true;
+  }
+
+  synchronized void submitTask(Task task) {
+    if (isClosed) {
+      return;
+    }
     executor.execute(
         () -> {
           try {
@@ -79,12 +75,23 @@ final class GroupWorker implements StreamListener {
         });
   }
 
-  /** Syncs the journal, lets the group prune what is now durable, and prunes the record. */
-  void runMaintenance() {
+  /** Subscribes if needed, syncs, lets the group prune what is durable, and prunes the record. */
+  void runMaintenance(EffectConsumer consumer) {
     submitTask(
         _ -> {
-          long sequence = ledger.getDurableState().getPosition().sequence();
-          scheduler.execute(() -> Objects.requireNonNull(stream).acknowledge(sequence));
+          GroupState state = ledger.getDurableState();
+          Position position = state.getPosition(group);
+          if (subscription == null) {
+            subscription =
+                state.getRecoveries().isInProgress()
+                    ? consumer.subscribeForReplay(position, this::handleDelivery)
+                    : consumer.subscribe(position, this::handleDelivery);
+            var _ =
+                subscription
+                    .getTermination()
+                    .whenComplete((_, failure) -> onSubscriptionEnded(failure));
+          }
+          consumer.acknowledge(position);
           ledger.pruneRecord();
         });
   }
@@ -101,35 +108,31 @@ final class GroupWorker implements StreamListener {
     return (currentEvidence == null ? status : status.setEvidence(currentEvidence)).build();
   }
 
-  @Override
-  public void onBlocks(List<StreamBlock> blocks, StreamPosition position) {
+  private void handleDelivery(Delivery delivery) throws IOException {
     streamError = "";
-    changeQueuedPageCount(1);
+    ledger.applyDelivery(delivery);
+  }
+
+  private void onSubscriptionEnded(@Nullable Throwable wrapper) {
+    if (wrapper == null || !(wrapper.getCause() instanceof DeliveryException failure)) {
+      return;
+    }
+    if (failure.getCode() == DeliveryException.Code.HANDLER_FAILED) {
+      // This is the worker thread, so no later task can see the state that is ahead of the journal.
+      termination.completeExceptionally(new IOException(failure.getMessage(), failure));
+      return;
+    }
     submitTask(
         _ -> {
-          ledger.applyBlocks(blocks, position.proof());
-          scheduler.execute(() -> changeQueuedPageCount(-1));
+          String message = String.valueOf(failure.getMessage());
+          if (!message.equals(streamError)) {
+            LOGGER.error("Delivery has stopped: {}", message);
+          }
+          streamError = message;
+          // A rolling change of the cluster file or a pending restore ends without a restart.
+          if (failure.isRetryable() || RETRIED_CODES.contains(failure.getCode())) {
+            subscription = null;
+          }
         });
-  }
-
-  @Override
-  public void onRefusal(Refusal refusal, long prunedSequence) {
-    if (streamError.isEmpty()) {
-      streamError =
-          "the replicas refuse the stream: %s %s"
-              .formatted(refusal.getCode(), Names.quote(refusal.getMessage()));
-      LOGGER.error("Delivery of group={} waits: {}", group, streamError);
-    }
-  }
-
-  @Override
-  public void onFork(String description) {
-    streamError = description;
-    LOGGER.error("ALARM: delivery has stopped: {}", description);
-  }
-
-  private void changeQueuedPageCount(int change) {
-    queuedPageCount += change;
-    Objects.requireNonNull(stream).setPaused(queuedPageCount >= MAX_QUEUED_PAGES);
   }
 }

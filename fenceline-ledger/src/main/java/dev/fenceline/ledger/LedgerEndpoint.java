@@ -1,8 +1,9 @@
 package dev.fenceline.ledger;
 
+import dev.fenceline.client.delivery.EffectConsumer;
+import dev.fenceline.client.stream.ConsumerEndpoint;
 import dev.fenceline.client.stream.StreamConsumer;
 import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.evidence.EvidenceFiles;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -40,12 +42,19 @@ final class LedgerEndpoint implements Endpoint {
     this.environment = environment;
     this.workers = workers;
     this.evidenceDirectory = evidenceDirectory;
-    this.consumer = new StreamConsumer(environment, this::handleFork);
+    var effects =
+        new ConsumerEndpoint(
+            environment,
+            group -> Objects.requireNonNull(workers.get(group)).getExecutor(),
+            this::handleFork,
+            () -> {});
+    this.consumer = effects.getStreams();
     this.requests = new RequestHandler(environment, workers, recordReader);
     for (GroupWorker worker : workers.values()) {
-      worker.startStream(consumer);
+      worker.runMaintenance(effects);
       // Random phases keep the groups' syncs from delaying one page together.
-      scheduleMaintenance(worker, environment.random().nextLong(MAINTENANCE_INTERVAL_NANOS));
+      scheduleMaintenance(
+          effects, worker, environment.random().nextLong(MAINTENANCE_INTERVAL_NANOS));
     }
     loadEvidence();
   }
@@ -71,14 +80,14 @@ final class LedgerEndpoint implements Endpoint {
     consumer.onDisconnected(connection);
   }
 
-  private void scheduleMaintenance(GroupWorker worker, long delayNanos) {
+  private void scheduleMaintenance(EffectConsumer effects, GroupWorker worker, long delayNanos) {
     environment
         .scheduler()
         .schedule(
             delayNanos,
             () -> {
-              worker.runMaintenance();
-              scheduleMaintenance(worker, MAINTENANCE_INTERVAL_NANOS);
+              worker.runMaintenance(effects);
+              scheduleMaintenance(effects, worker, MAINTENANCE_INTERVAL_NANOS);
             });
   }
 
@@ -108,9 +117,5 @@ final class LedgerEndpoint implements Endpoint {
         ledger ->
             LOGGER.error(
                 "ALARM: evidence is in {}", EvidenceFiles.saveFork(evidenceDirectory, fork)));
-    Frame frame = Frame.newBuilder().setEvidence(fork.evidence()).build();
-    for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
-      environment.network().getConnection(Principal.ofReplica(fork.group(), index)).send(frame);
-    }
   }
 }

@@ -1,23 +1,19 @@
 package dev.fenceline.ledger;
 
-import dev.fenceline.ledger.storage.Journal;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
-import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.evidence.EvidenceFiles;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.transport.NettyNode;
 import io.prometheus.metrics.exporter.httpserver.HTTPServer;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -44,12 +40,13 @@ public final class LedgerService implements Closeable {
       ClusterDirectory directory, int index, GroupLedger.Options options) throws IOException {
     Principal principal = Principal.ofConsumer(index);
     List<Integer> groups = directory.getConfig().getMember(principal).consumedGroups();
-    Path dataDirectory = directory.getDataDirectory(principal);
-    checkOwner(dataDirectory, directory.getConfig(), principal);
+    var dataDirectory = new LedgerDirectory(directory, principal);
+    dataDirectory.checkOwner();
     LedgerService service = new LedgerService(directory, principal);
     try {
       service.openGroups(dataDirectory, groups, options);
-      Path evidenceDirectory = dataDirectory.resolve(EvidenceFiles.DIRECTORY_NAME);
+      Path evidenceDirectory =
+          directory.getDataDirectory(principal).resolve(EvidenceFiles.DIRECTORY_NAME);
       service.node.start(
           environment ->
               new LedgerEndpoint(
@@ -98,44 +95,34 @@ public final class LedgerService implements Closeable {
       metricsServer.close();
     }
     node.close();
-    workers.values().forEach(worker -> worker.submitTask(GroupLedger::close));
+    workers.values().forEach(GroupWorker::close);
     workerExecutors.forEach(ExecutorService::close);
     recordReader.close();
     snapshotWriter.close();
     termination.complete(null);
   }
 
-  private void openGroups(Path dataDirectory, List<Integer> groups, GroupLedger.Options options)
+  private void openGroups(
+      LedgerDirectory dataDirectory, List<Integer> groups, GroupLedger.Options options)
       throws IOException {
     int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() - 1);
+    Map<Integer, IOException> failures = new TreeMap<>();
     for (int group : groups) {
       if (workerExecutors.size() < threadCount) {
         workerExecutors.add(createExecutor("ledger-worker-" + workerExecutors.size()));
       }
-      var ledger =
-          new GroupLedger(dataDirectory.resolve("group-" + group), options, snapshotWriter);
-      ExecutorService executor = workerExecutors.get(workers.size() % threadCount);
-      workers.put(group, new GroupWorker(group, ledger, executor, node, termination));
-    }
-  }
-
-  /** Refuses a data directory that another cluster or another shard has used. */
-  private static void checkOwner(Path dataDirectory, ClusterConfig config, Principal principal)
-      throws IOException {
-    String owner = "owner-" + Digests.formatHex(config.clusterId()) + "-" + principal;
-    Files.createDirectories(dataDirectory);
-    try (var markers = Files.newDirectoryStream(dataDirectory, "owner-*")) {
-      for (Path marker : markers) {
-        if (!marker.endsWith(owner)) {
-          throw new IOException(
-              "%s belongs to another cluster or shard: it has %s; expected %s"
-                  .formatted(dataDirectory, marker.getFileName(), owner));
-        }
+      try {
+        var ledger =
+            new GroupLedger(dataDirectory.getGroupDirectory(group), group, options, snapshotWriter);
+        ExecutorService executor = workerExecutors.get(workers.size() % threadCount);
+        workers.put(group, new GroupWorker(group, ledger, executor, termination));
+      } catch (IOException exception) {
+        failures.put(group, exception);
       }
     }
-    Files.writeString(dataDirectory.resolve(owner), "");
-    Journal.syncDirectory(dataDirectory);
-    Journal.syncDirectory(Objects.requireNonNull(dataDirectory.getParent()));
+    if (!failures.isEmpty()) {
+      throw dataDirectory.createOpenFailure(failures);
+    }
   }
 
   private static ExecutorService createExecutor(String name) {

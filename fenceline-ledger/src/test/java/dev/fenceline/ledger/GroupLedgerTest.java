@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.client.delivery.DeliveredBlock;
+import dev.fenceline.client.delivery.Delivery;
 import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.client.stream.VerifiedBlock;
 import dev.fenceline.ledger.state.GroupState;
+import dev.fenceline.ledger.storage.Journal;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.Applied;
@@ -33,6 +37,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,7 +49,13 @@ final class GroupLedgerTest {
   private static final GroupLedger.Options SMALL_SEGMENTS =
       new GroupLedger.Options(Duration.ofDays(1), 2_000);
 
-  @TempDir Path directory;
+  private Path directory;
+
+  @BeforeEach
+  void formatJournal(@TempDir Path root) throws IOException {
+    directory = root.resolve("group-0");
+    Journal.format(directory);
+  }
 
   @Test
   void recoversFromSnapshotsAndKeepsTheWholeRecord() throws IOException {
@@ -62,6 +73,8 @@ final class GroupLedgerTest {
   /** A power loss can keep any prefix of the unsynced bytes. */
   @Test
   void appliesEachEffectOnceAfterTheTailIsCutAtAnyOffset() throws IOException {
+    Path marker = directory.resolve("sync-marker");
+    byte[] markerBeforeSync = Files.readAllBytes(marker);
     try (GroupLedger ledger = openLedger(ONE_SEGMENT)) {
       applyThrough(ledger, 3);
     }
@@ -70,8 +83,9 @@ final class GroupLedgerTest {
       try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
         channel.truncate(size);
       }
+      Files.write(marker, markerBeforeSync);
       try (GroupLedger ledger = openLedger(ONE_SEGMENT)) {
-        assertThat(ledger.getDurableState().getPosition().sequence()).isLessThan(3);
+        assertThat(ledger.getDurableState().getPosition(0).getSequence()).isLessThan(3);
         applyThrough(ledger, 3);
         assertAppliedOnce(ledger, 3);
       }
@@ -176,7 +190,7 @@ final class GroupLedgerTest {
   }
 
   private GroupLedger openLedger(GroupLedger.Options options) throws IOException {
-    return new GroupLedger(directory, options, Runnable::run);
+    return new GroupLedger(directory, 0, options, Runnable::run);
   }
 
   private List<Path> listSegments() throws IOException {
@@ -187,7 +201,7 @@ final class GroupLedgerTest {
 
   /** Block N adds a lease from N, and 1 to the balance. */
   private static void applyThrough(GroupLedger ledger, long lastSequence) throws IOException {
-    for (long sequence = ledger.getDurableState().getPosition().sequence() + 1;
+    for (long sequence = ledger.getDurableState().getPosition(0).getSequence() + 1;
         sequence <= lastSequence;
         sequence++) {
       applyBlock(
@@ -208,13 +222,10 @@ final class GroupLedgerTest {
             .setPart(ByteString.copyFrom(PartCodec.encodePart(List.of(effects))))
             .addAllVersions(Collections.nCopies(effects.length, version));
     ByteString result = Result.newBuilder().setApplied(applied).build().toByteString();
-    ledger.applyBlocks(
-        List.of(
-            new StreamBlock(
-                Receipt.newBuilder().setSequence(sequence).build(),
-                ByteString.EMPTY,
-                List.of(result))),
-        null);
+    Receipt receipt = Receipt.newBuilder().setSequence(sequence).build();
+    DeliveredBlock block =
+        new VerifiedBlock(new StreamBlock(receipt, receipt.toByteString(), List.of(result)));
+    ledger.applyDelivery(new Delivery(List.of(block), block.getPosition()));
   }
 
   private static DecisionKey createKey(long number) {

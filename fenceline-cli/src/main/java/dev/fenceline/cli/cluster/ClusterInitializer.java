@@ -1,6 +1,6 @@
 package dev.fenceline.cli.cluster;
 
-import com.google.protobuf.ByteString;
+import dev.fenceline.ledger.LedgerDirectory;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
@@ -30,7 +30,7 @@ final class ClusterInitializer {
       throws IOException {
     checkEmpty(root);
     ClusterDirectory directory = generator.writeTo(root);
-    formatReplicas(directory, directory.getConfig().members().keySet());
+    formatMembers(directory, directory.getConfig().members().keySet());
     return directory;
   }
 
@@ -43,7 +43,7 @@ final class ClusterInitializer {
         .forEach(
             host -> {
               try {
-                formatReplicas(
+                formatMembers(
                     generator.writeBundle(
                         getBundleRoot(root).resolve(host.getKey()), host.getValue()),
                     host.getValue());
@@ -72,49 +72,54 @@ final class ClusterInitializer {
    * Replaces each unused data directory inside the cluster directory by one under the data root. It
    * deletes before it formats, so that a crash cannot leave two directories that claim to be new.
    */
-  static void moveUnusedData(ClusterDirectory directory, List<Principal> replicas)
+  static void moveUnusedData(ClusterDirectory directory, List<Principal> members)
       throws IOException {
-    ByteString clusterId = directory.getConfig().clusterId();
-    for (Principal replica : listUnmovedReplicas(directory, replicas)) {
-      Path source = getDefaultDataDirectory(directory, replica);
-      try (DataDirectory data = DataDirectory.open(source, clusterId, replica)) {
-        if (!data.isNew()) {
-          throw new IOException(
-              source
-                  + " has been used; stop "
-                  + replica
-                  + " and move it to "
-                  + directory.getDataRoot()
-                  + " with mv");
-        }
+    ClusterDirectory bundle = getDefaultLayout(directory);
+    for (Principal member : listUnmovedMembers(directory, members)) {
+      Path source = bundle.getDataDirectory(member);
+      if (!isUnused(bundle, member)) {
+        throw new IOException(
+            "%s has been used; stop %s and move it to %s with mv"
+                .formatted(source, member, directory.getDataRoot()));
       }
       DurableFiles.deleteRecursively(source);
-      DataDirectory.format(directory.getDataDirectory(replica), clusterId, replica);
+      formatMembers(directory, List.of(member));
     }
   }
 
-  /** Returns the replicas that have data in the cluster directory but none under the data root. */
-  static List<Principal> listUnmovedReplicas(ClusterDirectory directory, List<Principal> members) {
+  private static boolean isUnused(ClusterDirectory directory, Principal member) throws IOException {
+    if (member.role() == Principal.Role.CONSUMER) {
+      return new LedgerDirectory(directory, member).isUnused();
+    }
+    try (DataDirectory data =
+        DataDirectory.open(
+            directory.getDataDirectory(member), directory.getConfig().clusterId(), member)) {
+      return data.isNew();
+    }
+  }
+
+  /** Returns the members that have data in the cluster directory but none under the data root. */
+  static List<Principal> listUnmovedMembers(ClusterDirectory directory, List<Principal> members) {
     return members.stream()
         .filter(
             member ->
-                member.role() == Principal.Role.REPLICA
-                    && Files.exists(getDefaultDataDirectory(directory, member))
+                Files.exists(getDefaultLayout(directory).getDataDirectory(member))
                     && !Files.exists(directory.getDataDirectory(member)))
         .toList();
   }
 
-  private static Path getDefaultDataDirectory(ClusterDirectory directory, Principal replica) {
-    return ClusterDirectory.ofConfig(directory.getRoot(), directory.getConfig())
-        .getDataDirectory(replica);
+  private static ClusterDirectory getDefaultLayout(ClusterDirectory directory) {
+    return ClusterDirectory.ofConfig(directory.getRoot(), directory.getConfig());
   }
 
-  private static void formatReplicas(ClusterDirectory directory, Collection<Principal> members)
+  private static void formatMembers(ClusterDirectory directory, Collection<Principal> members)
       throws IOException {
     for (Principal member : members) {
       if (member.role() == Principal.Role.REPLICA) {
         DataDirectory.format(
             directory.getDataDirectory(member), directory.getConfig().clusterId(), member);
+      } else if (member.role() == Principal.Role.CONSUMER) {
+        new LedgerDirectory(directory, member).format();
       }
     }
   }

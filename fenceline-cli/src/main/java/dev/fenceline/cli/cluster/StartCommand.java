@@ -81,7 +81,7 @@ final class StartCommand implements Callable<Integer> {
     if (movesData) {
       ClusterInitializer.moveUnusedData(directory, members);
     }
-    List<Principal> unmoved = ClusterInitializer.listUnmovedReplicas(directory, members);
+    List<Principal> unmoved = ClusterInitializer.listUnmovedMembers(directory, members);
     if (!unmoved.isEmpty()) {
       throw new IOException(
           "%s does not exist. At the cluster's first start, pass --move-data. To replace a lost disk, create it as an empty directory."

@@ -25,6 +25,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "external",
     description = "Inspect and operate the lease-and-ledger service. Output is JSON Lines.",
+    subcommands = RecoverCommand.class,
     synopsisSubcommandLabel = "COMMAND")
 public final class ExternalServiceCommand {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);

@@ -1,12 +1,12 @@
 package dev.fenceline.cli.ledger;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.protobuf.ByteString;
+import dev.fenceline.client.delivery.DeliveredEffect;
+import dev.fenceline.client.stream.AppliedCursor;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.crypto.Digests;
-import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.json.EffectJson;
 import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.wire.Applied;
@@ -14,6 +14,7 @@ import dev.fenceline.protocol.wire.CommandRefusal;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.LeaseRecord;
 import dev.fenceline.protocol.wire.LedgerEntry;
+import dev.fenceline.protocol.wire.LedgerRecovery;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.Outage;
 import dev.fenceline.protocol.wire.ResourceAnswer;
@@ -32,6 +33,11 @@ final class LedgerJson {
             .put("sequence", status.getSequence())
             .put("effect_count", status.getEffectCount())
             .put("refused_command_count", status.getRefusedCommandCount())
+            .put(
+                "skipped_command_count",
+                status.getRecoveriesList().stream()
+                    .mapToLong(LedgerRecovery::getSkippedCommandCount)
+                    .sum())
             .put("violation_count", status.getViolationCount())
             .put("is_forked", status.hasEvidence())
             .put("stream_error", status.getStreamError());
@@ -58,15 +64,11 @@ final class LedgerJson {
     return json.put("has_more", answer.getHasMoreLeases());
   }
 
-  /** Returns a line for each delivered branch, refused command and outage change of an entry. */
+  /** Returns a line for each delivered branch, refused or skipped command, outage and recovery. */
   static List<ObjectNode> formatEntry(LedgerEntry entry) {
     List<ObjectNode> lines = new ArrayList<>();
-    for (ByteString result : entry.getResultsList()) {
-      Applied applied = StreamBlock.parseResult(result).getApplied();
-      lines.add(
-          startLine("delivery", entry, applied.getDecision(), applied.getCommitTimestamp())
-              .put("branch_id", Digests.formatHex(applied.getBranchId()))
-              .set("effects", formatEffects(applied)));
+    for (int index = 0; index < entry.getResultsCount(); index++) {
+      lines.addAll(formatBranch(entry, index));
     }
     for (CommandRefusal refusal : entry.getRefusalsList()) {
       lines.add(
@@ -78,19 +80,39 @@ final class LedgerJson {
     if (entry.hasOutage()) {
       lines.add(startLine("outage", entry).setAll(formatOutage(entry.getOutage())));
     }
+    if (entry.hasRecovery()) {
+      lines.add(
+          startLine("recovery", entry)
+              .put("through_sequence", entry.getRecovery().getThroughSequence())
+              .put("skips_commands", entry.getRecovery().getSkipsCommands()));
+    }
     return lines;
   }
 
-  private static ArrayNode formatEffects(Applied applied) {
-    JsonNode effects =
-        EffectJson.formatEffects(PartCodec.decodePart(applied.getPart().toByteArray()));
-    ArrayNode delivered = Json.MAPPER.createArrayNode();
-    for (int index = 0; index < effects.size(); index++) {
-      if (applied.getVersions(index) != 0) {
-        delivered.add(((ObjectNode) effects.get(index)).put("version", applied.getVersions(index)));
+  private static List<ObjectNode> formatBranch(LedgerEntry entry, int index) {
+    Applied applied = StreamBlock.parseResult(entry.getResults(index)).getApplied();
+    boolean isReinstated = index < entry.getRepeatedBranchCount();
+    ObjectNode delivery =
+        startLine("delivery", entry, applied.getDecision(), applied.getCommitTimestamp())
+            .put("branch_id", Digests.formatHex(applied.getBranchId()));
+    if (isReinstated) {
+      delivery.put("is_reinstated", true);
+    }
+    ArrayNode effects = delivery.putArray("effects");
+    List<ObjectNode> lines = new ArrayList<>(List.of(delivery));
+    for (DeliveredEffect effect : AppliedCursor.decodeBranch(applied).effects()) {
+      if (entry.getAreCommandsSkipped()
+          && !isReinstated
+          && effect.effect() instanceof Effect.ExternalCommand command) {
+        lines.add(
+            startLine("skipped_command", entry, applied.getDecision(), applied.getCommitTimestamp())
+                .put("resource", command.resource())
+                .put("command", command.command()));
+      } else {
+        effects.add(EffectJson.formatEffect(effect.effect()).put("version", effect.version()));
       }
     }
-    return delivered;
+    return lines;
   }
 
   private static ObjectNode formatOutage(Outage outage) {

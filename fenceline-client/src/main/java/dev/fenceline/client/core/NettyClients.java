@@ -2,6 +2,9 @@ package dev.fenceline.client.core;
 
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.delivery.EffectConsumer;
+import dev.fenceline.client.stream.ConsumerEndpoint;
+import dev.fenceline.client.stream.StreamConsumer;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
@@ -11,15 +14,23 @@ import dev.fenceline.protocol.evidence.EvidenceVerifier;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.transport.NettyNode;
+import io.netty.util.concurrent.DefaultEventExecutor;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a client on its own {@link NettyNode}, and keeps fork evidence in the cluster directory. */
+/**
+ * Runs a client or a consumer on its own {@link NettyNode}, and keeps fork evidence in the cluster
+ * directory.
+ */
 public final class NettyClients {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyClients.class);
 
@@ -48,6 +59,41 @@ public final class NettyClients {
       return client;
     } catch (RuntimeException exception) {
       node.close();
+      throw exception;
+    }
+  }
+
+  /** Opens a consumer with one handler thread. {@code onFork} runs on the network thread. */
+  public static EffectConsumer openConsumer(Path root, Principal principal, Consumer<Fork> onFork) {
+    Path evidenceDirectory = root.resolve(EvidenceFiles.DIRECTORY_NAME);
+    NettyNode node = new NettyNode(ClusterDirectory.open(root), principal);
+    EventExecutor handlerExecutor =
+        new DefaultEventExecutor(new DefaultThreadFactory(principal + "-handler", true));
+    Runnable closeThreads =
+        () -> {
+          if (!handlerExecutor.isShuttingDown()) {
+            // The node outlives the running handler, so that it sends the last acknowledgement.
+            handlerExecutor.execute(node::close);
+            var unused = handlerExecutor.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+          }
+          if (!handlerExecutor.inEventLoop() && !node.isOnLoop()) {
+            handlerExecutor.terminationFuture().awaitUninterruptibly();
+          }
+        };
+    try {
+      List<Fork> savedForks = loadForks(evidenceDirectory, node.getEnvironment());
+      var consumer =
+          new ConsumerEndpoint(
+              node.getEnvironment(),
+              group -> handlerExecutor,
+              onFork.andThen(fork -> saveFork(evidenceDirectory, fork)),
+              closeThreads);
+      node.setFailureHandler(consumer::failSubscriptions);
+      StreamConsumer streams = node.start(environment -> consumer.getStreams());
+      node.execute(() -> savedForks.forEach(fork -> streams.observeEvidence(fork.evidence())));
+      return consumer;
+    } catch (RuntimeException exception) {
+      closeThreads.run();
       throw exception;
     }
   }

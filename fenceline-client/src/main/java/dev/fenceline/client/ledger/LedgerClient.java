@@ -1,6 +1,8 @@
 package dev.fenceline.client.ledger;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.protocol.Fragments;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
@@ -113,8 +115,7 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   public CompletableFuture<LedgerRecordPage> readRecordPage(int group, LedgerRecordQuery query) {
-    return sendRequest(group, LedgerRequest.newBuilder().setRecord(query))
-        .thenApply(LedgerReply::getRecord);
+    return readRecordPage(group, query, ByteString.EMPTY);
   }
 
   /**
@@ -155,6 +156,35 @@ public final class LedgerClient implements AutoCloseable {
   public void close() {
     node.execute(channel::failRequests);
     node.close();
+  }
+
+  /** Repeats the query until it has all fragments of an oversized first entry. */
+  private CompletableFuture<LedgerRecordPage> readRecordPage(
+      int group, LedgerRecordQuery query, ByteString fragments) {
+    return sendRequest(
+            group,
+            LedgerRequest.newBuilder()
+                .setRecord(query.toBuilder().setFragmentOffset(fragments.size())))
+        .thenApply(LedgerReply::getRecord)
+        .thenCompose(
+            page -> {
+              if (!page.hasEntryFragment()) {
+                return CompletableFuture.completedFuture(page);
+              }
+              ByteString entry = fragments.concat(page.getEntryFragment().getData());
+              if (!Fragments.isLast(page.getEntryFragment())) {
+                return readRecordPage(group, query, entry);
+              }
+              try {
+                return CompletableFuture.completedFuture(
+                    page.toBuilder()
+                        .clearEntryFragment()
+                        .addEntries(0, LedgerEntry.parseFrom(entry))
+                        .build());
+              } catch (InvalidProtocolBufferException exception) {
+                return CompletableFuture.failedFuture(exception);
+              }
+            });
   }
 
   private CompletableFuture<Void> visitDeliveries(

@@ -55,6 +55,12 @@ final class Acknowledger {
     durableSequence = Math.max(durableSequence, sequence);
   }
 
+  /** Sends what is still unconfirmed, without waiting for the interval. */
+  void sendNow(int leaderIndex) {
+    nextSendTimeMs = context.getTimeMs();
+    sendIfDue(leaderIndex);
+  }
+
   /** Sends to the leader, and each retry to another replica, which forwards it. */
   void sendIfDue(int leaderIndex) {
     boolean isNeeded =

@@ -1,23 +1,20 @@
 package dev.fenceline.client.stream;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.client.delivery.DeliveryException;
+import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.Limits;
-import dev.fenceline.protocol.Names;
-import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.evidence.EvidenceVerifier;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.CommitProof;
-import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.StreamPage;
 import dev.fenceline.protocol.wire.StreamRequest;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,9 +37,12 @@ public final class GroupStream {
   private final StreamListener listener;
   private final LongSupplier pollIntervalMs;
   private final PageVerifier pages;
+  private final FragmentAssembler fragments = new FragmentAssembler();
   private final HeadTracker heads;
   private final SourceSelector source;
   private final Acknowledger acknowledger;
+  private final PositionCheck positionCheck;
+  private final RefusalCheck refusalCheck;
 
   private StreamPosition position;
   private boolean isPaused;
@@ -59,22 +59,23 @@ public final class GroupStream {
   private long nextHeadPollMs;
   private boolean isProbeArmed;
 
-  /** The latest non-retryable refusal of each replica at the current position. */
-  private final Map<Integer, StreamPage> refusals = new TreeMap<>();
-
   GroupStream(
       StreamContext context,
       int group,
-      StreamPosition position,
+      Position start,
+      boolean allowsReplay,
       StreamListener listener,
       LongSupplier pollIntervalMs) {
     this.pollIntervalMs = pollIntervalMs;
     this.context = context;
     this.group = group;
-    this.position = position;
+    this.position = StreamPosition.fromPosition(start);
+    Principal principal = context.environment().keyring().getPrincipal();
+    this.positionCheck = new PositionCheck(principal, start, allowsReplay);
+    this.refusalCheck = new RefusalCheck(principal);
     this.listener = listener;
     this.pages = new PageVerifier(context.verifier(), group);
-    this.heads = new HeadTracker(context, group, this::onHeadPollCompleted);
+    this.heads = new HeadTracker(context, group, new HeadListener());
     this.source = new SourceSelector(context, group);
     this.acknowledger = new Acknowledger(context, group, position.sequence());
     this.nextHeadPollMs = context.getTimeMs();
@@ -108,12 +109,16 @@ public final class GroupStream {
   /** Polls the heads now; {@link StreamListener#onHead} follows once 5 replicas have answered. */
   public void pollHeads() {
     nextHeadPollMs = context.getTimeMs() + HEAD_POLL_INTERVAL_MS;
+    positionCheck.onPollStarted();
     heads.pollHeads();
   }
 
   public void close() {
+    if (!isClosed && positionCheck.isConfirmed()) {
+      acknowledger.sendNow(source.getLeaderIndex());
+    }
     isClosed = true;
-    pages.clear();
+    discardUnprovenData();
   }
 
   boolean isClosed() {
@@ -121,7 +126,7 @@ public final class GroupStream {
   }
 
   long getUnprovenByteCount() {
-    return pages.getUnprovenByteCount();
+    return pages.getUnprovenByteCount() + fragments.getOffset();
   }
 
   void onTick() {
@@ -134,12 +139,15 @@ public final class GroupStream {
       pollHeads();
     }
     if (!isPaused
-        && position.sequence() >= 0
+        && !positionCheck.isAcknowledgementPending()
         && source.checkStarvation(position.sequence(), heads.getHeadSequence())) {
       changeSource("it is behind the proven head");
     }
     requestPage();
-    acknowledger.sendIfDue(source.getLeaderIndex());
+    // A position from another history would let the group prune blocks that were never delivered.
+    if (positionCheck.isConfirmed()) {
+      acknowledger.sendIfDue(source.getLeaderIndex());
+    }
   }
 
   void onConnected(int replicaIndex) {
@@ -155,6 +163,19 @@ public final class GroupStream {
   }
 
   void onFrame(int replicaIndex, Frame frame) {
+    try {
+      dispatchFrame(replicaIndex, frame);
+    } catch (DeliveryException failure) {
+      closeWithFailure(failure);
+    }
+  }
+
+  void onFork(String description) {
+    closeWithFailure(
+        new DeliveryException(DeliveryException.Code.GROUP_DISTRUSTED, group, description));
+  }
+
+  private void dispatchFrame(int replicaIndex, Frame frame) {
     if (frame.hasStatusReply()) {
       heads.onStatus(replicaIndex, frame.getStatusReply());
     } else if (frame.hasSubmitReply()) {
@@ -168,29 +189,25 @@ public final class GroupStream {
     }
   }
 
-  void onFork(String description) {
+  private void closeWithFailure(DeliveryException failure) {
     if (!isClosed) {
-      close();
-      listener.onFork(description);
+      isClosed = true;
+      discardUnprovenData();
+      listener.onFailure(failure);
     }
   }
 
   /** Discards the source's unproven blocks. The next tick asks the new source. */
   void changeSource(String reason) {
     LOGGER.debug("group={} leaves source={}: {}", group, source.getSourceIndex(), reason);
-    pages.clear();
+    discardUnprovenData();
     requestedSequence = 0;
     source.onSourceFailed();
   }
 
-  private void onHeadPollCompleted(long headSequence) {
-    if (position.equals(StreamPosition.HEAD)) {
-      position = StreamPosition.afterSequence(headSequence);
-      requestPage();
-    }
-    if (!isClosed) {
-      listener.onHead(headSequence);
-    }
+  private void discardUnprovenData() {
+    pages.clear();
+    fragments.reset();
   }
 
   private void requestPage() {
@@ -198,7 +215,7 @@ public final class GroupStream {
         || isPaused
         || requestedSequence != 0
         || requestTimer != null
-        || position.sequence() < 0) {
+        || positionCheck.isAcknowledgementPending()) {
       return;
     }
     if (!source.getConnection().isConnected()) {
@@ -206,7 +223,12 @@ public final class GroupStream {
     }
     long sequence = position.sequence() + pages.getUnprovenBlockCount() + 1;
     Frame request =
-        Frame.newBuilder().setStream(StreamRequest.newBuilder().setFromSequence(sequence)).build();
+        Frame.newBuilder()
+            .setStream(
+                StreamRequest.newBuilder()
+                    .setFromSequence(sequence)
+                    .setFragmentOffset(fragments.getOffset()))
+            .build();
     if (source.getConnection().send(request)) {
       requestedSequence = sequence;
       requestTimeMs = context.getTimeMs();
@@ -216,18 +238,22 @@ public final class GroupStream {
 
   private void onPage(StreamPage page) {
     if (page.hasRefusal()) {
-      onRefusal(page);
+      refusalCheck.checkRefusal(source.getSourceIndex(), page, positionCheck.getPosition());
+      changeSource("it refuses with " + page.getRefusal().getCode());
       return;
     }
     List<StreamBlock> blocks;
     try {
-      blocks = pages.addPage(page, position.sequence());
-    } catch (InvalidPageException exception) {
+      StreamPage whole = fragments.addPage(page);
+      blocks = whole == null ? List.of() : pages.addPage(whole, position.sequence());
+    } catch (InvalidPageException | RuntimeException exception) {
       changeSource(String.valueOf(exception.getMessage()));
       return;
     }
     if (!blocks.isEmpty()) {
       deliverBlocks(blocks, page.getProof());
+    } else if (page.hasFragment()) {
+      source.onFragment();
     }
     long delayMs = requestTimeMs + pollIntervalMs.getAsLong() - context.getTimeMs();
     if (delayMs > 0
@@ -262,12 +288,23 @@ public final class GroupStream {
     if (isClosed) {
       return;
     }
-    position = new StreamPosition(last.getSequence(), proof);
-    refusals.clear();
+    StreamPosition next = new StreamPosition(last.getSequence(), proof);
+    Position start = positionCheck.getPosition();
+    positionCheck.advancePosition(first, next.toPosition(group));
+    // The listener may resume the stream, which then requests the page after `next`.
+    position = next;
+    refusalCheck.clearRefusals();
     isProbeArmed = true;
     source.onProgress(last);
     blocks.forEach(acknowledger::onBlock);
-    listener.onBlocks(blocks, position);
+    try {
+      listener.onBlocks(blocks, next);
+    } catch (RuntimeException | Error failure) {
+      positionCheck.rewindPosition(start);
+      position = StreamPosition.fromPosition(start);
+      requestedSequence = 0;
+      throw failure;
+    }
   }
 
   /** Extends the proof backward over the blocks, so that each can be compared with a head. */
@@ -283,19 +320,21 @@ public final class GroupStream {
     context.forkDetector().observeProof(extended.build(), blocks.get(firstIndex).receipt());
   }
 
-  private void onRefusal(StreamPage page) {
-    ErrorCode code = page.getRefusal().getCode();
-    if (code != ErrorCode.UNAVAILABLE && code != ErrorCode.RESOURCE_EXHAUSTED) {
-      refusals.put(source.getSourceIndex(), page);
+  private final class HeadListener implements HeadTracker.Listener {
+    @Override
+    public void onActiveStatus(int replicaIndex, ReplicaStatus status, Position head) {
+      boolean wasPending = positionCheck.isAcknowledgementPending();
+      positionCheck.checkStatus(replicaIndex, status, head);
+      if (wasPending) {
+        requestPage();
+      }
     }
-    changeSource(Names.quote(page.getRefusal().getMessage()));
-    if (refusals.size() >= Quorums.WEAK_QUORUM) {
-      // The lowest of 3 claims is at most an honest replica's.
-      StreamPage lowest =
-          Collections.min(
-              refusals.values(), Comparator.comparingLong(StreamPage::getPrunedSequence));
-      refusals.clear();
-      listener.onRefusal(lowest.getRefusal(), Math.max(0, lowest.getPrunedSequence()));
+
+    @Override
+    public void onPollCompleted() {
+      if (!isClosed) {
+        listener.onHead(heads.getHeadSequence());
+      }
     }
   }
 }

@@ -1,22 +1,31 @@
 package dev.fenceline.client.stream;
 
+import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
-import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ReplicaState;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.StatusRequest;
-import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Polls a group's replicas for their proven heads, and passes what they prove to fork detection.
  */
 final class HeadTracker {
+  /** Receives the answers to the current poll. */
+  interface Listener {
+    /** {@code head} is the verified head in {@code status}. */
+    void onActiveStatus(int replicaIndex, ReplicaStatus status, Position head);
+
+    /** Follows the answer of the fifth active replica. */
+    default void onPollCompleted() {}
+  }
+
   private final StreamContext context;
   private final int group;
-  private final LongConsumer onPollCompleted;
+  private final Listener listener;
 
   private long requestId;
   private long headSequence;
@@ -27,10 +36,10 @@ final class HeadTracker {
 
   private int answeredReplicas;
 
-  HeadTracker(StreamContext context, int group, LongConsumer onPollCompleted) {
+  HeadTracker(StreamContext context, int group, Listener listener) {
     this.context = context;
     this.group = group;
-    this.onPollCompleted = onPollCompleted;
+    this.listener = listener;
   }
 
   /** Returns the highest sequence that any replica has proven. */
@@ -67,33 +76,37 @@ final class HeadTracker {
       return;
     }
     awaitedReplicas &= ~bit;
-    if (status.getEvidenceCount() > 0) {
-      int index = context.environment().random().nextInt(status.getEvidenceCount());
-      context.forkDetector().observeEvidence(status.getEvidence(index));
-    }
-    if (status.hasHead() && !observeHead(status.getHead())) {
-      return;
-    }
-    if (status.getState() == ReplicaState.ACTIVE && (answeredReplicas & bit) == 0) {
+    Position head = observeStatus(status);
+    if (head != null && status.getState() == ReplicaState.ACTIVE && (answeredReplicas & bit) == 0) {
       answeredReplicas |= bit;
+      listener.onActiveStatus(replicaIndex, status, head);
       if (Integer.bitCount(answeredReplicas) == Quorums.QUORUM) {
-        onPollCompleted.accept(headSequence);
+        listener.onPollCompleted();
       }
     }
   }
 
-  private boolean observeHead(CommitProof head) {
+  /** Returns the head that {@code status} proves, or null if the status is invalid in any way. */
+  private @Nullable Position observeStatus(ReplicaStatus status) {
+    Receipt receipt;
     try {
-      Receipt receipt = context.verifier().verifyProof(head);
-      if (receipt.getGroup() != group) {
-        return false;
+      if (status.getEvidenceCount() > 0) {
+        int index = context.environment().random().nextInt(status.getEvidenceCount());
+        context.forkDetector().observeEvidence(status.getEvidence(index));
       }
-      headSequence = Math.max(headSequence, receipt.getSequence());
-      context.forkDetector().observeProof(head, receipt);
-      return true;
-    } catch (InvalidCertificateException exception) {
-      return false;
+      if (!status.hasHead()) {
+        return Position.createStart(group);
+      }
+      receipt = context.verifier().verifyProof(status.getHead());
+    } catch (InvalidCertificateException | RuntimeException exception) {
+      return null;
     }
+    if (receipt.getGroup() != group) {
+      return null;
+    }
+    headSequence = Math.max(headSequence, receipt.getSequence());
+    context.forkDetector().observeProof(status.getHead(), receipt);
+    return Position.parseReceipt(status.getHead().getReceipts(0).toByteArray());
   }
 
   private void requestHead(int replicaIndex) {

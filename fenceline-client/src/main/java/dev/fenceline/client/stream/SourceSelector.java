@@ -75,6 +75,13 @@ final class SourceSelector {
     deadlineMs = context.getTimeMs() + timeoutMs;
   }
 
+  /** Once the timeout is at its maximum, a large block may take longer than it. */
+  void onFragment() {
+    if (timeoutMs == MAX_TIMEOUT_MS) {
+      extendDeadline();
+    }
+  }
+
   void onSourceFailed() {
     failureCount = Math.min(failureCount + 1, Quorums.GROUP_SIZE);
     selectNextSource();

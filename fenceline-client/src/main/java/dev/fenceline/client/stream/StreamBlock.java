@@ -26,11 +26,13 @@ public record StreamBlock(Receipt receipt, ByteString receiptBytes, List<ByteStr
     }
   }
 
-  /** Returns the effects that became visible in this block, in order. */
+  /** Returns those of {@code results} that have the kind {@code applied}. */
+  public static List<ByteString> selectApplied(List<ByteString> results) {
+    return results.stream().filter(result -> getKind(result) == Result.KindCase.APPLIED).toList();
+  }
+
+  /** Returns the branches that became visible in this block. {@link AppliedCursor} decodes them. */
   public List<Applied> listApplied() {
-    return results.stream()
-        .filter(result -> getKind(result) == Result.KindCase.APPLIED)
-        .map(result -> parseResult(result).getApplied())
-        .toList();
+    return selectApplied(results).stream().map(result -> parseResult(result).getApplied()).toList();
   }
 }

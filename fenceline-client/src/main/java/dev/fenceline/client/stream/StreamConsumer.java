@@ -1,5 +1,7 @@
 package dev.fenceline.client.stream;
 
+import dev.fenceline.client.delivery.DeliveryException;
+import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
@@ -11,12 +13,14 @@ import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.Frame;
-import dev.fenceline.protocol.wire.Receipt;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Streams groups' committed results from any one replica each, and delivers a block only once a
  * 5-of-7 proof covers it and all of its results. Deterministic; use it only on the scheduler's
  * thread. It ignores frames that are not its own, so it can share a node with a client.
+ * Applications use {@link dev.fenceline.client.delivery.EffectConsumer}, which is built on it.
  */
 public final class StreamConsumer implements Endpoint {
   private static final long TICK_MS = 50;
@@ -42,6 +47,7 @@ public final class StreamConsumer implements Endpoint {
   private final Consumer<Fork> onFork;
   private final long maxUnprovenBytes;
   private final Map<Integer, GroupStream> streams = new TreeMap<>();
+  private final List<HeadQuery> headQueries = new ArrayList<>();
   private boolean isTicking;
 
   /** Calls {@code onFork} once for each group that forks; the caller saves the evidence. */
@@ -67,15 +73,20 @@ public final class StreamConsumer implements Endpoint {
    * @throws IllegalArgumentException if the group is unknown, or the position's proof is invalid
    */
   public GroupStream subscribe(int group, StreamPosition position, StreamListener listener) {
-    if (group < 0 || group >= context.environment().config().groupCount()) {
-      throw new IllegalArgumentException("group=" + group + " is not in the cluster file");
-    }
-    CommitProof proof = position.proof();
-    if (proof != null) {
-      observePosition(group, position.sequence(), proof);
-    }
+    return openStream(position.toPosition(group), true, listener);
+  }
+
+  /** Unless {@code allowsReplay}, the stream fails if this consumer acknowledged a later block. */
+  GroupStream openStream(Position position, boolean allowsReplay, StreamListener listener) {
+    int group = position.getGroup();
+    checkGroup(group);
     GroupStream stream =
-        new GroupStream(context, group, position, listener, this::computePollIntervalMs);
+        new GroupStream(
+            context, group, position, allowsReplay, listener, this::computePollIntervalMs);
+    CommitProof proof = stream.getPosition().proof();
+    if (proof != null) {
+      observePosition(proof);
+    }
     GroupStream previous = streams.put(group, stream);
     if (previous != null) {
       previous.close();
@@ -93,8 +104,26 @@ public final class StreamConsumer implements Endpoint {
     context.forkDetector().observeEvidence(evidence);
   }
 
+  void checkGroup(int group) {
+    if (group < 0 || group >= context.environment().config().groupCount()) {
+      throw new IllegalArgumentException("group=" + group + " is not in the cluster file");
+    }
+  }
+
+  void readHead(int group, Duration timeout, CompletableFuture<Position> result) {
+    HeadQuery query = new HeadQuery(context, group, timeout, result);
+    headQueries.add(query);
+    query.pollUntilDone();
+  }
+
+  void cancelHeadQueries() {
+    headQueries.forEach(
+        query -> query.failQuery(DeliveryException.Code.UNAVAILABLE, "the consumer is closed"));
+  }
+
   @Override
   public void onConnected(Connection connection) {
+    visitHeadQueries(connection, heads -> heads.onConnected(connection.getPeer().index()));
     GroupStream stream = findStream(connection);
     if (stream != null) {
       stream.onConnected(connection.getPeer().index());
@@ -103,6 +132,11 @@ public final class StreamConsumer implements Endpoint {
 
   @Override
   public void onFrame(Connection connection, Frame frame) {
+    if (frame.hasStatusReply()) {
+      visitHeadQueries(
+          connection,
+          heads -> heads.onStatus(connection.getPeer().index(), frame.getStatusReply()));
+    }
     GroupStream stream = findStream(connection);
     if (stream != null) {
       stream.onFrame(connection.getPeer().index(), frame);
@@ -126,14 +160,18 @@ public final class StreamConsumer implements Endpoint {
         Math.min(MAX_POLL_INTERVAL_MS, POLL_INTERVAL_PER_GROUP_MS * streams.size()));
   }
 
-  private void observePosition(int group, long sequence, CommitProof proof) {
-    try {
-      Receipt receipt = context.verifier().verifyProof(proof);
-      if (receipt.getGroup() != group || receipt.getSequence() != sequence) {
-        throw new IllegalArgumentException(
-            "the position's proof is not for group=%d sequence=%d".formatted(group, sequence));
+  private void visitHeadQueries(Connection connection, Consumer<HeadTracker> visitor) {
+    headQueries.removeIf(HeadQuery::isDone);
+    for (HeadQuery query : headQueries) {
+      if (connection.getPeer().isReplicaOf(query.getGroup())) {
+        visitor.accept(query.getHeads());
       }
-      context.forkDetector().observeProof(proof, receipt);
+    }
+  }
+
+  private void observePosition(CommitProof proof) {
+    try {
+      context.forkDetector().observeProof(proof, context.verifier().verifyProof(proof));
     } catch (InvalidCertificateException exception) {
       throw new IllegalArgumentException(
           "the position's proof is invalid: " + exception.getMessage(), exception);
@@ -166,10 +204,13 @@ public final class StreamConsumer implements Endpoint {
   }
 
   private void handleFork(Fork fork) {
-    onFork.accept(fork);
-    GroupStream stream = streams.get(fork.group());
-    if (stream != null) {
-      stream.onFork(fork.formatAlarm());
+    try {
+      onFork.accept(fork);
+    } finally {
+      GroupStream stream = streams.get(fork.group());
+      if (stream != null) {
+        stream.onFork(fork.formatAlarm());
+      }
     }
   }
 

@@ -1,51 +1,42 @@
 package dev.fenceline.gateway.effects;
 
-import dev.fenceline.client.stream.StreamPosition;
+import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.Names;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
-/** The text form of a position in several groups: {@code group:sequence} pairs, with commas. */
+/** The text form of a position in several groups: each group's {@link Position}, with commas. */
 final class Cursor {
-  private static final Pattern PAIR = Pattern.compile("([0-9]{1,5}):([0-9]{1,18})");
-
   private Cursor() {}
 
-  static String formatCursor(Map<Integer, Long> sequences) {
-    return sequences.entrySet().stream()
-        .map(entry -> entry.getKey() + ":" + entry.getValue())
-        .collect(Collectors.joining(","));
+  static String formatCursor(Collection<Position> positions) {
+    return positions.stream().map(Position::toString).collect(Collectors.joining(","));
   }
 
-  /** Parses {@code now}, {@code start} or a cursor that names exactly {@code groups}. */
-  static Map<Integer, StreamPosition> parseCursor(String text, Set<Integer> groups) {
-    Map<Integer, StreamPosition> positions = new TreeMap<>();
-    if (text.equals("now") || text.equals("start")) {
-      groups.forEach(
-          group ->
-              positions.put(
-                  group, text.equals("now") ? StreamPosition.HEAD : StreamPosition.START));
-      return positions;
+  /** Parses {@code start} or a cursor that names exactly {@code groups}. {@code now} is empty. */
+  static Optional<List<Position>> parseCursor(String text, List<Integer> groups) {
+    if (text.equals("now")) {
+      return Optional.empty();
     }
-    for (String pair : text.split(",", -1)) {
-      Matcher matcher = PAIR.matcher(pair);
-      if (!matcher.matches()) {
-        throw new IllegalArgumentException(
-            "cursor " + Names.quote(text) + " must be now, start or the id of an event");
-      }
-      positions.put(
-          Integer.parseInt(matcher.group(1)),
-          StreamPosition.afterSequence(Long.parseLong(matcher.group(2))));
+    if (text.equals("start")) {
+      return Optional.of(groups.stream().map(Position::createStart).toList());
     }
-    if (!positions.keySet().equals(groups)) {
+    List<Position> positions;
+    try {
+      positions = Arrays.stream(text.split(",", -1)).map(Position::parseText).toList();
+    } catch (IllegalArgumentException exception) {
+      throw new IllegalArgumentException(
+          "cursor " + Names.quote(text) + " must be now, start or the id of an event", exception);
+    }
+    List<Integer> namedGroups = positions.stream().map(Position::getGroup).sorted().toList();
+    if (!namedGroups.equals(groups)) {
       throw new IllegalArgumentException(
           "the cursor names the groups %s, but the terminal has the groups %s"
-              .formatted(positions.keySet(), groups));
+              .formatted(namedGroups, groups));
     }
-    return positions;
+    return Optional.of(positions);
   }
 }

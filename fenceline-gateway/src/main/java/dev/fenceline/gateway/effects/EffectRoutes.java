@@ -1,7 +1,9 @@
 package dev.fenceline.gateway.effects;
 
-import dev.fenceline.client.stream.StreamConsumer;
-import dev.fenceline.client.stream.StreamPosition;
+import dev.fenceline.client.core.NettyClients;
+import dev.fenceline.client.delivery.DeliveryException;
+import dev.fenceline.client.delivery.EffectConsumer;
+import dev.fenceline.client.delivery.Position;
 import dev.fenceline.gateway.http.EventStream;
 import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.gateway.http.Request;
@@ -13,27 +15,23 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.json.JsonFields;
 import dev.fenceline.protocol.wire.Evidence;
-import dev.fenceline.transport.NettyNode;
+import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /** The route {@code /v1/effects}: a terminal's committed effects as server-sent events. */
 public final class EffectRoutes implements AutoCloseable {
-  /** A replica serves one stream on each connection, so each subscription needs its own node. */
-  private static final int MAX_SUBSCRIPTIONS = 8;
+  private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(10);
 
   private final ClusterDirectory directory;
   private final Principal coordinator;
   private final Consumer<Evidence> evidenceListener;
-  private final Semaphore permits = new Semaphore(MAX_SUBSCRIPTIONS);
-  private final Set<NettyNode> nodes = ConcurrentHashMap.newKeySet();
+  private final StreamSlots slots = new StreamSlots();
 
   public EffectRoutes(
       ClusterDirectory directory, Principal coordinator, Consumer<Evidence> evidenceListener) {
@@ -48,7 +46,7 @@ public final class EffectRoutes implements AutoCloseable {
 
   @Override
   public void close() {
-    nodes.forEach(NettyNode::close);
+    slots.abortConnections();
   }
 
   private CompletableFuture<Response> streamEffects(Request request) {
@@ -57,43 +55,57 @@ public final class EffectRoutes implements AutoCloseable {
     String cursor =
         Objects.requireNonNullElse(
             request.getHeader("Last-Event-ID"), query.getText("cursor", "now"));
-    Map<Integer, StreamPosition> positions = Cursor.parseCursor(cursor, getGroups(terminal));
-    if (!permits.tryAcquire()) {
-      throw Problem.fromCode(
-          "RESOURCE_EXHAUSTED",
-          "the gateway serves at most " + MAX_SUBSCRIPTIONS + " effect streams");
-    }
+    List<Integer> groups = getGroups(terminal);
+    Optional<List<Position>> positions = Cursor.parseCursor(cursor, groups);
+    StreamSlots.Slot slot = slots.acquireSlot();
     return CompletableFuture.completedFuture(
         new Response.Events(
             output ->
-                Thread.ofVirtual().start(() -> runSubscription(terminal, positions, output))));
+                Thread.ofVirtual()
+                    .start(() -> runSubscription(terminal, positions, slot, output))));
   }
 
-  /** Runs off the event loop, because opening and closing a node block. */
+  /** Opens the consumer from the current cluster file, so that it finds members that have moved. */
   private void runSubscription(
-      String terminal, Map<Integer, StreamPosition> positions, EventStream output) {
-    var closure = new CompletableFuture<Void>();
-    output.addCloseListener(() -> closure.complete(null));
-    try (var node = new NettyNode(directory, coordinator)) {
-      nodes.add(node);
-      node.setFailureHandler(failure -> output.closeWithProblem(Problem.fromFailure(failure)));
-      StreamConsumer consumer =
-          node.start(
-              environment ->
-                  new StreamConsumer(
-                      environment, fork -> evidenceListener.accept(fork.evidence())));
-      node.execute(
-          () -> new EffectSubscription(node, terminal, output).subscribe(consumer, positions));
-      closure.join();
-      nodes.remove(node);
+      String terminal,
+      Optional<List<Position>> positions,
+      StreamSlots.Slot slot,
+      EventStream output) {
+    var subscription = new EffectSubscription(terminal, output);
+    slot.subscription = subscription;
+    try (EffectConsumer consumer =
+        NettyClients.openConsumer(
+            directory.getRoot(), coordinator, fork -> evidenceListener.accept(fork.evidence()))) {
+      subscription.streamEffects(
+          consumer, positions.orElseGet(() -> readHeads(consumer, terminal)));
     } catch (RuntimeException exception) {
-      output.closeWithProblem(Problem.fromFailure(exception));
+      output.closeWithProblem(createProblem(exception));
     } finally {
-      permits.release();
+      slots.releaseSlot(slot);
     }
   }
 
-  private Set<Integer> getGroups(String terminal) {
+  private List<Position> readHeads(EffectConsumer consumer, String terminal) {
+    List<CompletableFuture<Position>> heads =
+        getGroups(terminal).stream().map(group -> consumer.readHead(group, HEAD_TIMEOUT)).toList();
+    return heads.stream().map(CompletableFuture::join).toList();
+  }
+
+  private static Problem createProblem(RuntimeException exception) {
+    if (!(exception.getCause() instanceof DeliveryException failure)) {
+      return Problem.fromFailure(exception);
+    }
+    String code = failure.getCode().name();
+    String detail = String.valueOf(failure.getMessage()).substring(code.length() + 2);
+    return switch (failure.getCode()) {
+      case POSITION_PRUNED -> Problem.fromCode("DATE_OUT_OF_RETENTION", detail);
+      case POSITION_BEYOND_HEAD, HISTORY_MISMATCH -> new Problem(409, code, detail);
+      case PERMISSION_DENIED, GROUP_DISTRUSTED, UNAVAILABLE -> Problem.fromCode(code, detail);
+      case HANDLER_FAILED, POSITION_ACKNOWLEDGED, INTERNAL -> Problem.fromFailure(failure);
+    };
+  }
+
+  private List<Integer> getGroups(String terminal) {
     ClusterConfig.Terminal assignment = directory.getConfig().terminals().get(terminal);
     if (assignment == null) {
       throw new IllegalArgumentException("unknown terminal " + Names.quote(terminal));
@@ -104,6 +116,6 @@ public final class EffectRoutes implements AutoCloseable {
     }
     Set<Integer> groups = new TreeSet<>(assignment.groups());
     groups.addAll(assignment.zoneOverrides().values());
-    return groups;
+    return List.copyOf(groups);
   }
 }

@@ -2,166 +2,143 @@ package dev.fenceline.gateway.effects;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.fenceline.client.BranchId;
-import dev.fenceline.client.DecisionId;
-import dev.fenceline.client.stream.GroupStream;
-import dev.fenceline.client.stream.StreamBlock;
-import dev.fenceline.client.stream.StreamConsumer;
-import dev.fenceline.client.stream.StreamListener;
-import dev.fenceline.client.stream.StreamPosition;
+import dev.fenceline.client.delivery.DeliveredBlock;
+import dev.fenceline.client.delivery.DeliveredBranch;
+import dev.fenceline.client.delivery.DeliveredEffect;
+import dev.fenceline.client.delivery.Delivery;
+import dev.fenceline.client.delivery.EffectConsumer;
+import dev.fenceline.client.delivery.Position;
 import dev.fenceline.gateway.api.ResultJson;
 import dev.fenceline.gateway.http.EventStream;
-import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.protocol.Names;
-import dev.fenceline.protocol.effect.Effect;
-import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.json.EffectJson;
 import dev.fenceline.protocol.json.Json;
-import dev.fenceline.protocol.runtime.Scheduler;
-import dev.fenceline.protocol.wire.Applied;
-import dev.fenceline.protocol.wire.Refusal;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/** Sends one terminal's committed effects to one HTTP client. It runs on its own node's thread. */
+/** Sends one terminal's committed effects to one HTTP client. */
 final class EffectSubscription {
-  private static final long POSITION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final Duration POSITION_INTERVAL = Duration.ofSeconds(10);
 
-  private final Scheduler scheduler;
   private final String terminal;
   private final EventStream output;
-  private final List<GroupStream> streams = new ArrayList<>();
 
-  /** For each group, the last block that needs no further event. */
-  private final Map<Integer, Long> sequences = new TreeMap<>();
+  /** Completes when the connection closes, and fails when a group's subscription does. */
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
-  private int unfinishedWriteCount;
+  /** For each group, the last block that needs no further event. Guarded by this. */
+  private final Map<Integer, Position> positions = new TreeMap<>();
 
-  EffectSubscription(Scheduler scheduler, String terminal, EventStream output) {
-    this.scheduler = scheduler;
+  private record PendingWrite(long startNanos, CompletableFuture<Void> completion) {}
+
+  private volatile @Nullable PendingWrite pendingWrite;
+
+  EffectSubscription(String terminal, EventStream output) {
     this.terminal = terminal;
     this.output = output;
+    output.addCloseListener(() -> endSubscription(null));
   }
 
-  /** Streams stay paused until every group's position is known, so each event id is complete. */
-  void subscribe(StreamConsumer consumer, Map<Integer, StreamPosition> positions) {
-    positions.forEach(
-        (group, position) -> {
-          GroupStream stream = consumer.subscribe(group, position, new GroupListener(group));
-          stream.setPaused(true);
-          streams.add(stream);
-        });
-    positions.forEach(
-        (group, position) -> {
-          if (!position.equals(StreamPosition.HEAD)) {
-            setInitialSequence(group, position.sequence());
-          }
-        });
-  }
-
-  private void setInitialSequence(int group, long sequence) {
-    if (sequences.putIfAbsent(group, sequence) == null && sequences.size() == streams.size()) {
+  /** Blocks until the connection closes. Throws {@link CompletionException} if delivery fails. */
+  void streamEffects(EffectConsumer consumer, List<Position> startPositions) {
+    startPositions.forEach(position -> positions.put(position.getGroup(), position));
+    sendPosition();
+    for (Position position : startPositions) {
+      var _ =
+          consumer
+              .subscribe(position, this::sendDelivery)
+              .getTermination()
+              .whenComplete((_, failure) -> endSubscription(failure));
+    }
+    while (!termination
+        .thenApply(_ -> true)
+        .completeOnTimeout(false, POSITION_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+        .join()) {
       sendPosition();
     }
   }
 
-  /** Also keeps the connection alive, and advances the cursor past other terminals' blocks. */
-  private void sendPosition() {
-    scheduler.schedule(POSITION_INTERVAL_NANOS, this::sendPosition);
-    if (unfinishedWriteCount == 0) {
-      output.addEvent("position", Cursor.formatCursor(sequences), Json.MAPPER.createObjectNode());
-      flushEvents();
+  /** Returns for how long the client has not taken the pending events. */
+  Duration getBlockedTime() {
+    PendingWrite write = pendingWrite;
+    return Duration.ofNanos(write == null ? 0 : System.nanoTime() - write.startNanos());
+  }
+
+  /** Closes the connection without a further event. */
+  void abortConnection() {
+    output.abortConnection();
+    endSubscription(null);
+  }
+
+  private void endSubscription(@Nullable Throwable failure) {
+    if (failure == null) {
+      termination.complete(null);
+    } else {
+      termination.completeExceptionally(failure);
+    }
+    PendingWrite write = pendingWrite;
+    if (write != null) {
+      write.completion().complete(null);
     }
   }
 
-  /** Requests no further page until the client has taken these events. */
-  private void flushEvents() {
-    unfinishedWriteCount++;
-    streams.forEach(stream -> stream.setPaused(true));
-    output.flush(
-        () ->
-            scheduler.execute(
-                () -> {
-                  unfinishedWriteCount--;
-                  streams.forEach(stream -> stream.setPaused(unfinishedWriteCount > 0));
-                }));
+  /** Also keeps the connection alive, and advances the cursor past other terminals' blocks. */
+  private synchronized void sendPosition() {
+    output.addEvent(
+        "position", Cursor.formatCursor(positions.values()), Json.MAPPER.createObjectNode());
+    writeEvents();
   }
 
-  private void closeWithProblem(String code, String detail) {
-    streams.forEach(GroupStream::close);
-    output.closeWithProblem(Problem.fromCode(code, detail));
+  private synchronized void sendDelivery(Delivery delivery) {
+    int group = delivery.position().getGroup();
+    for (DeliveredBlock block : delivery.blocks()) {
+      ArrayNode branches = formatBranches(block);
+      positions.put(group, block.getPosition());
+      if (!branches.isEmpty()) {
+        output.addEvent(
+            "effects",
+            Cursor.formatCursor(positions.values()),
+            Json.MAPPER
+                .createObjectNode()
+                .put("group", group)
+                .put("sequence", block.getSequence())
+                .set("branches", branches));
+      }
+    }
+    writeEvents();
   }
 
-  private ArrayNode formatBranches(StreamBlock block) {
+  /** Blocks until the client has taken the events, which stops the consumer from reading ahead. */
+  private void writeEvents() {
+    PendingWrite write = new PendingWrite(System.nanoTime(), new CompletableFuture<>());
+    pendingWrite = write;
+    output.flush(() -> write.completion().complete(null));
+    if (!termination.isDone()) {
+      write.completion().join();
+    }
+    pendingWrite = null;
+  }
+
+  private ArrayNode formatBranches(DeliveredBlock block) {
     ArrayNode branches = Json.MAPPER.createArrayNode();
-    for (Applied applied : block.listApplied()) {
-      List<Effect> effects = PartCodec.decodePart(applied.getPart().toByteArray());
-      JsonNode formattedEffects = EffectJson.formatEffects(effects);
-      ArrayNode visibleEffects = Json.MAPPER.createArrayNode();
-      for (int index = 0; index < effects.size(); index++) {
-        if (applied.getVersions(index) != 0
-            && Names.getTerminal(effects.get(index).resource()).equals(terminal)) {
-          visibleEffects.add(
-              ((ObjectNode) formattedEffects.get(index))
-                  .put("version", applied.getVersions(index)));
+    for (DeliveredBranch branch : block.listBranches()) {
+      ArrayNode effects = Json.MAPPER.createArrayNode();
+      for (DeliveredEffect effect : branch.effects()) {
+        if (Names.getTerminal(effect.effect().resource()).equals(terminal)) {
+          effects.add(EffectJson.formatEffect(effect.effect()).put("version", effect.version()));
         }
       }
-      if (!visibleEffects.isEmpty()) {
+      if (!effects.isEmpty()) {
         branches.add(
-            ResultJson.formatBranch(
-                    DecisionId.fromKey(applied.getDecision()),
-                    new BranchId(applied.getBranchId()),
-                    applied.getCommitTimestamp())
-                .<JsonNode>set("effects", visibleEffects));
+            ResultJson.formatBranch(branch.decision(), branch.branchId(), branch.commitTimestamp())
+                .<JsonNode>set("effects", effects));
       }
     }
     return branches;
-  }
-
-  private final class GroupListener implements StreamListener {
-    private final int group;
-
-    GroupListener(int group) {
-      this.group = group;
-    }
-
-    @Override
-    public void onBlocks(List<StreamBlock> blocks, StreamPosition position) {
-      for (StreamBlock block : blocks) {
-        long sequence = block.receipt().getSequence();
-        sequences.put(group, sequence);
-        ArrayNode branches = formatBranches(block);
-        if (!branches.isEmpty()) {
-          output.addEvent(
-              "effects",
-              Cursor.formatCursor(sequences),
-              Json.MAPPER
-                  .createObjectNode()
-                  .put("group", group)
-                  .put("sequence", sequence)
-                  .set("branches", branches));
-        }
-      }
-      flushEvents();
-    }
-
-    @Override
-    public void onHead(long headSequence) {
-      setInitialSequence(group, headSequence);
-    }
-
-    @Override
-    public void onRefusal(Refusal refusal, long prunedSequence) {
-      closeWithProblem(refusal.getCode().name(), "group=" + group + ": " + refusal.getMessage());
-    }
-
-    @Override
-    public void onFork(String description) {
-      closeWithProblem("GROUP_DISTRUSTED", description);
-    }
   }
 }

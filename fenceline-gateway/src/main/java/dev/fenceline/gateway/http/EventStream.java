@@ -49,6 +49,11 @@ public final class EventStream {
                 .addListener(ChannelFutureListener.CLOSE));
   }
 
+  /** Closes the connection, and discards the events that have not left. */
+  public void abortConnection() {
+    channel.close();
+  }
+
   /** Runs {@code listener}, on the socket's thread, once the connection is closed. */
   public void addCloseListener(Runnable listener) {
     channel.closeFuture().addListener(future -> listener.run());

@@ -1,10 +1,12 @@
 package dev.fenceline.ledger.state;
 
+import com.google.protobuf.ByteString;
+import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.client.stream.StreamBlock;
-import dev.fenceline.client.stream.StreamPosition;
 import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.CommandAnswer;
 import dev.fenceline.protocol.wire.CommandQuery;
 import dev.fenceline.protocol.wire.CommandRefusal;
@@ -33,6 +35,7 @@ public final class GroupState {
   private final ResourceTable resources;
   private final Map<String, Outage> outages = new TreeMap<>();
   private final Deque<CommandRefusal> refusals = new ArrayDeque<>();
+  private final Recoveries recoveries = new Recoveries();
 
   /** The position, the counters and the violations. */
   private final LedgerStatus.Builder status = LedgerStatus.newBuilder();
@@ -55,29 +58,74 @@ public final class GroupState {
       outages.compute(outage.getResource(), (resource, old) -> outage.getIsDown() ? outage : null);
       return entry;
     }
+    if (entry.hasRecovery()) {
+      recoveries.addRecovery(entry.getRecovery());
+      return entry;
+    }
+    if (entry.hasRewind()) {
+      status.setRewind(entry.getRewind());
+      return entry;
+    }
     LedgerEntry.Builder completed = entry.toBuilder().clearBranchIdPrefixes().clearRefusals();
+    List<ByteString> results = listAppliedResults(entry);
     List<Applied> branches = new ArrayList<>(PREFETCHED_BRANCH_COUNT);
-    for (int index = 0; index < entry.getResultsCount(); index++) {
-      branches.add(StreamBlock.parseResult(entry.getResults(index)).getApplied());
-      if (branches.size() == PREFETCHED_BRANCH_COUNT || index == entry.getResultsCount() - 1) {
+    for (int index = entry.getRepeatedBranchCount(); index < results.size(); index++) {
+      branches.add(StreamBlock.parseResult(results.get(index)).getApplied());
+      if (branches.size() == PREFETCHED_BRANCH_COUNT || index == results.size() - 1) {
         resources.prefetchBranches(branches);
         branches.forEach(applied -> applyBranch(applied, completed));
         branches.clear();
       }
     }
-    status.setSequence(entry.getSequence()).clearProof();
-    if (entry.hasProof()) {
-      status.setProof(entry.getProof());
-    }
+    advancePosition(entry);
     return completed.build();
   }
 
-  public StreamPosition getPosition() {
-    return new StreamPosition(status.getSequence(), status.hasProof() ? status.getProof() : null);
+  /**
+   * Returns an entry's serialized results of the kind {@code applied}, in either journal format.
+   */
+  public static List<ByteString> listAppliedResults(LedgerEntry entry) {
+    List<ByteString> results = new ArrayList<>(entry.getResultsList());
+    for (BlockResults block : entry.getBlocksList()) {
+      results.addAll(StreamBlock.selectApplied(block.getResultsList()));
+    }
+    return results;
+  }
+
+  public Position getPosition(int group) {
+    if (status.hasProof()) {
+      return Position.parseProof(status.getProof().toByteArray());
+    }
+    return status.getPosition().isEmpty()
+        ? Position.createUnverified(group, status.getSequence())
+        : Position.parseText(status.getPosition());
+  }
+
+  /** Returns the journal's last block. It differs from the position's only during a rewind. */
+  public long getRecordedSequence() {
+    return status.hasRewind() ? status.getRewind().getSequence() : status.getSequence();
+  }
+
+  /** Returns the generation of the journal's last block. */
+  public int getRecordedGeneration() {
+    return status.hasRewind() ? status.getRewind().getGeneration() : status.getGeneration();
+  }
+
+  /** Returns the generation that holds the position. */
+  public int getGeneration() {
+    return status.getGeneration();
+  }
+
+  public Recoveries getRecoveries() {
+    return recoveries;
   }
 
   public LedgerStatus getStatus() {
-    return status.clone().addAllOutages(outages.values()).build();
+    return status
+        .clone()
+        .addAllRecoveries(recoveries.listRecoveries())
+        .addAllOutages(outages.values())
+        .build();
   }
 
   public long getViolationCount() {
@@ -100,7 +148,12 @@ public final class GroupState {
     if (!matches.isEmpty()) {
       state = CommandState.COMMAND_REFUSED;
     } else if (resources.getResource(query.getResource()).getLastCommit().compareTo(commit) < 0) {
-      state = CommandState.COMMAND_PENDING;
+      state =
+          recoveries.isSkippingCommands()
+              ? CommandState.COMMAND_UNKNOWN
+              : CommandState.COMMAND_PENDING;
+    } else if (recoveries.isInSkippedRange(commit.timestamp())) {
+      state = CommandState.COMMAND_UNKNOWN;
     } else if (commit.timestamp() <= evictedRefusalTimestamp) {
       state = CommandState.COMMAND_EXPIRED;
     } else {
@@ -114,6 +167,7 @@ public final class GroupState {
     GroupState copy = new GroupState(resources.createCopy());
     copy.outages.putAll(outages);
     copy.refusals.addAll(refusals);
+    recoveries.listRecoveries().forEach(copy.recoveries::addRecovery);
     copy.status.mergeFrom(status.build());
     copy.evictedRefusalTimestamp = evictedRefusalTimestamp;
     return copy;
@@ -133,11 +187,25 @@ public final class GroupState {
         .status
         .getOutagesList()
         .forEach(outage -> state.outages.put(outage.getResource(), outage));
-    state.status.clearOutages();
+    state.status.getRecoveriesList().forEach(state.recoveries::addRecovery);
+    state.status.clearOutages().clearRecoveries();
     state.refusals.addAll(LedgerEntry.parseDelimitedFrom(input).getRefusalsList());
     state.evictedRefusalTimestamp = input.readLong();
     state.resources.readFrom(input);
     return state;
+  }
+
+  private void advancePosition(LedgerEntry entry) {
+    if (entry.getPosition().isEmpty() && status.hasRewind()) {
+      status.getRewindBuilder().setSequence(entry.getSequence());
+      return;
+    }
+    status.setGeneration(getRecordedGeneration()).clearRewind();
+    status.setSequence(entry.getSequence()).setPosition(entry.getPosition()).clearProof();
+    if (entry.hasProof()) {
+      status.setProof(entry.getProof());
+    }
+    recoveries.onSequenceApplied(entry.getSequence());
   }
 
   private void applyBranch(Applied applied, LedgerEntry.Builder entry) {
@@ -164,6 +232,10 @@ public final class GroupState {
 
   private void runCommand(
       Applied applied, String resource, EffectCursor cursor, LedgerEntry.Builder entry) {
+    if (entry.getAreCommandsSkipped()) {
+      recoveries.onCommandSkipped(applied.getCommitTimestamp());
+      return;
+    }
     Outage outage = outages.get(resource);
     if (outage == null) {
       return;

@@ -1,5 +1,6 @@
 package dev.fenceline.ledger.state;
 
+import dev.fenceline.client.stream.AppliedCursor;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.Applied;
@@ -57,13 +58,11 @@ public final class ResourceTable {
   @SuppressWarnings("ReferenceEquality")
   public int applyBranch(Applied applied, Observer observer) {
     CommitPosition commit = new CommitPosition(applied.getCommitTimestamp(), applied.getDecision());
-    EffectCursor cursor = new EffectCursor(applied.getPart().toByteArray());
+    AppliedCursor effects = new AppliedCursor(applied);
+    EffectCursor cursor = effects.getEffect();
     int effectCount = 0;
-    while (advanceCursor(cursor, applied, observer)) {
-      long version = applied.getVersions(cursor.getIndex());
-      if (version == 0) {
-        continue;
-      }
+    while (advanceCursor(effects, applied, observer)) {
+      long version = effects.getVersion();
       LedgerResource resource = openResource(cursor);
       // The identity of `commit` tells whether this call gave the resource its current version.
       boolean isAccepted =
@@ -122,23 +121,16 @@ public final class ResourceTable {
     return new LedgerResource(name, resources.size());
   }
 
-  private static boolean advanceCursor(EffectCursor cursor, Applied applied, Observer observer) {
-    String problem;
+  private static boolean advanceCursor(AppliedCursor cursor, Applied applied, Observer observer) {
     try {
-      boolean hasEffect = cursor.advance();
-      if (!hasEffect || cursor.getIndex() < applied.getVersionsCount()) {
-        return hasEffect;
-      }
-      problem = "it has fewer versions than effects";
+      return cursor.advance();
     } catch (IllegalArgumentException exception) {
-      problem = String.valueOf(exception.getMessage());
+      observer.onViolation(
+          "malformed part of %s: %s"
+              .formatted(
+                  CommitPosition.formatDecision(applied.getDecision()), exception.getMessage()));
+      return false;
     }
-    observer.onViolation(
-        "malformed part of "
-            + CommitPosition.formatDecision(applied.getDecision())
-            + ": "
-            + problem);
-    return false;
   }
 
   private boolean startVersion(

@@ -3,71 +3,116 @@ package dev.fenceline.ledger.storage;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One group's entries, in append-only segments that are named by their first block. It is both the
- * redo log and the record for outside checks. Every segment but the last is synced.
+ * One group's entries, in append-only {@link Segments}. It is both the redo log and the record for
+ * outside checks. An entry is durable once the {@link SyncMarker} covers it. After a failed write
+ * or sync every later one fails, since the kernel may have dropped the data and cleared the error.
  */
 public final class Journal implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Journal.class);
-  private static final String SUFFIX = ".journal";
 
   private final NavigableMap<Long, Path> segments;
   private final Path directory;
   private FileChannel channel;
   private boolean isSynced = true;
 
-  private Journal(Path directory, NavigableMap<Long, Path> segments) throws IOException {
+  /** Set during each write and sync, and cleared if that succeeds. */
+  private boolean hasFailed;
+
+  private Journal(Path directory, JournalScan scan) throws IOException {
     this.directory = directory;
-    this.segments = segments;
-    this.channel = FileChannel.open(segments.lastEntry().getValue(), StandardOpenOption.APPEND);
+    this.segments = scan.getSegments();
+    Path file = segments.lastEntry().getValue();
+    long size = scan.getEnd().offset();
+    this.channel = FileChannel.open(file, StandardOpenOption.APPEND);
+    if (channel.size() > size) {
+      LOGGER.warn(
+          "Truncating the unsynced, torn tail of {}: {} bytes", file, channel.size() - size);
+      channel.truncate(size);
+    }
     // A killed process leaves entries that are readable but not yet durable.
     channel.force(false);
-    syncDirectory(directory);
+    scan.getEnd().createFile(directory);
   }
 
-  /** Replays the segments from the one that starts at {@code firstSequence}, and opens the last. */
-  public static Journal recover(Path directory, long firstSequence, Consumer<LedgerEntry> consumer)
+  /** Creates an empty journal in a new {@code directory}. */
+  public static void format(Path directory) throws IOException {
+    Files.createDirectory(directory);
+    Files.createFile(Segments.getFile(directory, 1));
+    new SyncMarker(1, 0).createFile(directory);
+  }
+
+  /** Returns whether {@code directory} holds a journal without any entry. */
+  public static boolean isUnused(Path directory) throws IOException {
+    return Segments.listSegments(directory).keySet().equals(Set.of(1L))
+        && Files.size(Segments.getFile(directory, 1)) == 0;
+  }
+
+  /**
+   * Replays the segments from the one with {@code firstKey}, and opens the last.
+   *
+   * @throws IOException if a synced entry is missing or damaged. No file is changed then.
+   */
+  public static Journal open(Path directory, long firstKey, Consumer<LedgerEntry> consumer)
       throws IOException {
-    NavigableMap<Long, Path> segments = new TreeMap<>();
-    try (Stream<Path> files = Files.list(directory)) {
-      for (Path file : files.filter(path -> path.toString().endsWith(SUFFIX)).toList()) {
-        segments.put(Long.parseLong(file.getFileName().toString().replace(SUFFIX, "")), file);
-      }
+    JournalScan scan = new JournalScan(directory, firstKey, consumer);
+    scan.checkComplete();
+    rewriteUnsyncedEntries(directory, scan.getEnd());
+    return new Journal(directory, scan);
+  }
+
+  /**
+   * Gives the new directory {@code target} the snapshot of {@code source}, if that is intact, and
+   * the entries before the first damage. It links complete files, and does not change {@code
+   * source}.
+   */
+  public static void copyIntactPrefix(Path source, Path target) throws IOException {
+    Files.createDirectory(target);
+    long firstKey = Segments.getNextKey(new SnapshotFile(source).linkIfIntact(target));
+    JournalScan scan = new JournalScan(source, firstKey, _ -> {});
+    SyncMarker end = scan.getEnd();
+    for (Path file : scan.getSegments().headMap(end.segmentKey()).values()) {
+      Files.createLink(target.resolve(file.getFileName()), file);
     }
-    if (segments.isEmpty() && firstSequence == 1) {
-      segments.put(1L, Files.createFile(getSegmentFile(directory, 1)));
+    Path lastFile = Segments.getFile(target, end.segmentKey());
+    if (end.offset() > 0) {
+      Files.copy(Segments.getFile(source, end.segmentKey()), lastFile);
     }
-    long nextSequence = firstSequence;
-    NavigableMap<Long, Path> replayed = segments.tailMap(firstSequence, true);
-    for (Map.Entry<Long, Path> segment : replayed.entrySet()) {
-      if (segment.getKey() != nextSequence) {
-        break;
-      }
-      boolean isLast = segment.getKey().equals(segments.lastKey());
-      nextSequence = replaySegment(segment.getValue(), nextSequence, isLast, consumer);
-      if (isLast) {
-        return new Journal(directory, segments);
-      }
+    try (var output =
+        FileChannel.open(lastFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      output.truncate(end.offset()).force(false);
     }
-    throw new IOException(getSegmentFile(directory, nextSequence) + " is missing");
+    end.createFile(target);
+  }
+
+  /** A sync that failed in an earlier process leaves pages that are readable but marked clean. */
+  private static void rewriteUnsyncedEntries(Path directory, SyncMarker end) throws IOException {
+    SyncMarker marker = SyncMarker.readMarker(directory);
+    long offset = marker != null && marker.segmentKey() == end.segmentKey() ? marker.offset() : 0;
+    try (var file =
+        new RandomAccessFile(Segments.getFile(directory, end.segmentKey()).toFile(), "rw")) {
+      byte[] entries = new byte[Math.toIntExact(end.offset() - offset)];
+      file.seek(offset);
+      file.readFully(entries);
+      file.seek(offset);
+      file.write(entries);
+    }
   }
 
   public static void syncDirectory(Path directory) throws IOException {
@@ -77,17 +122,22 @@ public final class Journal implements Closeable {
   }
 
   public void appendEntry(LedgerEntry entry) throws IOException {
+    beginWrite();
     isSynced = false;
     ByteBuffer[] buffers = JournalRecord.encodeEntry(entry);
     while (Arrays.stream(buffers).anyMatch(ByteBuffer::hasRemaining)) {
       channel.write(buffers);
     }
+    hasFailed = false;
   }
 
   public void sync() throws IOException {
     if (!isSynced) {
+      beginWrite();
       channel.force(false);
+      new SyncMarker(segments.lastKey(), getLastSegmentSize()).overwriteFile(directory);
       isSynced = true;
+      hasFailed = false;
     }
   }
 
@@ -96,39 +146,51 @@ public final class Journal implements Closeable {
   }
 
   public void startSegment(long firstSequence) throws IOException {
-    sync();
-    channel.close();
-    Path file = getSegmentFile(directory, firstSequence);
-    channel = FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.APPEND);
-    segments.put(firstSequence, file);
-    syncDirectory(directory);
+    createSegment(Segments.createKey(Segments.getGeneration(segments.lastKey()), firstSequence));
   }
 
-  /** Returns the total size of the segments from the one that starts at {@code firstSequence}. */
-  public long measureSegments(long firstSequence) throws IOException {
+  /**
+   * Starts the next generation, which replaces the blocks from {@code firstSequence}, and returns
+   * it.
+   */
+  public int startGeneration(long firstSequence) throws IOException {
+    int generation = Segments.getGeneration(segments.lastKey()) + 1;
+    createSegment(Segments.createKey(generation, firstSequence));
+    return generation;
+  }
+
+  /** Returns the total size of the segments from the one with {@code firstKey}. */
+  public long measureSegments(long firstKey) throws IOException {
     long byteCount = 0;
-    for (Path file : segments.tailMap(firstSequence, true).values()) {
+    for (Path file : segments.tailMap(firstKey, true).values()) {
       byteCount += Files.size(file);
     }
     return byteCount;
   }
 
-  /** Deletes the segments that start below {@code sequence} and were complete at {@code time}. */
-  public void deleteSegments(long sequence, Instant time) throws IOException {
-    while (segments.firstKey() < sequence
+  /** Deletes the segments before {@code key} that were complete at {@code time}. */
+  public void deleteSegments(long key, Instant time) throws IOException {
+    while (segments.firstKey() < key
         && Files.getLastModifiedTime(segments.firstEntry().getValue()).toInstant().isBefore(time)) {
       Files.delete(segments.pollFirstEntry().getValue());
     }
   }
 
-  /** Syncs, and returns a view of the entries so far that another thread may read. */
-  public JournalView createView(long fromSequence) throws IOException {
+  /** Syncs, and returns a view of the entries up to {@code generation} for another thread. */
+  public JournalView createView(int generation, long fromSequence) throws IOException {
     sync();
-    long start = Objects.requireNonNullElse(segments.floorKey(fromSequence), segments.firstKey());
-    return new JournalView(
-        List.copyOf(segments.tailMap(start, true).values()),
-        getLastSegmentSize(),
-        segments.firstKey());
+    List<JournalView.Segment> selected = new ArrayList<>();
+    long firstSequence = Long.MAX_VALUE;
+    for (var segment :
+        segments.headMap(Segments.createKey(generation + 1, 0), false).descendingMap().entrySet()) {
+      if (firstSequence > fromSequence) {
+        long maxSize =
+            segment.getKey().equals(segments.lastKey()) ? getLastSegmentSize() : Long.MAX_VALUE;
+        selected.add(new JournalView.Segment(segment.getValue(), maxSize, firstSequence - 1));
+      }
+      firstSequence = Math.min(firstSequence, Segments.getFirstSequence(segment.getKey()));
+    }
+    return new JournalView(selected.reversed(), firstSequence);
   }
 
   @Override
@@ -136,32 +198,21 @@ public final class Journal implements Closeable {
     channel.close();
   }
 
-  private static Path getSegmentFile(Path directory, long firstSequence) {
-    return directory.resolve(String.format(Locale.ROOT, "%020d%s", firstSequence, SUFFIX));
+  private void createSegment(long key) throws IOException {
+    sync();
+    beginWrite();
+    channel.close();
+    Path file = Segments.getFile(directory, key);
+    channel = FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.APPEND);
+    segments.put(key, file);
+    syncDirectory(directory);
+    hasFailed = false;
   }
 
-  private static long replaySegment(
-      Path file, long firstSequence, boolean isLast, Consumer<LedgerEntry> consumer)
-      throws IOException {
-    long nextSequence = firstSequence;
-    long offset = 0;
-    try (FileChannel input =
-        FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-      try {
-        for (long size = input.size(); offset < size; ) {
-          JournalRecord record = JournalRecord.readPrefix(input, offset);
-          consumer.accept(record.readEntry(input, true));
-          nextSequence = record.sequence() + 1;
-          offset = record.getEndOffset();
-        }
-      } catch (JournalRecord.DamageException exception) {
-        if (!isLast) {
-          throw new IOException(file + ": " + exception.getMessage(), exception);
-        }
-        LOGGER.warn("Truncating the torn tail of {}: {} bytes", file, input.size() - offset);
-        input.truncate(offset);
-      }
+  private void beginWrite() throws IOException {
+    if (hasFailed) {
+      throw new IOException("an earlier write or sync in " + directory + " has failed");
     }
-    return nextSequence;
+    hasFailed = true;
   }
 }

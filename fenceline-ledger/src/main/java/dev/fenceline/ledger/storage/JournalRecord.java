@@ -12,28 +12,42 @@ import java.util.zip.CRC32C;
  */
 record JournalRecord(
     long offset,
+    int formatVersion,
     long sequence,
     long deliveredAtMicros,
     int summaryLength,
     int summaryChecksum,
     int resultsLength,
     int resultsChecksum) {
-  private static final int FORMAT_VERSION = 1;
+  /** Version 1 has results in place of blocks, and no {@link SyncMarker}. */
+  static final int FORMAT_VERSION = 2;
+
   private static final int PREFIX_BYTES = 40;
 
   /** A record that is incomplete or fails its checksum. */
   static final class DamageException extends IOException {
     private static final long serialVersionUID = 1;
 
-    DamageException(long offset) {
-      super("the record at offset=" + offset + " is incomplete or fails its checksum");
+    /** Whether the file ends within the record. */
+    final boolean isIncomplete;
+
+    DamageException(long offset, boolean isIncomplete) {
+      super(
+          "the record at offset="
+              + offset
+              + (isIncomplete ? " is incomplete" : " fails its checksum"));
+      this.isIncomplete = isIncomplete;
     }
   }
 
   static ByteBuffer[] encodeEntry(LedgerEntry entry) {
-    byte[] summary = entry.toBuilder().clearResults().build().toByteArray();
+    byte[] summary = entry.toBuilder().clearResults().clearBlocks().build().toByteArray();
     byte[] results =
-        LedgerEntry.newBuilder().addAllResults(entry.getResultsList()).build().toByteArray();
+        LedgerEntry.newBuilder()
+            .addAllResults(entry.getResultsList())
+            .addAllBlocks(entry.getBlocksList())
+            .build()
+            .toByteArray();
     ByteBuffer prefix =
         ByteBuffer.allocate(PREFIX_BYTES)
             .putInt(FORMAT_VERSION)
@@ -50,14 +64,15 @@ record JournalRecord(
   static JournalRecord readPrefix(FileChannel channel, long offset) throws IOException {
     ByteBuffer prefix = ByteBuffer.wrap(readBytes(channel, offset, PREFIX_BYTES));
     if (prefix.getInt(PREFIX_BYTES - 4) != computeChecksum(prefix.array(), PREFIX_BYTES - 4)) {
-      throw new DamageException(offset);
+      throw new DamageException(offset, false);
     }
     int formatVersion = prefix.getInt();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
       throw new IOException("unsupported journal format_version=" + formatVersion);
     }
     return new JournalRecord(
         offset,
+        formatVersion,
         prefix.getLong(),
         prefix.getLong(),
         prefix.getInt(),
@@ -86,7 +101,7 @@ record JournalRecord(
       throws IOException {
     byte[] bytes = readBytes(channel, position, length);
     if (computeChecksum(bytes, length) != checksum) {
-      throw new DamageException(offset);
+      throw new DamageException(offset, false);
     }
     return bytes;
   }
@@ -96,13 +111,13 @@ record JournalRecord(
     ByteBuffer buffer = ByteBuffer.allocate(length);
     while (buffer.hasRemaining()) {
       if (channel.read(buffer, position + buffer.position()) < 0) {
-        throw new DamageException(position);
+        throw new DamageException(position, true);
       }
     }
     return buffer.array();
   }
 
-  private static int computeChecksum(byte[] bytes, int length) {
+  static int computeChecksum(byte[] bytes, int length) {
     CRC32C checksum = new CRC32C();
     checksum.update(bytes, 0, length);
     return (int) checksum.getValue();

@@ -1,5 +1,8 @@
 package dev.fenceline.ledger.storage;
 
+import dev.fenceline.ledger.state.GroupState;
+import dev.fenceline.protocol.Fragments;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
@@ -9,39 +12,106 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 
-/** The durable entries of a journal at one point. */
-public record JournalView(List<Path> segments, long lastSegmentSize, long firstRetainedSequence) {
+/**
+ * The durable entries of a journal at one point. It follows the group's current history: of the
+ * blocks that a restore has replaced, it keeps only the refusals and outages.
+ */
+public record JournalView(List<Segment> segments, long firstRetainedSequence) {
+  /**
+   * The synced part of a segment.
+   *
+   * @param maxSequence later generations replace the blocks after it
+   */
+  public record Segment(Path file, long maxSize, long maxSequence) {}
+
   private static final int PAGE_BYTES = 512 << 10;
 
   /** Throws {@link NoSuchFileException} if retention has removed a segment of this view. */
   public LedgerRecordPage readPage(LedgerRecordQuery query) throws IOException {
+    LedgerRecordPage.Builder page = readEntries(query);
+    if (page.getEntriesCount() > 0
+        && page.getEntries(0).getSerializedSize() > Limits.MAX_FRAGMENT_BYTES) {
+      byte[] entry = page.getEntries(0).toByteArray();
+      page.removeEntries(0)
+          .setEntryFragment(Fragments.createFragment(entry, query.getFragmentOffset()));
+    }
+    return page.build();
+  }
+
+  private LedgerRecordPage.Builder readEntries(LedgerRecordQuery query) throws IOException {
     LedgerRecordPage.Builder page =
         LedgerRecordPage.newBuilder()
             .setFirstRetainedSequence(firstRetainedSequence)
             .setNextSequence(query.getFromSequence());
     long byteCount = 0;
-    for (Path segment : segments) {
-      try (FileChannel channel = FileChannel.open(segment)) {
-        long size = segment.equals(segments.getLast()) ? lastSegmentSize : channel.size();
-        for (long offset = 0; offset < size; ) {
+    for (Segment segment : segments) {
+      try (FileChannel channel = FileChannel.open(segment.file())) {
+        for (long offset = 0, size = Math.min(segment.maxSize(), channel.size()); offset < size; ) {
           JournalRecord record = JournalRecord.readPrefix(channel, offset);
           offset = record.getEndOffset();
-          // Outage entries repeat a sequence, so a page ends only where the sequence advances.
-          if (byteCount >= PAGE_BYTES && record.sequence() >= page.getNextSequence()) {
-            return page.setHasMore(true).build();
+          long sequence = Math.min(record.sequence(), segment.maxSequence());
+          if (sequence < query.getFromSequence()
+              || record.deliveredAtMicros() < query.getFromTimeUs()) {
+            continue;
           }
-          if (record.sequence() >= query.getFromSequence()
-              && record.deliveredAtMicros() >= query.getFromTimeUs()) {
-            LedgerEntry entry = record.readEntry(channel, !query.getOmitResults());
-            if (query.getOmitResults()) {
-              entry = entry.toBuilder().clearProof().build();
-            }
-            page.addEntries(entry).setNextSequence(record.sequence() + 1);
+          // Outage entries repeat a sequence, so a page ends only where the sequence advances.
+          boolean mayEndPage = byteCount > 0 && sequence >= page.getNextSequence();
+          if (mayEndPage && byteCount >= PAGE_BYTES) {
+            return page.setHasMore(true);
+          }
+          LedgerEntry entry = record.readEntry(channel, !query.getOmitResults());
+          entry =
+              selectFields(
+                  sequence < record.sequence() ? removeReplacedBlocks(entry, sequence) : entry,
+                  query);
+          if (mayEndPage && entry.getSerializedSize() > Limits.MAX_FRAGMENT_BYTES) {
+            return page.setHasMore(true);
+          }
+          if (sequence == record.sequence() || hasContent(entry)) {
+            page.addEntries(entry).setNextSequence(sequence + 1);
             byteCount += entry.getSerializedSize();
           }
         }
+      } catch (JournalRecord.DamageException exception) {
+        throw new IOException(segment.file() + ": " + exception.getMessage(), exception);
       }
     }
-    return page.build();
+    return page;
+  }
+
+  private static LedgerEntry selectFields(LedgerEntry entry, LedgerRecordQuery query) {
+    if (query.getOmitResults()) {
+      return entry.toBuilder().clearProof().clearPosition().build();
+    }
+    return query.getIncludeBlocks()
+        ? entry
+        : entry.toBuilder()
+            .clearBlocks()
+            .clearResults()
+            .addAllResults(GroupState.listAppliedResults(entry))
+            .build();
+  }
+
+  private static boolean hasContent(LedgerEntry entry) {
+    return entry.getResultsCount() + entry.getBlocksCount() + entry.getRefusalsCount() > 0
+        || entry.hasOutage()
+        || entry.hasRecovery();
+  }
+
+  private static LedgerEntry removeReplacedBlocks(LedgerEntry entry, long maxSequence) {
+    int keptCount =
+        Math.clamp(
+            entry.getBlocksCount() - (entry.getSequence() - maxSequence),
+            0,
+            entry.getBlocksCount());
+    return entry.toBuilder()
+        .setSequence(maxSequence)
+        .clearProof()
+        .clearPosition()
+        .clearBranchIdPrefixes()
+        .clearResults()
+        .clearBlocks()
+        .addAllBlocks(entry.getBlocksList().subList(0, keptCount))
+        .build();
   }
 }

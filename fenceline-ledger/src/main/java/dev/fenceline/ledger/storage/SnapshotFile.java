@@ -41,11 +41,8 @@ public final class SnapshotFile {
     if (!Files.exists(file)) {
       return new GroupState();
     }
-    try (var input = new CheckedInputStream(Files.newInputStream(file), new CRC32C())) {
-      input.transferTo(OutputStream.nullOutputStream());
-      if (input.getChecksum().getValue() != CHECKSUM_RESIDUE) {
-        throw new IOException(file + " fails its checksum");
-      }
+    if (!hasValidChecksum()) {
+      throw new IOException(file + " fails its checksum");
     }
     try (InputStream stream = Files.newInputStream(file)) {
       DataInputStream input = new DataInputStream(new BufferedInputStream(stream, BUFFER_BYTES));
@@ -54,6 +51,22 @@ public final class SnapshotFile {
         throw new IOException(file + " has the unsupported format_version=" + formatVersion);
       }
       return GroupState.readFrom(input);
+    }
+  }
+
+  /** Links the snapshot into {@code target} unless it is damaged, and returns the state there. */
+  GroupState linkIfIntact(Path target) throws IOException {
+    SnapshotFile link = new SnapshotFile(target);
+    if (Files.exists(file) && hasValidChecksum()) {
+      Files.createLink(link.file, file);
+    }
+    return link.readState();
+  }
+
+  private boolean hasValidChecksum() throws IOException {
+    try (var input = new CheckedInputStream(Files.newInputStream(file), new CRC32C())) {
+      input.transferTo(OutputStream.nullOutputStream());
+      return input.getChecksum().getValue() == CHECKSUM_RESIDUE;
     }
   }
 

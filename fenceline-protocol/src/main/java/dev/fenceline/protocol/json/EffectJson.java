@@ -2,6 +2,7 @@ package dev.fenceline.protocol.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
@@ -59,6 +60,10 @@ public final class EffectJson {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  public static ObjectNode formatEffect(Effect effect) {
+    return (ObjectNode) formatEffects(List.of(effect)).get(0);
   }
 
   public static void writeEffects(JsonGenerator output, List<? extends Effect> effects)

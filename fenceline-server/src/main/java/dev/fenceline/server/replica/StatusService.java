@@ -57,6 +57,7 @@ final class StatusService {
             .setEpoch(consensus.getEpoch())
             .setIsLeader(consensus.isLeader())
             .setCommittedSequence(chain.getCommittedSequence())
+            .setExecutedSequence(chain.getExecutedSequence())
             .setProvisionalEntryCount(provisional.getEntryCount())
             .setProvisionalByteCount(provisional.getByteCount())
             .setFencedEntryCount(provisional.getFencedEntryCount())

@@ -1,15 +1,15 @@
 package dev.fenceline.testkit.check;
 
+import dev.fenceline.client.delivery.DeliveryException;
+import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.stream.GroupStream;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.client.stream.StreamConsumer;
 import dev.fenceline.client.stream.StreamListener;
 import dev.fenceline.client.stream.StreamPosition;
-import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.evidence.Fork;
-import dev.fenceline.protocol.wire.Refusal;
 import dev.fenceline.transport.NettyNode;
 import java.io.IOException;
 import java.time.Duration;
@@ -30,9 +30,7 @@ final class BlockReader implements AutoCloseable {
 
   private record Head(long sequence) implements Event {}
 
-  private record Refused(Refusal refusal, long prunedSequence) implements Event {}
-
-  private record Forked() implements Event {}
+  private record Failed(DeliveryException failure) implements Event {}
 
   private final class Subscription implements StreamListener {
     private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
@@ -54,13 +52,8 @@ final class BlockReader implements AutoCloseable {
     }
 
     @Override
-    public void onRefusal(Refusal refusal, long prunedSequence) {
-      events.add(new Refused(refusal, prunedSequence));
-    }
-
-    @Override
-    public void onFork(String description) {
-      events.add(new Forked());
+    public void onFailure(DeliveryException failure) {
+      events.add(new Failed(failure));
     }
 
     void updatePause() {
@@ -124,19 +117,20 @@ final class BlockReader implements AutoCloseable {
                 "the stream of group=%d made no progress after sequence=%d for %d s; it needs 5 active replicas"
                     .formatted(group, sequence, timeout.toSeconds()));
         case Head head -> headSequence = Math.min(headSequence, head.sequence());
-        case Forked _ -> headSequence = 0;
+        case Failed(DeliveryException failure)
+            when failure.getCode() == DeliveryException.Code.GROUP_DISTRUSTED ->
+            headSequence = 0;
         case Blocks(List<StreamBlock> blocks) -> {
           blocks.forEach(blockConsumer);
           sequence = blocks.getLast().receipt().getSequence();
           deadlineNanos = System.nanoTime() + timeout.toNanos();
         }
-        case Refused(Refusal refusal, long prunedSequence) -> {
+        case Failed(DeliveryException failure) -> {
+          long prunedSequence = failure.getResumePosition().map(Position::getSequence).orElse(0L);
           if (canSkipPruned && sequence == startSequence && prunedSequence > sequence) {
             return prunedSequence;
           }
-          throw new IOException(
-              "group=%d refuses its stream after sequence=%d: %s"
-                  .formatted(group, sequence, Names.quote(refusal.getMessage())));
+          throw new IOException(failure.getMessage(), failure);
         }
       }
       node.execute(subscription::updatePause);

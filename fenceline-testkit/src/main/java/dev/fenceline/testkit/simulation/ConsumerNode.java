@@ -1,75 +1,76 @@
 package dev.fenceline.testkit.simulation;
 
-import dev.fenceline.client.stream.GroupStream;
-import dev.fenceline.client.stream.StreamBlock;
-import dev.fenceline.client.stream.StreamConsumer;
-import dev.fenceline.client.stream.StreamListener;
-import dev.fenceline.client.stream.StreamPosition;
+import dev.fenceline.client.delivery.DeliveredBlock;
+import dev.fenceline.client.delivery.Delivery;
+import dev.fenceline.client.delivery.DeliveryException;
+import dev.fenceline.client.delivery.EffectConsumer;
+import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.stream.ConsumerEndpoint;
+import dev.fenceline.client.stream.VerifiedBlock;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
-import dev.fenceline.protocol.wire.Refusal;
 import dev.fenceline.testkit.simulation.invariant.Violations;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
-/** A stream consumer of every group. It stores its positions atomically with what it processes. */
+/** A consumer of every group. It stores its positions atomically with what it processes. */
 public final class ConsumerNode extends Node {
-  private final StreamPosition[] positions;
+  private final Position[] positions;
 
   ConsumerNode(SimulatedCluster cluster, Principal principal) {
     super(cluster, principal);
-    positions = new StreamPosition[cluster.getPlan().groupCount()];
-    Arrays.fill(positions, StreamPosition.START);
+    positions = new Position[cluster.getPlan().groupCount()];
+    Arrays.setAll(positions, Position::createStart);
   }
 
   public long getSequence(int group) {
-    return positions[group].sequence();
+    return positions[group].getSequence();
   }
 
   @Override
   Endpoint createEndpoint(Environment environment) {
-    StreamConsumer consumer =
-        new StreamConsumer(
-            environment, fork -> cluster.recordAlarm(getPrincipal(), fork.evidence()));
-    for (int group = 0; group < positions.length; group++) {
-      Listener listener = new Listener(group);
-      listener.stream = consumer.subscribe(group, positions[group], listener);
+    ConsumerEndpoint consumer =
+        new ConsumerEndpoint(
+            environment,
+            _ -> environment.scheduler()::execute,
+            fork -> cluster.recordAlarm(getPrincipal(), fork.evidence()),
+            () -> {});
+    for (Position position : positions) {
+      var _ =
+          consumer
+              .subscribe(position, delivery -> handleDelivery(consumer, delivery))
+              .getTermination()
+              .exceptionally(
+                  failure -> {
+                    environment.scheduler().execute(() -> reportFailure(failure));
+                    return null;
+                  });
     }
-    return consumer;
+    return consumer.getStreams();
   }
 
-  private final class Listener implements StreamListener {
-    private final int group;
-    private @Nullable GroupStream stream;
-
-    Listener(int group) {
-      this.group = group;
-    }
-
-    @Override
-    public void onBlocks(List<StreamBlock> blocks, StreamPosition position) {
-      long sequence = getSequence(group);
-      for (StreamBlock block : blocks) {
-        cluster.getMonitor().observeDelivery(getPrincipal(), sequence++, block);
-      }
-      positions[group] = position;
-      Objects.requireNonNull(stream).acknowledge(position.sequence());
-    }
-
-    @Override
-    public void onRefusal(Refusal refusal, long prunedSequence) {
+  private void handleDelivery(EffectConsumer consumer, Delivery delivery) {
+    int group = delivery.position().getGroup();
+    long sequence = getSequence(group);
+    for (DeliveredBlock block : delivery.blocks()) {
       cluster
           .getMonitor()
-          .getViolations()
-          .check(
-              false,
-              Violations.Invariant.VISIBILITY,
-              "group=%d refused its registered consumer with %s",
-              group,
-              refusal);
+          .observeDelivery(getPrincipal(), sequence++, ((VerifiedBlock) block).block());
     }
+    positions[group] = delivery.position();
+    consumer.acknowledge(delivery.position());
+  }
+
+  /** A fork is already recorded as an alarm. Nothing else may end a registered subscription. */
+  private void reportFailure(Throwable failure) {
+    cluster
+        .getMonitor()
+        .getViolations()
+        .check(
+            failure.getCause() instanceof DeliveryException cause
+                && cause.getCode() == DeliveryException.Code.GROUP_DISTRUSTED,
+            Violations.Invariant.VISIBILITY,
+            "a subscription of the registered consumer failed: %s",
+            failure);
   }
 }

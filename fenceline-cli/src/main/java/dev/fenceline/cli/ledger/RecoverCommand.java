@@ -1,0 +1,122 @@
+package dev.fenceline.cli.ledger;
+
+import dev.fenceline.cli.DirectoryOption;
+import dev.fenceline.cli.ProcessFile;
+import dev.fenceline.client.delivery.EffectConsumer;
+import dev.fenceline.ledger.LedgerDirectory;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.json.Json;
+import dev.fenceline.protocol.wire.LedgerRecovery;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** Lets a shard start again after its journal was lost, damaged or replaced by an old copy. */
+@Command(
+    name = "recover",
+    sortOptions = false,
+    description =
+        "Let a stopped shard start again after its data was lost, damaged or outdated. Run it on the shard's host, as the shard's user.")
+final class RecoverCommand implements Callable<Integer> {
+  private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(30);
+
+  @Spec CommandSpec spec;
+  @Mixin DirectoryOption directoryOption;
+
+  @Option(
+      names = "--index",
+      required = true,
+      paramLabel = "I",
+      description = "The shard's consumer index.")
+  int index;
+
+  @Option(
+      names = "--group",
+      required = true,
+      split = ",",
+      paramLabel = "G",
+      description = "The groups to recover.")
+  List<Integer> groups = List.of();
+
+  @Option(
+      names = "--commands",
+      required = true,
+      paramLabel = "skip|execute",
+      description =
+          "What to do with the commands that may have run already. With skip, their state is UNKNOWN. With execute, they may run twice.")
+  String commandPolicy = "";
+
+  @Option(
+      names = "--through-sequence",
+      paramLabel = "N",
+      description = "The last block that the shard may have delivered. Default: the group's head.")
+  @Nullable Long throughSequence;
+
+  @Option(
+      names = "--rebuild",
+      description = "Also discard the intact data, and start at the first block.")
+  boolean isRebuild;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterDirectory directory = directoryOption.open();
+    Principal shard = Principal.ofConsumer(index);
+    checkOptions(directory.getConfig().getMember(shard).consumedGroups());
+    if (ProcessFile.findProcess(directory, shard).isPresent()) {
+      throw new IOException(shard + " is running; stop it first");
+    }
+    try (EffectConsumer consumer = EffectConsumer.open(directory.getRoot(), shard)) {
+      for (int group : groups) {
+        LedgerRecovery recovery =
+            LedgerRecovery.newBuilder()
+                .setSkipsCommands(commandPolicy.equals("skip"))
+                .setThroughSequence(
+                    Objects.requireNonNullElseGet(
+                        throughSequence,
+                        () -> consumer.readHead(group, HEAD_TIMEOUT).join().getSequence()))
+                .build();
+        long keptSequence =
+            new LedgerDirectory(directory, shard).recoverGroup(group, recovery, !isRebuild);
+        spec.commandLine()
+            .getOut()
+            .println(
+                Json.MAPPER
+                    .createObjectNode()
+                    .put("group", group)
+                    .put("kept_sequence", keptSequence)
+                    .put("through_sequence", recovery.getThroughSequence())
+                    .put("skips_commands", recovery.getSkipsCommands()));
+      }
+    }
+    spec.commandLine()
+        .getErr()
+        .println(
+            "Outage changes after kept_sequence are lost. Start the shard, and check its outages with `external status`.");
+    return 0;
+  }
+
+  private void checkOptions(List<Integer> consumedGroups) {
+    String problem = null;
+    if (!List.of("skip", "execute").contains(commandPolicy)) {
+      problem = "--commands is " + Names.quote(commandPolicy) + "; expected skip or execute";
+    } else if (!consumedGroups.containsAll(groups)) {
+      problem = "--group is " + groups + ", but the shard consumes " + consumedGroups;
+    } else if (throughSequence != null && (throughSequence < 0 || groups.size() > 1)) {
+      problem = "--through-sequence needs a single --group, and must not be negative";
+    }
+    if (problem != null) {
+      throw new ParameterException(spec.commandLine(), problem);
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package dev.fenceline.client.delivery;
+
+import dev.fenceline.client.core.NettyClients;
+import dev.fenceline.protocol.Principal;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Delivers committed effects, each once and in each resource's version order. It verifies every
+ * block against the cluster file, and trusts no single replica.
+ *
+ * <p>It is thread-safe, and no method blocks except {@code open} and {@link #close}. All handlers
+ * of a consumer run on one thread. Futures may complete on the network thread, so a dependent
+ * action that blocks needs its own executor.
+ */
+public interface EffectConsumer extends AutoCloseable {
+  /** Opens a registered consumer with the cluster file and its keys in {@code directory}. */
+  static EffectConsumer open(Path directory, int consumerIndex) {
+    return open(directory, Principal.ofConsumer(consumerIndex));
+  }
+
+  /** Opens a consumer as any member. Only a registered consumer can {@link #acknowledge}. */
+  static EffectConsumer open(Path directory, Principal principal) {
+    return NettyClients.openConsumer(directory, principal, fork -> {});
+  }
+
+  /** Returns the groups that the cluster file lets this member read, in ascending order. */
+  List<Integer> listGroups();
+
+  /**
+   * Delivers the blocks after {@code position}. A registered consumer gets {@link
+   * DeliveryException.Code#POSITION_ACKNOWLEDGED} if it has acknowledged a later position.
+   *
+   * @throws IllegalArgumentException if the position's group is not in the cluster file
+   * @throws IllegalStateException if the group has a subscription, or the consumer is closed
+   */
+  Subscription subscribe(Position position, DeliveryHandler handler);
+
+  /** Like {@link #subscribe}, but it also delivers blocks that this consumer has acknowledged. */
+  Subscription subscribeForReplay(Position position, DeliveryHandler handler);
+
+  /**
+   * Declares that everything up to {@code position} is durably saved, which allows the group to
+   * prune it. The group's subscription sends it within 5 s, or when it is cancelled. Without a
+   * subscription the call has no effect, which only delays pruning.
+   *
+   * @throws IllegalArgumentException if the handler has not yet been given {@code position}
+   * @throws IllegalStateException if this member is not a registered consumer
+   */
+  void acknowledge(Position position);
+
+  /**
+   * Returns a position at or after every block that was certified before the call. It fails with
+   * {@link DeliveryException} if no quorum answers within {@code timeout}.
+   */
+  CompletableFuture<Position> readHead(int group, Duration timeout);
+
+  /**
+   * Cancels all subscriptions and closes the connections. It waits for a running handler, unless
+   * that handler is the caller.
+   */
+  @Override
+  void close();
+}

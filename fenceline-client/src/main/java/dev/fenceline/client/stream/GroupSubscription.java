@@ -1,0 +1,231 @@
+package dev.fenceline.client.stream;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.client.delivery.DeliveredBlock;
+import dev.fenceline.client.delivery.Delivery;
+import dev.fenceline.client.delivery.DeliveryException;
+import dev.fenceline.client.delivery.DeliveryHandler;
+import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.delivery.Subscription;
+import dev.fenceline.protocol.runtime.Scheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes a stream's blocks from the scheduler's thread to a handler on an executor, through a
+ * bounded queue. It completes its termination outside its lock, and never while the handler runs.
+ */
+final class GroupSubscription implements Subscription, StreamListener {
+  /** A delivery ends at the block that reaches this size. */
+  private static final int DELIVERY_BYTES = 1 << 20;
+
+  /** The stream requests no page while the queue is at either limit. */
+  private static final int MAX_QUEUED_DELIVERIES = 4;
+
+  private static final int MAX_QUEUED_BYTES = 4 << 20;
+
+  private record QueuedDelivery(Delivery delivery, long byteCount) {}
+
+  private final Scheduler scheduler;
+  private final Executor executor;
+  private final DeliveryHandler handler;
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private volatile Position position;
+
+  /** The last sequence that the handler has been given. */
+  private volatile long offeredSequence;
+
+  /** Used only on the scheduler's thread. */
+  private @Nullable GroupStream stream;
+
+  // Guarded by this.
+  private final Deque<QueuedDelivery> queue = new ArrayDeque<>();
+  private boolean isHandlerScheduled;
+  private boolean isEnded;
+  private @Nullable DeliveryException failure;
+
+  GroupSubscription(
+      Scheduler scheduler, Executor executor, Position position, DeliveryHandler handler) {
+    this.scheduler = scheduler;
+    this.executor = executor;
+    this.position = position;
+    this.offeredSequence = position.getSequence();
+    this.handler = handler;
+  }
+
+  /** Runs on the scheduler's thread. */
+  void openStream(StreamConsumer consumer, boolean allowsReplay) {
+    try {
+      stream = consumer.openStream(position, allowsReplay, this);
+      updateStream();
+    } catch (IllegalArgumentException exception) {
+      failWithCause(DeliveryException.Code.HISTORY_MISMATCH, exception);
+    }
+  }
+
+  void acknowledgeSequence(long sequence) {
+    if (sequence > offeredSequence) {
+      throw new IllegalArgumentException(
+          "sequence=%d of group=%d is not delivered; the last delivery ends at sequence=%d"
+              .formatted(sequence, position.getGroup(), offeredSequence));
+    }
+    scheduler.execute(
+        () -> {
+          if (stream != null) {
+            stream.acknowledge(sequence);
+          }
+        });
+  }
+
+  void failWithCause(DeliveryException.Code code, Throwable cause) {
+    String message = "after sequence=" + position.getSequence() + ": " + cause;
+    endSubscription(new DeliveryException(code, position.getGroup(), message, null, cause));
+  }
+
+  boolean isTerminated() {
+    return termination.isDone();
+  }
+
+  @Override
+  public Position getPosition() {
+    return position;
+  }
+
+  @Override
+  public CompletableFuture<Void> getTermination() {
+    return termination.copy();
+  }
+
+  @Override
+  public void cancel() {
+    endSubscription(null);
+  }
+
+  @Override
+  public void onFailure(DeliveryException streamFailure) {
+    endSubscription(streamFailure);
+  }
+
+  @Override
+  public void onBlocks(List<StreamBlock> blocks, StreamPosition end) {
+    List<QueuedDelivery> deliveries = splitBlocks(blocks, end.toPosition(position.getGroup()));
+    synchronized (this) {
+      if (isEnded) {
+        return;
+      }
+      queue.addAll(deliveries);
+    }
+    updateStream();
+    startNextStep();
+  }
+
+  private static List<QueuedDelivery> splitBlocks(List<StreamBlock> blocks, Position end) {
+    List<QueuedDelivery> deliveries = new ArrayList<>();
+    List<DeliveredBlock> pending = new ArrayList<>();
+    long byteCount = 0;
+    for (int index = 0; index < blocks.size(); index++) {
+      byteCount += blocks.get(index).results().stream().mapToLong(ByteString::size).sum();
+      DeliveredBlock block = new VerifiedBlock(blocks.get(index));
+      pending.add(block);
+      boolean isLast = index == blocks.size() - 1;
+      if (isLast || byteCount >= DELIVERY_BYTES) {
+        Delivery delivery = new Delivery(List.copyOf(pending), isLast ? end : block.getPosition());
+        deliveries.add(new QueuedDelivery(delivery, byteCount));
+        pending.clear();
+        byteCount = 0;
+      }
+    }
+    return deliveries;
+  }
+
+  private void endSubscription(@Nullable DeliveryException cause) {
+    synchronized (this) {
+      isEnded = true;
+      queue.clear();
+      if (failure == null
+          || (cause != null && cause.getCode() == DeliveryException.Code.HANDLER_FAILED)) {
+        failure = cause;
+      }
+    }
+    scheduler.execute(this::updateStream);
+    startNextStep();
+  }
+
+  /** Unless the handler is scheduled: schedules it, or completes the termination. */
+  private void startNextStep() {
+    Runnable step;
+    synchronized (this) {
+      DeliveryException cause = failure;
+      if (isHandlerScheduled || (!isEnded && queue.isEmpty())) {
+        return;
+      } else if (!isEnded) {
+        isHandlerScheduled = true;
+        step = () -> executor.execute(this::runHandler);
+      } else {
+        step = () -> completeTermination(cause);
+      }
+    }
+    step.run();
+  }
+
+  /** The stream closes only now, so that it sends what the last handler call acknowledged. */
+  private void completeTermination(@Nullable DeliveryException cause) {
+    scheduler.execute(
+        () -> {
+          if (stream != null) {
+            stream.close();
+          }
+        });
+    if (cause == null) {
+      termination.complete(null);
+    } else {
+      termination.completeExceptionally(cause);
+    }
+  }
+
+  private void runHandler() {
+    QueuedDelivery next;
+    synchronized (this) {
+      next = queue.peek();
+    }
+    try {
+      if (next != null) {
+        offeredSequence = next.delivery().position().getSequence();
+        handler.handleDelivery(next.delivery());
+        position = next.delivery().position();
+      }
+    } catch (Throwable cause) {
+      failWithCause(DeliveryException.Code.HANDLER_FAILED, cause);
+    }
+    boolean wasFull;
+    synchronized (this) {
+      wasFull = isQueueFull();
+      queue.poll();
+      isHandlerScheduled = false;
+    }
+    if (wasFull) {
+      scheduler.execute(this::updateStream);
+    }
+    startNextStep();
+  }
+
+  private void updateStream() {
+    boolean isPaused;
+    synchronized (this) {
+      isPaused = isEnded || isQueueFull();
+    }
+    if (stream != null) {
+      stream.setPaused(isPaused);
+    }
+  }
+
+  private boolean isQueueFull() {
+    return queue.size() >= MAX_QUEUED_DELIVERIES
+        || queue.stream().mapToLong(QueuedDelivery::byteCount).sum() >= MAX_QUEUED_BYTES;
+  }
+}

@@ -1,0 +1,82 @@
+package dev.fenceline.client.stream;
+
+import dev.fenceline.client.delivery.DeliveryException;
+import dev.fenceline.client.delivery.Position;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.wire.ReplicaStatus;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Finds a proven block at or after every block that was certified before the query began. */
+final class HeadQuery implements HeadTracker.Listener {
+  private static final long POLL_INTERVAL_MS = 500;
+
+  private final StreamContext context;
+  private final int group;
+  private final long deadlineMs;
+  private final CompletableFuture<Position> result;
+  private final HeadTracker heads;
+
+  /** The first report of each replica. Any 5 of them bound the certified blocks. */
+  private final Map<Integer, Long> executedSequences = new TreeMap<>();
+
+  private Position highestHead;
+
+  HeadQuery(
+      StreamContext context, int group, Duration timeout, CompletableFuture<Position> result) {
+    this.context = context;
+    this.group = group;
+    this.deadlineMs = context.getTimeMs() + timeout.toMillis();
+    this.result = result;
+    this.heads = new HeadTracker(context, group, this);
+    this.highestHead = Position.createStart(group);
+  }
+
+  int getGroup() {
+    return group;
+  }
+
+  HeadTracker getHeads() {
+    return heads;
+  }
+
+  boolean isDone() {
+    return result.isDone();
+  }
+
+  void failQuery(DeliveryException.Code code, String message) {
+    result.completeExceptionally(new DeliveryException(code, group, message));
+  }
+
+  void pollUntilDone() {
+    if (context.getTimeMs() >= deadlineMs) {
+      failQuery(
+          DeliveryException.Code.UNAVAILABLE,
+          "no 5 active replicas reported the head within the timeout");
+    }
+    if (!isDone()) {
+      heads.pollHeads();
+      context.schedule(POLL_INTERVAL_MS, this::pollUntilDone);
+    }
+  }
+
+  @Override
+  public void onActiveStatus(int replicaIndex, ReplicaStatus status, Position head) {
+    if (context.forkDetector().isForked(group)) {
+      failQuery(DeliveryException.Code.GROUP_DISTRUSTED, "the group has forked");
+    }
+    executedSequences.putIfAbsent(replicaIndex, status.getExecutedSequence());
+    if (head.getSequence() > highestHead.getSequence()) {
+      highestHead = head;
+    }
+    long coveredCount =
+        executedSequences.values().stream()
+            .filter(sequence -> sequence <= highestHead.getSequence())
+            .count();
+    if (coveredCount >= Quorums.QUORUM) {
+      result.complete(highestHead);
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package dev.fenceline.client.stream;
+
+import dev.fenceline.client.delivery.DeliveryException;
+import dev.fenceline.client.delivery.DeliveryException.Code;
+import dev.fenceline.client.delivery.Position;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.wire.ConsumerPosition;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.ReplicaStatus;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Holds a stream's position, and compares it with what the group proves and reports. Each check
+ * throws {@link DeliveryException}, and no 2 replicas can make it do so.
+ */
+final class PositionCheck {
+  private final Principal principal;
+  private Position position;
+  private boolean isConfirmed;
+
+  /** The position's sequence when the current poll began. */
+  private long polledSequence;
+
+  /** The replicas that have not executed {@code polledSequence}. */
+  private final BitSet behindReplicas = new BitSet();
+
+  private boolean isAcknowledgementPending;
+
+  /** Each replica's latest report of the sequence that this consumer has acknowledged. */
+  private final Map<Integer, Long> acknowledgedSequences = new TreeMap<>();
+
+  PositionCheck(Principal principal, Position position, boolean allowsReplay) {
+    this.principal = principal;
+    this.position = position;
+    this.polledSequence = position.getSequence();
+    this.isAcknowledgementPending = !allowsReplay && principal.role() == Principal.Role.CONSUMER;
+  }
+
+  Position getPosition() {
+    return position;
+  }
+
+  /** Returns whether a proof has shown that the position is in the group's history. */
+  boolean isConfirmed() {
+    return isConfirmed;
+  }
+
+  /** Returns whether it is still unknown if the consumer has acknowledged a later position. */
+  boolean isAcknowledgementPending() {
+    return isAcknowledgementPending;
+  }
+
+  /** Moves to {@code next}, over proven blocks of which {@code first} follows the position. */
+  void advancePosition(Receipt first, Position next) {
+    checkHash(Digests.formatHex(first.getParentReceiptHash()));
+    position = next;
+  }
+
+  /** Returns to a position that {@link #advancePosition} has left. */
+  void rewindPosition(Position previous) {
+    position = previous;
+  }
+
+  void onPollStarted() {
+    if (polledSequence != position.getSequence()) {
+      polledSequence = position.getSequence();
+      behindReplicas.clear();
+    }
+  }
+
+  /** Checks an active replica's answer to the current poll. {@code head} is its proven head. */
+  void checkStatus(int replicaIndex, ReplicaStatus status, Position head) {
+    if (head.getSequence() == position.getSequence()) {
+      checkHash(head.getReceiptHash().orElse(""));
+    }
+    // Any 5 replicas include an honest one that signed, and so executed, each certified block.
+    behindReplicas.set(replicaIndex, status.getExecutedSequence() < polledSequence);
+    if (behindReplicas.cardinality() >= Quorums.QUORUM) {
+      throw createFailure(
+          Code.POSITION_BEYOND_HEAD,
+          "the position has sequence=%d, but the group's head is sequence=%d"
+              .formatted(polledSequence, head.getSequence()));
+    }
+    if (isAcknowledgementPending) {
+      checkAcknowledgement(replicaIndex, status);
+    }
+  }
+
+  private void checkAcknowledgement(int replicaIndex, ReplicaStatus status) {
+    acknowledgedSequences.put(
+        replicaIndex,
+        status.getConsumersList().stream()
+            .filter(consumer -> consumer.getConsumer() == principal.index())
+            .mapToLong(ConsumerPosition::getAcknowledgedSequence)
+            .findFirst()
+            .orElse(0));
+    List<Long> later =
+        acknowledgedSequences.values().stream()
+            .filter(sequence -> sequence > position.getSequence())
+            .toList();
+    if (later.size() >= Quorums.WEAK_QUORUM) {
+      throw createFailure(
+          Code.POSITION_ACKNOWLEDGED,
+          "%s has acknowledged sequence=%d, but resumes after sequence=%d; its storage is empty or outdated, or another process uses its keys"
+              .formatted(principal, Collections.min(later), position.getSequence()));
+    }
+    isAcknowledgementPending = acknowledgedSequences.size() - later.size() < Quorums.QUORUM;
+  }
+
+  private void checkHash(String provenHash) {
+    if (!position.getReceiptHash().orElse(provenHash).equals(provenHash)) {
+      throw createFailure(
+          Code.HISTORY_MISMATCH,
+          "position %s is from another history; the group's block there has receipt_hash=%s"
+              .formatted(position, provenHash));
+    }
+    isConfirmed = true;
+  }
+
+  private DeliveryException createFailure(Code code, String message) {
+    return new DeliveryException(code, position.getGroup(), message);
+  }
+}

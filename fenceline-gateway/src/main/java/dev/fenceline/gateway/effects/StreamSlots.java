@@ -1,0 +1,58 @@
+package dev.fenceline.gateway.effects;
+
+import dev.fenceline.gateway.http.Problem;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Limits the number of effect streams. A reader that has stopped yields its slot to a new one. */
+final class StreamSlots {
+  /** A replica serves one stream on each connection, so each slot has its own connections. */
+  private static final int MAX_STREAMS = 8;
+
+  private static final Duration EVICTION_TIMEOUT = Duration.ofSeconds(1);
+
+  /** One stream's slot. It has no subscription until the response has begun. */
+  static final class Slot {
+    volatile @Nullable EffectSubscription subscription;
+
+    private Duration getBlockedTime() {
+      EffectSubscription current = subscription;
+      return current == null ? Duration.ZERO : current.getBlockedTime();
+    }
+
+    private void abortConnection() {
+      Optional.ofNullable(subscription).ifPresent(EffectSubscription::abortConnection);
+    }
+  }
+
+  private final Set<Slot> slots = new HashSet<>();
+
+  /** Throws {@link Problem} if every slot has a reader that takes its events. */
+  synchronized Slot acquireSlot() {
+    if (slots.size() == MAX_STREAMS) {
+      Slot slowest = Collections.max(slots, Comparator.comparing(Slot::getBlockedTime));
+      if (slowest.getBlockedTime().compareTo(EVICTION_TIMEOUT) < 0) {
+        throw Problem.fromCode(
+            "RESOURCE_EXHAUSTED", "the gateway serves at most " + MAX_STREAMS + " effect streams");
+      }
+      slots.remove(slowest);
+      slowest.abortConnection();
+    }
+    Slot slot = new Slot();
+    slots.add(slot);
+    return slot;
+  }
+
+  synchronized void releaseSlot(Slot slot) {
+    slots.remove(slot);
+  }
+
+  synchronized void abortConnections() {
+    slots.forEach(Slot::abortConnection);
+  }
+}

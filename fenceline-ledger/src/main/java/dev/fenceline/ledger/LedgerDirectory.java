@@ -1,0 +1,141 @@
+package dev.fenceline.ledger;
+
+import dev.fenceline.ledger.storage.Journal;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.wire.LedgerRecovery;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/**
+ * A shard's data directory. Only {@link #format} and {@link #recoverGroup} create a journal, so
+ * that a lost disk is never mistaken for a first start, which would repeat commands.
+ */
+public final class LedgerDirectory {
+  private final Path root;
+  private final Principal principal;
+  private final List<Integer> groups;
+  private final String ownerName;
+
+  public LedgerDirectory(ClusterDirectory directory, Principal principal) {
+    this.root = directory.getDataDirectory(principal);
+    this.principal = principal;
+    this.groups = directory.getConfig().getMember(principal).consumedGroups();
+    this.ownerName =
+        "owner-" + Digests.formatHex(directory.getConfig().clusterId()) + "-" + principal;
+  }
+
+  /** Creates the directory of a shard that has never run. */
+  public void format() throws IOException {
+    createRoot();
+    for (int group : groups) {
+      Journal.format(getGroupDirectory(group));
+    }
+    Journal.syncDirectory(root);
+  }
+
+  /** Returns whether every group's journal is as {@link #format} left it. */
+  public boolean isUnused() throws IOException {
+    for (int group : groups) {
+      if (!Journal.isUnused(getGroupDirectory(group))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Replaces a stopped shard's journal of {@code group} by one that ends with {@code recovery}, and
+   * returns the last block in it. The previous directory stays under a new name.
+   *
+   * @param keepsIntactPrefix whether to keep the entries before the first damage
+   */
+  public long recoverGroup(int group, LedgerRecovery recovery, boolean keepsIntactPrefix)
+      throws IOException {
+    createRoot();
+    Path directory = getGroupDirectory(group);
+    String suffix = "-" + GroupLedger.getTimeMicros();
+    Path replacement = Path.of(directory + ".new" + suffix);
+    if (keepsIntactPrefix) {
+      Journal.copyIntactPrefix(directory, replacement);
+    } else {
+      Journal.format(replacement);
+    }
+    long keptSequence;
+    // It applies no delivery, so it neither prunes nor writes a snapshot.
+    try (var ledger =
+        new GroupLedger(
+            replacement, group, new GroupLedger.Options(Duration.ZERO), Runnable::run)) {
+      ledger.addRecovery(recovery);
+      keptSequence = ledger.getDurableState().getPosition(group).getSequence();
+    }
+    if (Files.exists(directory)) {
+      Files.move(
+          directory, Path.of(directory + ".replaced" + suffix), StandardCopyOption.ATOMIC_MOVE);
+    }
+    Files.move(replacement, directory, StandardCopyOption.ATOMIC_MOVE);
+    Journal.syncDirectory(root);
+    return keptSequence;
+  }
+
+  Path getGroupDirectory(int group) {
+    return root.resolve("group-" + group);
+  }
+
+  /** Refuses a data directory that another cluster or another shard has used. */
+  void checkOwner() throws IOException {
+    if (Files.notExists(root)) {
+      return;
+    }
+    try (var markers = Files.newDirectoryStream(root, "owner-*")) {
+      for (Path marker : markers) {
+        if (!marker.endsWith(ownerName)) {
+          throw new IOException(
+              "%s belongs to another cluster or shard: it has %s; expected %s"
+                  .formatted(root, marker.getFileName(), ownerName));
+        }
+      }
+    }
+  }
+
+  IOException createOpenFailure(Map<Integer, IOException> failures) {
+    return new IOException(
+        "%s cannot open its journals, and starting without them would repeat commands: %s. Check the mount and the data root. %s"
+            .formatted(
+                principal,
+                failures.values().stream()
+                    .map(
+                        failure ->
+                            failure instanceof FileSystemException
+                                ? failure.toString()
+                                : failure.getMessage())
+                    .collect(Collectors.joining("; ")),
+                describeRecovery(failures.keySet())));
+  }
+
+  private String describeRecovery(Collection<Integer> failedGroups) {
+    return "If the data is lost, run `fenceline external recover --directory D --index %d --group %s --commands skip`."
+        .formatted(
+            principal.index(),
+            failedGroups.stream().map(String::valueOf).collect(Collectors.joining(",")));
+  }
+
+  private void createRoot() throws IOException {
+    checkOwner();
+    Files.createDirectories(root);
+    Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
+    Files.writeString(root.resolve(ownerName), "");
+    Journal.syncDirectory(Objects.requireNonNull(root.getParent()));
+  }
+}
