@@ -1,8 +1,10 @@
 package dev.fenceline.client;
 
+import dev.fenceline.protocol.InputRules;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.FailureReason;
+import java.util.Optional;
 
 /**
  * The effect that makes a branch infeasible.
@@ -14,7 +16,18 @@ public record Infeasibility(
 
   /** Returns one sentence for a person. */
   public String formatMessage() {
-    return "effect %d on %s fails with %s"
-        .formatted(effectIndex, Names.quote(effect.resource()), reason);
+    return "effect %d on %s fails with %s%s"
+        .formatted(
+            effectIndex,
+            Names.quote(effect.resource()),
+            reason,
+            findWarning().map("; "::concat).orElse(""));
+  }
+
+  /** Returns a warning if the effect has an ambiguous name, or a time past the year 9999. */
+  public Optional<String> findWarning() {
+    return effect instanceof Effect.ReleaseLease lease
+        ? InputRules.describeLease(lease.resource(), lease.start(), lease.holder())
+        : InputRules.describeResource(effect.resource());
   }
 }

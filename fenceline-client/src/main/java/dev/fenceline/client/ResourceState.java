@@ -1,5 +1,6 @@
 package dev.fenceline.client;
 
+import dev.fenceline.protocol.InputRules;
 import dev.fenceline.protocol.wire.Certificate;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +22,14 @@ public record ResourceState(
 
   /** A committed lease of the half-open window {@code [start, end)}, in Unix seconds. */
   public record Lease(long start, long end, String holder) {}
+
+  /**
+   * Returns a warning if the resource is stored under an ambiguous name. Its state then says
+   * nothing about the resource whose name looks the same.
+   */
+  public Optional<String> findWarning() {
+    return InputRules.describeResource(resource);
+  }
 
   public boolean isOrdered() {
     return certificate.isPresent();

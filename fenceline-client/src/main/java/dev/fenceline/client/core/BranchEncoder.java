@@ -2,6 +2,8 @@ package dev.fenceline.client.core;
 
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.FencelineException;
+import dev.fenceline.protocol.AmbiguousNames;
+import dev.fenceline.protocol.InputRules;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
@@ -47,6 +49,8 @@ final class BranchEncoder {
 
   /** Validates the key of a decision that the principal acts on, and returns its home group. */
   int routeDecision(DecisionKey decision) {
+    Names.checkZone(decision.getHome());
+    checkTerminalSpelling(decision.getHome());
     ParsedAttempt.checkDecision(config, decision);
     byte[] home = decision.getHome().getBytes(StandardCharsets.UTF_8);
     return routeZone(home, home.length);
@@ -54,6 +58,7 @@ final class BranchEncoder {
 
   /** Returns the group of a zone or resource that the principal reads. */
   int routeRead(String zoneOrResource) {
+    checkTerminalSpelling(zoneOrResource);
     int group = config.getGroup(zoneOrResource);
     if (principal.role() == Principal.Role.COORDINATOR) {
       checkGrant(zoneOrResource);
@@ -62,11 +67,19 @@ final class BranchEncoder {
   }
 
   EncodedBranch encodeBranch(DecisionKey decision, int homeGroup, Branch branch) {
+    // A compensation repeats stored names and times.
+    boolean isNewInput = !decision.getIsCompensation();
+    if (isNewInput) {
+      InputRules.throwIfPresent(InputRules.describeDecision(decision));
+    }
     PartSplitter splitter = SPLITTER.get();
     splitter.clear();
     byte[] partIndexes = new byte[branch.effects().size()];
     int effectIndex = 0;
     for (Effect effect : branch.effects()) {
+      if (isNewInput) {
+        InputRules.checkEffect(effect, branch.effects());
+      }
       byte[] resource = effect.resource().getBytes(StandardCharsets.UTF_8);
       int zoneLength = PartWriter.findZoneLength(resource);
       int writerIndex =
@@ -108,6 +121,12 @@ final class BranchEncoder {
       recentZones[slot] = route;
     }
     return route.group;
+  }
+
+  /** No stored terminal is ambiguous, and "unknown terminal" would not show the cause. */
+  private static void checkTerminalSpelling(String zoneOrResource) {
+    InputRules.throwIfPresent(
+        AmbiguousNames.describeName("terminal", Names.getTerminal(zoneOrResource)));
   }
 
   private void checkGrant(String zoneOrResource) {

@@ -2,6 +2,8 @@ package dev.fenceline.testkit.workload;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fenceline.client.Branch;
+import dev.fenceline.protocol.AmbiguousNames;
+import dev.fenceline.protocol.InputRules;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
@@ -25,7 +27,7 @@ final class TraceParser {
   private static final double MAX_MILLIS = 30 * 86_400_000.0;
 
   /** Leaves room to add the start of the run. */
-  private static final long MAX_LEASE_TIME = Long.MAX_VALUE - (1L << 40);
+  private static final long MAX_LEASE_TIME = InputRules.MAX_TIME - (1L << 33);
 
   private final ClusterConfig config;
   private final Map<String, String> internedNames = new HashMap<>();
@@ -49,6 +51,8 @@ final class TraceParser {
     Names.checkText("decision", name, 1, Limits.MAX_NAME_BYTES);
     String home = internName(fields.getText("home"));
     Names.checkZone(home);
+    InputRules.throwIfPresent(AmbiguousNames.describeName("decision", name));
+    InputRules.throwIfPresent(AmbiguousNames.describePath("home", home));
     PlannedDecision.Action action = parseAction(fields.getText("action", "commit"));
     boolean isAbort = action == PlannedDecision.Action.ABORT;
     List<Branch> branches =
@@ -87,6 +91,7 @@ final class TraceParser {
 
   private Branch parseBranch(Principal principal, JsonNode value) {
     List<Effect> effects = EffectJson.parseBranch(value, this::parseEffect);
+    effects.forEach(effect -> InputRules.checkEffect(effect, effects));
     effects.stream()
         .collect(Collectors.groupingBy(effect -> getGrantedGroup(principal, effect.resource())))
         .values()
@@ -108,7 +113,8 @@ final class TraceParser {
         };
     if (latestTime > MAX_LEASE_TIME) {
       throw new IllegalArgumentException(
-          "lease time=%d exceeds %d".formatted(latestTime, MAX_LEASE_TIME));
+          "lease time=%d exceeds %d; times are seconds from the start of the run, not milliseconds"
+              .formatted(latestTime, MAX_LEASE_TIME));
     }
     return shiftLease(effect, 0, this::internName);
   }

@@ -56,6 +56,9 @@ class TraceWorkloadTest {
           "end":9          | "end":0          | branches[0]: effects[0]: lease window is empty
           "end":9          | "end":9.5        | end must be a signed 64-bit integer
           "end":9          | "end":9,"end":9  | Duplicate field
+          berth-1          | 'berth-1 '       | U+0020 at index 18 is a trailing space
+          "decision":"a"   | "decision":" a"  | U+0020 at index 0 is a leading space
+          "end":9          | "end":1896076800000 | not milliseconds
           think_ms         | thinkms          | unknown field "thinkms"
           acquire_lease    | acquire          | unknown op "acquire"
           "commit"         | "Commit"         | unknown action "Commit"

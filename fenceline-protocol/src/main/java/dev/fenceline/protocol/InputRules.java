@@ -1,0 +1,80 @@
+package dev.fenceline.protocol;
+
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.DecisionKey;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The names and times that a client refuses to write. Replicas do not apply these rules, because
+ * stored state can break them. Each check throws {@link IllegalArgumentException}.
+ */
+public final class InputRules {
+  /** The end of the year 9999, in Unix seconds. */
+  public static final long MAX_TIME = 253_402_300_800L;
+
+  private InputRules() {}
+
+  /** Describes the error in a time that is past the year 9999. */
+  public static Optional<String> describeTime(String field, long seconds) {
+    return seconds <= MAX_TIME
+        ? Optional.empty()
+        : Optional.of(
+            "%s=%d is past the year 9999; times are Unix seconds, not milliseconds"
+                .formatted(field, seconds));
+  }
+
+  /** Describes why no new decision can have {@code key}. */
+  public static Optional<String> describeDecision(DecisionKey key) {
+    return AmbiguousNames.describePath("home", key.getHome())
+        .or(() -> AmbiguousNames.describeName("decision name", key.getName()))
+        .or(() -> describeTime("date", key.getDate()));
+  }
+
+  /** Describes why no new lease can have these fields. */
+  public static Optional<String> describeLease(String resource, long start, String holder) {
+    return describeResource(resource)
+        .or(() -> AmbiguousNames.describeName("holder", holder))
+        .or(() -> describeTime("start", start));
+  }
+
+  /** Describes why no new resource can have this name. */
+  public static Optional<String> describeResource(String resource) {
+    return AmbiguousNames.describePath("resource", resource);
+  }
+
+  /** Throws if {@code error} is present. */
+  public static void throwIfPresent(Optional<String> error) {
+    if (error.isPresent()) {
+      throw new IllegalArgumentException(error.get());
+    }
+  }
+
+  /**
+   * Checks one effect of {@code branch}. Two effects may have an ambiguous name, because they are
+   * feasible only if that name is stored: a release, and a ledger line whose branch expects a
+   * positive version of its resource.
+   */
+  public static void checkEffect(Effect effect, List<Effect> branch) {
+    if (effect instanceof Effect.AcquireLease lease) {
+      throwIfPresent(describeLease(lease.resource(), lease.start(), lease.holder()));
+      throwIfPresent(describeTime("end", lease.end()));
+    } else if (!(effect instanceof Effect.ReleaseLease)) {
+      Optional<String> error = describeResource(effect.resource());
+      if (error.isPresent()
+          && (effect instanceof Effect.ExternalCommand
+              || !expectsStoredResource(branch, effect.resource()))) {
+        throwIfPresent(error);
+      }
+    }
+  }
+
+  private static boolean expectsStoredResource(List<Effect> branch, String resource) {
+    return branch.stream()
+        .anyMatch(
+            effect ->
+                effect instanceof Effect.ExpectVersion expectation
+                    && expectation.version() > 0
+                    && expectation.resource().equals(resource));
+  }
+}
