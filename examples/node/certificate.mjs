@@ -1,6 +1,8 @@
 // Verifies a Fenceline certificate as docs/certificates.md specifies, with Node.js alone.
-import { createHash, createPublicKey, verify } from "node:crypto";
+import { createHash } from "node:crypto";
 import { isDeepStrictEqual } from "node:util";
+import { verifySignature } from "./ed25519.mjs";
+import { narrowInteger } from "./json.mjs";
 import { Message } from "./protobuf.mjs";
 
 /**
@@ -14,36 +16,78 @@ const TAG = { LEAF: 0, NODE: 1, RECEIPT: 2 };
 const RESULTS = ["VERDICT", "VOTE", "APPLIED", "READ", "WATERMARK", "ACKNOWLEDGED", "REFUSED"];
 const OUTCOMES = ["COMMITTED", "REJECTED", "ABORTED"];
 
+/** The fields of a gateway response or a history line that must agree with its certificate. */
+const CLAIMS = [
+  "outcome",
+  "decision",
+  "branch_id",
+  "commit_timestamp",
+  "epoch",
+  "home",
+  "date",
+  "name",
+];
+
 /**
  * Returns the certified fields, or throws an error that names the failed step.
  * @param {Cluster} cluster
  * @param {Record<string, unknown>} json
- * @returns {Record<string, unknown>}
+ * @returns {Record<string, any>}
  */
 export function verifyCertificate(cluster, { bytes, ...readableFields }) {
-  const certificate = new Message(Buffer.from(String(bytes), "base64"));
-  checkCondition(certificate.getInteger(1) === 1, "format_version is not 1");
-  const included = certificate.getMessage(2);
-  const proof = certificate.getMessage(3);
-  const receipt = verifyReceiptChain(cluster, proof.listBytes(1));
-  const group = receipt.getInteger(2);
-  const signers = verifySignatures(cluster, group, proof);
-  verifyMerklePath(included, receipt);
-  const result = included.getMessage(1);
-  const fields = {
-    format_version: 1,
-    cluster_id: receipt.getBytes(1).toString("hex"),
-    group,
-    result: RESULTS[result.listFieldNumbers()[0] - 1],
-    ...(result.listBytes(1).length > 0 ? readVerdict(cluster, group, result.getMessage(1)) : {}),
-    receipt: { sequence: receipt.getInteger(3), epoch: receipt.getInteger(4) },
-    signers,
-  };
+  const fields = verifyBytes(cluster, bytes);
   checkCondition(
     isDeepStrictEqual(readableFields, fields),
     "a readable field disagrees with the bytes",
   );
   return fields;
+}
+
+/**
+ * Like `verifyCertificate`, but also takes an object that holds the certificate in `certificate`.
+ * @type {(cluster: Cluster, json: Record<string, any>) => Record<string, any>}
+ */
+export function verifyDocument(cluster, json) {
+  if ((json.certificate ?? null) === null) return verifyCertificate(cluster, json);
+  const fields =
+    typeof json.certificate === "string"
+      ? verifyBytes(cluster, json.certificate)
+      : verifyCertificate(cluster, json.certificate);
+  const certified = { ...fields, ...fields.decision };
+  for (const name of CLAIMS) {
+    checkCondition(
+      isDeepStrictEqual(json[name] ?? certified[name], certified[name]),
+      `${name} disagrees with the certificate`,
+    );
+  }
+  return fields;
+}
+
+/** @type {(cluster: Cluster, base64: unknown) => Record<string, any>} */
+function verifyBytes(cluster, base64) {
+  checkCondition(typeof base64 === "string" && !/\s/.test(base64), "bytes is not Base64");
+  // Unlike Buffer.from, atob rejects characters outside the alphabet.
+  const certificate = new Message(Buffer.from(atob(base64), "latin1"));
+  checkCondition(certificate.getUint32(1) === 1, "format_version is not 1");
+  const included = certificate.getMessage(2);
+  const proof = certificate.getMessage(3);
+  const receipt = verifyReceiptChain(cluster, proof.listBytes(1));
+  const group = receipt.getUint32(2);
+  const signers = verifySignatures(cluster, group, proof);
+  verifyMerklePath(included, receipt);
+  const result = new Message(included.getBytes(1));
+  return {
+    format_version: 1,
+    cluster_id: receipt.getBytes(1).toString("hex"),
+    group,
+    result: RESULTS.find((_, index) => result.listBytes(index + 1).length > 0),
+    ...(result.listBytes(1).length > 0 ? readVerdict(cluster, group, result.getMessage(1)) : {}),
+    receipt: {
+      sequence: narrowInteger(receipt.getInt64(3)),
+      epoch: narrowInteger(receipt.getInt64(4)),
+    },
+    signers,
+  };
 }
 
 /** @type {(cluster: Cluster, receipts: Buffer[]) => Message} */
@@ -60,8 +104,8 @@ function verifyReceiptChain(cluster, receipts) {
       "the receipt is of another cluster",
     );
     checkCondition(
-      receipt.getInteger(2) === first.getInteger(2) &&
-        receipt.getInteger(3) === first.getInteger(3) + index &&
+      receipt.getUint32(2) === first.getUint32(2) &&
+        receipt.getInt64(3) === first.getInt64(3) + BigInt(index) &&
         (index === 0 || receipt.getBytes(8).equals(computeHash(TAG.RECEIPT, receipts[index - 1]))),
       `the receipt at index ${index} does not extend its predecessor`,
     );
@@ -72,7 +116,7 @@ function verifyReceiptChain(cluster, receipts) {
 /** @type {(cluster: Cluster, group: number, proof: Message) => number[]} */
 function verifySignatures(cluster, group, proof) {
   const signatures = proof.listBytes(2).map((bytes) => new Message(bytes));
-  const signers = signatures.map((signature) => signature.getInteger(1));
+  const signers = signatures.map((signature) => signature.getUint32(1));
   checkCondition(
     signers.length === 5 &&
       signers.every((signer, index) => index === 0 || signer > signers[index - 1]),
@@ -86,10 +130,12 @@ function verifySignatures(cluster, group, proof) {
   for (const [position, index] of signers.entries()) {
     const replica = cluster.replicas.find((each) => each.group === group && each.index === index);
     checkCondition(replica !== undefined, `replica-${group}-${index} is not in the cluster file`);
-    const x = Buffer.from(replica.public_key, "hex").toString("base64url");
-    const key = createPublicKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", x } });
     checkCondition(
-      verify(null, content, key, signatures[position].getBytes(2)),
+      verifySignature(
+        Buffer.from(replica.public_key, "hex"),
+        content,
+        signatures[position].getBytes(2),
+      ),
       `invalid signature of replica-${group}-${index}`,
     );
   }
@@ -99,11 +145,11 @@ function verifySignatures(cluster, group, proof) {
 /** @type {(included: Message, receipt: Message) => void} */
 function verifyMerklePath(included, receipt) {
   const path = included.getBytes(3);
-  let index = included.getInteger(2);
+  let index = included.getUint32(2);
   let hash = computeHash(TAG.LEAF, included.getBytes(1));
   let offset = 0;
-  checkCondition(index < receipt.getInteger(7), "the result's index is not below result_count");
-  for (let last = receipt.getInteger(7) - 1; last > 0; last >>>= 1, index >>>= 1) {
+  checkCondition(index < receipt.getUint32(7), "the result's index is not below result_count");
+  for (let last = receipt.getUint32(7) - 1; last > 0; last >>>= 1, index >>>= 1) {
     if ((index ^ 1) <= last) {
       const sibling = path.subarray(offset, offset + 32);
       hash = computeHash(TAG.NODE, ...(index % 2 === 0 ? [hash, sibling] : [sibling, hash]));
@@ -126,20 +172,23 @@ function readVerdict(cluster, group, verdict) {
   );
   if (verdict.listBytes(3).length === 0) return {};
   const outcome = verdict.getMessage(3);
-  const kind = OUTCOMES[outcome.getInteger(1) - 1];
+  const kind = OUTCOMES[outcome.getUint32(1) - 1];
   return {
     decision: {
       home,
-      date: key.getInteger(2),
+      date: narrowInteger(key.getInt64(2)),
       name: key.getBytes(3).toString(),
-      is_compensation: key.getInteger(4) !== 0,
+      is_compensation: key.getInt64(4) !== 0n,
     },
     outcome: kind,
     ...(kind === "COMMITTED"
-      ? { branch_id: outcome.getBytes(3).toString("hex"), commit_timestamp: outcome.getInteger(6) }
+      ? {
+          branch_id: outcome.getBytes(3).toString("hex"),
+          commit_timestamp: narrowInteger(outcome.getInt64(6)),
+        }
       : {}),
-    epoch: outcome.getInteger(7),
-    sequence: outcome.getInteger(8),
+    epoch: narrowInteger(outcome.getInt64(7)),
+    sequence: narrowInteger(outcome.getInt64(8)),
   };
 }
 

@@ -1,22 +1,21 @@
 #!/usr/bin/env node
 import { readFileSync } from "node:fs";
-import { verifyCertificate } from "./certificate.mjs";
+import { verifyDocument } from "./certificate.mjs";
+import { parseJson } from "./json.mjs";
 
 /** @type {(file: string) => any} */
-const readJson = (file) => JSON.parse(new TextDecoder().decode(readFileSync(file)));
+const readJson = (file) => parseJson(new TextDecoder().decode(readFileSync(file)));
 
 if (process.argv.length !== 4) {
   console.error("Usage: node verify-certificate.mjs CLUSTER_FILE CERTIFICATE_FILE");
   process.exit(2);
 }
 try {
-  const json = readJson(process.argv[3]);
-  const fields = verifyCertificate(readJson(process.argv[2]), json.certificate ?? json);
-  for (const name of ["outcome", "branch_id", "commit_timestamp", "epoch"]) {
-    if ((json[name] ?? fields[name]) !== fields[name])
-      throw new Error(`${name} disagrees with the certificate`);
-  }
-  console.log("VALID", JSON.stringify(fields, null, 2));
+  const fields = verifyDocument(readJson(process.argv[2]), readJson(process.argv[3]));
+  console.log(
+    "VALID",
+    JSON.stringify(fields, (_, value) => (typeof value === "bigint" ? String(value) : value), 2),
+  );
 } catch (error) {
   console.log(`INVALID: ${/** @type {Error} */ (error).message}`);
   process.exitCode = 1;

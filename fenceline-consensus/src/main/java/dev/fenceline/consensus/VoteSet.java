@@ -2,6 +2,7 @@ package dev.fenceline.consensus;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.crypto.Ed25519Keyring;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.ReplicaSignature;
 import java.util.ArrayList;
@@ -42,7 +43,8 @@ final class VoteSet {
     int validCount = Collections.frequency(Arrays.asList(validities), Validity.VALID);
     for (int index = 0; index < validities.length && validCount < Quorums.QUORUM; index++) {
       if (validities[index] == Validity.UNVERIFIED) {
-        if (verifier.isValid(index, domain, statement, signatures[index])) {
+        if (!Ed25519Keyring.hasIdentityCommitment(signatures[index])
+            && verifier.isValid(index, domain, statement, signatures[index])) {
           validities[index] = Validity.VALID;
           validCount++;
         } else {

@@ -4,12 +4,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.FencelineException;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ConfigException;
+import dev.fenceline.protocol.json.Json;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -54,12 +57,18 @@ abstract class ClientCommand implements Callable<Integer> {
       throw exception;
     } catch (IllegalArgumentException exception) {
       throw new ParameterException(spec.commandLine(), exception.getMessage(), exception);
+    } catch (CompletionException exception) {
+      if (exception.getCause() instanceof FencelineException cause
+          && cause.getCode() == FencelineException.Code.INVALID_ARGUMENT) {
+        throw new ParameterException(spec.commandLine(), cause.getMessage(), exception);
+      }
+      throw exception;
     }
   }
 
   /** Prints {@code json}, and returns the exit code for {@code isSuccess}. */
   int printResult(JsonNode json, boolean isSuccess) {
-    spec.commandLine().getOut().println(json.toPrettyString());
+    spec.commandLine().getOut().println(Json.formatIndented(json));
     return isSuccess ? 0 : 1;
   }
 

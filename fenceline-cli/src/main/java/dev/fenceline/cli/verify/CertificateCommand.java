@@ -51,7 +51,15 @@ public final class CertificateCommand {
       claims.setAll(decision);
     }
     for (String field :
-        List.of("outcome", "branch_id", "commit_timestamp", "epoch", "home", "name")) {
+        List.of(
+            "outcome",
+            "decision",
+            "branch_id",
+            "commit_timestamp",
+            "epoch",
+            "home",
+            "date",
+            "name")) {
       if (json.hasNonNull(field)) {
         SignedJson.checkField(field, claims, json);
       }

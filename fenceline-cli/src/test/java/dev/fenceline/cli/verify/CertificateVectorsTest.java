@@ -52,6 +52,16 @@ final class CertificateVectorsTest {
   }
 
   @Test
+  void checksTheDecisionOfAnEnclosingResponse() throws IOException {
+    ObjectNode decision = vectors.at("/valid/committed/decision").deepCopy();
+    ObjectNode response = Json.MAPPER.createObjectNode().set("decision", decision);
+    response.set("certificate", vectors.at("/valid/committed"));
+    assertThat(verifyText(response.toString()).exitCode()).isZero();
+    decision.put("name", "another");
+    assertThat(verifyText(response.toString()).output()).startsWith("INVALID").contains("decision");
+  }
+
+  @Test
   void mapsEachZoneToItsGroup() {
     ClusterConfig config = ClusterDirectory.open(VECTOR_DIRECTORY).getConfig();
     assertThat(vectors.get("zone_groups").properties())

@@ -1,6 +1,5 @@
 package dev.fenceline.protocol.certificate;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
@@ -25,9 +24,9 @@ public final class SignedJson {
               .formatted(Files.size(file), 2L * Limits.MAX_FRAME_BYTES));
     }
     try {
-      return Json.MAPPER.readTree(Files.readAllBytes(file));
-    } catch (JsonProcessingException exception) {
-      throw new InvalidCertificateException("malformed JSON: " + exception.getOriginalMessage());
+      return Json.parseValue(Files.readAllBytes(file));
+    } catch (IllegalArgumentException exception) {
+      throw new InvalidCertificateException(String.valueOf(exception.getMessage()));
     }
   }
 
@@ -65,8 +64,8 @@ public final class SignedJson {
 
   /** Jackson's node types for one integer differ between built and parsed trees. */
   private static int compareValues(JsonNode first, JsonNode second) {
-    if (first.isIntegralNumber() && second.isIntegralNumber()) {
-      return first.bigIntegerValue().compareTo(second.bigIntegerValue());
+    if (first.isNumber() && second.isNumber()) {
+      return first.decimalValue().compareTo(second.decimalValue());
     }
     return first.equals(second) ? 0 : 1;
   }

@@ -39,6 +39,8 @@ public final class Ed25519Keyring implements Keyring {
   private static final ByteString PUBLIC_KEY_PREFIX =
       ByteString.fromHex("302a300506032b6570032100");
 
+  private static final ByteString IDENTITY_POINT = ByteString.fromHex("01" + "00".repeat(31));
+
   private final ClusterConfig config;
   private final Principal principal;
   private final @Nullable Signature signer;
@@ -74,6 +76,15 @@ public final class Ed25519Keyring implements Keyring {
     } catch (GeneralSecurityException exception) {
       throw new IllegalStateException("cannot generate an Ed25519 key", exception);
     }
+  }
+
+  /**
+   * Returns whether the signature's R is the identity, the only point of small order with which a
+   * signature can be valid. Only a faulty signer uses it, and some libraries reject it. {@link
+   * #verify} accepts it, because saved certificates and blocks may contain it.
+   */
+  public static boolean hasIdentityCommitment(ByteString signature) {
+    return signature.startsWith(IDENTITY_POINT);
   }
 
   /** Returns the 32-byte form that the cluster file holds. */

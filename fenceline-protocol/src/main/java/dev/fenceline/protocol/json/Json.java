@@ -1,14 +1,21 @@
 package dev.fenceline.protocol.json;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 
-/** The shared strict parser: it rejects duplicate keys and trailing content. */
+/**
+ * Parses and formats JSON, with {@link ExactIntegers}. It rejects duplicate keys and trailing
+ * content.
+ */
 public final class Json {
   public static final ObjectMapper MAPPER =
       JsonMapper.builder()
@@ -17,17 +24,47 @@ public final class Json {
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .build();
 
+  private static final ObjectWriter EXACT_WRITER =
+      new JsonMapper(
+              JsonFactory.builder()
+                  .addDecorator((factory, output) -> ExactIntegers.wrapGenerator(output))
+                  .build())
+          .writer();
+
   private Json() {}
+
+  /** Returns {@code value} as one line of UTF-8. */
+  public static byte[] formatBytes(JsonNode value) {
+    return formatLine(value).getBytes(StandardCharsets.UTF_8);
+  }
+
+  public static String formatLine(JsonNode value) {
+    return formatValue(EXACT_WRITER, value);
+  }
+
+  public static String formatIndented(JsonNode value) {
+    return formatValue(EXACT_WRITER.withDefaultPrettyPrinter(), value);
+  }
 
   /** Throws {@link IllegalArgumentException} if {@code content} is not one JSON value. */
   public static JsonNode parseValue(byte[] content) {
     try {
-      return MAPPER.readTree(content);
+      JsonNode value = MAPPER.readTree(content);
+      ExactIntegers.mergeExactForms(value);
+      return value;
     } catch (JsonProcessingException exception) {
       throw new IllegalArgumentException(
           "malformed JSON: " + exception.getOriginalMessage(), exception);
     } catch (IOException exception) {
       throw new IllegalArgumentException("malformed JSON: " + exception.getMessage(), exception);
+    }
+  }
+
+  private static String formatValue(ObjectWriter writer, JsonNode value) {
+    try {
+      return writer.writeValueAsString(value);
+    } catch (JsonProcessingException exception) {
+      throw new UncheckedIOException(exception);
     }
   }
 }

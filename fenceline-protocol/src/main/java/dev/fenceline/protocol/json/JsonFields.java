@@ -2,17 +2,21 @@ package dev.fenceline.protocol.json;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fenceline.protocol.Names;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /**
  * Typed access to the fields of one JSON object. A null counts as absent. Each method throws an
  * {@link IllegalArgumentException} that names the field.
  */
 public final class JsonFields {
+  private static final Pattern DECIMAL_INTEGER = Pattern.compile("0|-?[1-9][0-9]{0,18}");
+
   private final JsonNode object;
 
   public JsonFields(JsonNode object) {
@@ -53,9 +57,14 @@ public final class JsonFields {
     return hasField(name) ? getText(name) : defaultValue;
   }
 
-  /** Accepts {@code 7200.0}, but no fraction and no value outside 64 bits. */
+  /**
+   * Accepts {@code 7200.0} and the string {@code "7200"}, but no fraction and no value outside 64
+   * bits.
+   */
   public long getLong(String name) {
-    return getValue(name, JsonFields::isLong, "a signed 64-bit integer").longValue();
+    JsonNode value =
+        getValue(name, each -> isLong(each) || isLongString(each), "a signed 64-bit integer");
+    return value.isTextual() ? Long.parseLong(value.textValue()) : value.longValue();
   }
 
   public long getLong(String name, long defaultValue) {
@@ -97,6 +106,12 @@ public final class JsonFields {
           "field %s must be %s, found %s".formatted(name, expected, describeValue(value)));
     }
     return value;
+  }
+
+  static boolean isLongString(JsonNode value) {
+    return value.isTextual()
+        && DECIMAL_INTEGER.matcher(value.textValue()).matches()
+        && new BigInteger(value.textValue()).bitLength() < Long.SIZE;
   }
 
   private static boolean isLong(JsonNode value) {

@@ -24,7 +24,7 @@ public final class ReportFile {
     Json.MAPPER.writeValue(new GZIPOutputStream(state), measurements);
     ObjectNode content = report.deepCopy().put("format_version", FORMAT_VERSION);
     content.put("measurements", state.toByteArray());
-    Files.writeString(file, content.toPrettyString() + "\n");
+    Files.writeString(file, Json.formatIndented(content) + "\n");
   }
 
   public static Measurements readMeasurements(Path file) throws IOException {

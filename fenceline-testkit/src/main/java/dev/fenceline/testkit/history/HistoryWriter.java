@@ -1,5 +1,6 @@
 package dev.fenceline.testkit.history;
 
+import dev.fenceline.protocol.json.ExactIntegers;
 import dev.fenceline.protocol.json.Json;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
@@ -129,7 +130,9 @@ public final class HistoryWriter implements Closeable {
       return new BinaryCallWriter(target, isCompact);
     }
     return new CallEncoder(
-        Json.MAPPER.createGenerator(isCompressed ? new FastGzipStream(target) : target), isCompact);
+        ExactIntegers.wrapGenerator(
+            Json.MAPPER.createGenerator(isCompressed ? new FastGzipStream(target) : target)),
+        isCompact);
   }
 
   private void appendBytes(ByteArrayOutputStream bytes) {
