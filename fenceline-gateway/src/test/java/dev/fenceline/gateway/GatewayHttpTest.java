@@ -118,6 +118,7 @@ class GatewayHttpTest {
       /v1/resources/T01/a/b?limit=1001                  |                       | 400 | limit=1001
       /v1/resources/T01/a/b%2Fc                         |                       | 400 | terminal/zone/name
       /v1/resources/T01/a/b/free-windows?from=5&to=5    |                       | 400 | window is empty
+      /v1/resources/T01/a/fee-%C4                       |                       | 400 | not valid UTF-8
       /v1/effects?terminal=T02                          |                       | 403 | no grant
       /v1/effects?terminal=T01&cursor=3:1               |                       | 400 | the terminal has the groups [0]
       """)
@@ -178,6 +179,30 @@ class GatewayHttpTest {
     assertThat(exchangeText(request))
         .startsWith("HTTP/1.1 400")
         .contains("application/problem+json");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      "T01/a/b "      | 1896076800    | U+0020 at index 7 is a trailing space
+      "T01/a/b\\u00a01" | 1896076800    | U+00A0 at index 7 is a non-ASCII space
+      "T01/a/b"       | 1896076800000 | end=1896076800000 is past the year 9999; times are Unix seconds, not milliseconds
+      "T01/a/b"       | "20300131"    | field end must be Unix seconds, or ISO 8601
+      """)
+  void refusesAnAmbiguousLease(String resource, String end, String expectedDetail)
+      throws Exception {
+    String body =
+        """
+        {%s,"branches":[{"effects":[{"op":"acquire_lease","resource":%s,"start":0,"end":%s,"holder":"h"}]}]}
+        """
+            .formatted(decision, resource, end);
+
+    assertProblem(
+        sendRequest("/v1/decisions/commit", body, "Bearer " + token), 400, expectedDetail);
+    assertProblem(
+        sendRequest("/v1/decisions/launch", body, "Bearer " + token), 400, expectedDetail);
   }
 
   @Test

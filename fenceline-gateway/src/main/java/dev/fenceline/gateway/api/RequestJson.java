@@ -36,7 +36,7 @@ public final class RequestJson {
   /** Parses a UTC day ({@code 2030-01-31}), Unix seconds or an ISO 8601 time. */
   public static long parseDate(JsonFields fields) {
     JsonNode date = fields.getValue("date");
-    if (!date.isTextual() || date.textValue().contains("T")) {
+    if (!date.isTextual() || date.textValue().contains(":")) {
       return EffectJson.parseIsoTime(fields, "date");
     }
     try {

@@ -1,67 +1,59 @@
 package dev.fenceline.gateway.http;
 
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpResponse;
-import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
-import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Serves the requests of one connection, one at a time and in order. */
 @SuppressWarnings("FutureReturnValueIgnored")
-final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
 
+  private final SocketChannel channel;
+  private final SerialRequestDecoder decoder;
   private final Router router;
-  private final ArrayDeque<Supplier<CompletableFuture<Response>>> waitingRequests =
-      new ArrayDeque<>();
-  private boolean isServing;
-  private boolean isAwaitingHandler;
+  private final BufferBudget budget;
+  private @Nullable Exchange exchange;
 
-  HttpConnection(Router router) {
+  HttpConnection(
+      SocketChannel channel, SerialRequestDecoder decoder, Router router, BufferBudget budget) {
+    this.channel = channel;
+    this.decoder = decoder;
     this.router = router;
-  }
-
-  static FullHttpResponse encodeResponse(Response.Complete response) {
-    var encoded =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1,
-            HttpResponseStatus.valueOf(response.status()),
-            Unpooled.wrappedBuffer(response.body()));
-    encoded
-        .headers()
-        .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
-        .set("x-content-type-options", "nosniff");
-    response.headers().forEach(encoded.headers()::set);
-    HttpUtil.setContentLength(encoded, encoded.content().readableBytes());
-    return encoded;
+    this.budget = budget;
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, FullHttpRequest message) {
-    waitingRequests.add(prepareRequest(message));
-    if (isServing) {
-      // A pipelining client waits in its socket buffer, not in this queue.
-      context.channel().config().setAutoRead(false);
-    } else {
-      serveNextRequest(context);
+  protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    if (message instanceof LastHttpContent) {
+      decoder.pauseDecoding();
+    }
+    if (message instanceof HttpRequest head) {
+      exchange =
+          new Exchange(channel, head, router, budget.createReservation(), this::readNextRequest);
+    }
+    if (exchange != null) {
+      exchange.readMessage(message);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (exchange != null) {
+      exchange.discardBody();
     }
   }
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof IdleStateEvent && !isAwaitingHandler) {
+    if (event instanceof IdleStateEvent && (exchange == null || !exchange.isHandlerRunning())) {
       context.close();
     }
   }
@@ -72,50 +64,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     context.close();
   }
 
-  private Supplier<CompletableFuture<Response>> prepareRequest(FullHttpRequest message) {
-    String error;
-    if (message.decoderResult().isFailure()) {
-      error = "malformed HTTP request: " + message.decoderResult().cause().getMessage();
-    } else {
-      try {
-        var request = new Request(message);
-        return () -> router.routeRequest(request);
-      } catch (IllegalArgumentException exception) {
-        error = String.valueOf(exception.getMessage());
-      }
-    }
-    Response response =
-        Problem.fromCode("INVALID_ARGUMENT", error).toResponse().withHeader("Connection", "close");
-    return () -> CompletableFuture.completedFuture(response);
-  }
-
-  private void serveNextRequest(ChannelHandlerContext context) {
-    var request = waitingRequests.poll();
-    isServing = request != null;
-    if (request == null || !context.channel().isActive()) {
-      context.channel().config().setAutoRead(true);
-      return;
-    }
-    isAwaitingHandler = true;
-    request.get().thenAcceptAsync(response -> writeResponse(context, response), context.executor());
-  }
-
-  private void writeResponse(ChannelHandlerContext context, Response response) {
-    isAwaitingHandler = false;
-    switch (response) {
-      case Response.Complete complete ->
-          context
-              .writeAndFlush(encodeResponse(complete))
-              .addListener(future -> serveNextRequest(context));
-      case Response.Events events -> {
-        var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
-        head.headers()
-            .set(HttpHeaderNames.CONTENT_TYPE, "text/event-stream")
-            .set(HttpHeaderNames.CACHE_CONTROL, "no-store");
-        HttpUtil.setTransferEncodingChunked(head, true);
-        context.writeAndFlush(head);
-        events.producer().accept(new EventStream(context.channel()));
-      }
-    }
+  private void readNextRequest() {
+    exchange = null;
+    decoder.resumeDecoding(channel);
   }
 }

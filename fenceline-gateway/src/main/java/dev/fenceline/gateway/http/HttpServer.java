@@ -3,19 +3,12 @@ package dev.fenceline.gateway.http;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpMessage;
-import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
-import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -27,6 +20,7 @@ public final class HttpServer implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 4_096;
   private static final int IDLE_TIMEOUT_SECONDS = 120;
 
+  private final BufferBudget budget = new BufferBudget();
   private final Channel listener;
   private int connectionCount;
 
@@ -71,43 +65,13 @@ public final class HttpServer implements AutoCloseable {
     }
     connectionCount++;
     channel.closeFuture().addListener(future -> connectionCount--);
+    var decoder = new SerialRequestDecoder();
     channel
         .pipeline()
         .addLast(
             new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
-            new HttpServerCodec(),
-            new HttpServerKeepAliveHandler(),
-            new BodyAggregator(),
-            new HttpConnection(router));
-  }
-
-  /** Reports an oversized body as a problem. The base class then discards the rest of it. */
-  private static final class BodyAggregator extends HttpObjectAggregator {
-    BodyAggregator() {
-      super(MAX_BODY_BYTES);
-    }
-
-    @Override
-    protected Object newContinueResponse(
-        HttpMessage start, int maxContentLength, ChannelPipeline pipeline) {
-      Object response = super.newContinueResponse(start, maxContentLength, pipeline);
-      return response != null && HttpUtil.getContentLength(start, 0L) > maxContentLength
-          ? createRefusal()
-          : response;
-    }
-
-    @Override
-    protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage message) {
-      context.writeAndFlush(createRefusal());
-    }
-
-    private static FullHttpResponse createRefusal() {
-      return HttpConnection.encodeResponse(
-          new Problem(
-                  413,
-                  "BODY_TOO_LARGE",
-                  "the body exceeds the limit of " + MAX_BODY_BYTES + " bytes")
-              .toResponse());
-    }
+            decoder,
+            new HttpResponseEncoder(),
+            new HttpConnection(channel, decoder, router, budget));
   }
 }

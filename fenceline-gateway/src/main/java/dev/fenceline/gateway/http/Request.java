@@ -5,8 +5,9 @@ import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.json.JsonFields;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
@@ -15,27 +16,36 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** One HTTP request, with its body read. Malformed parts cause {@link IllegalArgumentException}. */
+/** One HTTP request. Malformed parts cause {@link IllegalArgumentException}. */
 public final class Request {
   private static final int MAX_QUERY_PARAMETERS = 64;
   private static final Pattern INTEGER = Pattern.compile("-?[0-9]{1,20}");
+  private static final Pattern SCHEME_AND_AUTHORITY = Pattern.compile("(?i)^https?://[^/?#]*/?");
 
   private final String method;
   private final QueryStringDecoder target;
   private final HttpHeaders headers;
-  private final byte[] body;
+  private byte[] body = {};
 
-  Request(FullHttpRequest request) {
+  Request(HttpRequest request) {
     if (!StandardCharsets.US_ASCII.newEncoder().canEncode(request.uri())) {
       throw new IllegalArgumentException(
           "the request target has non-ASCII bytes; percent-encode them");
     }
+    checkEscapes(request.uri());
     method = request.method().name();
     target =
         new QueryStringDecoder(
-            request.uri(), StandardCharsets.UTF_8, true, MAX_QUERY_PARAMETERS, true);
+            SCHEME_AND_AUTHORITY.matcher(request.uri()).replaceFirst("/"),
+            StandardCharsets.UTF_8,
+            true,
+            MAX_QUERY_PARAMETERS,
+            true);
     headers = request.headers();
-    body = ByteBufUtil.getBytes(request.content());
+  }
+
+  void setBody(byte[] body) {
+    this.body = body;
   }
 
   public String getMethod() {
@@ -80,5 +90,16 @@ public final class Request {
               }
             });
     return new JsonFields(query);
+  }
+
+  /** The decoder replaces invalid UTF-8, which would give different names one spelling. */
+  private static void checkEscapes(String uri) {
+    byte[] bytes =
+        QueryStringDecoder.decodeComponent(uri, StandardCharsets.ISO_8859_1)
+            .getBytes(StandardCharsets.ISO_8859_1);
+    if (!ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), StandardCharsets.UTF_8)) {
+      throw new IllegalArgumentException(
+          "the percent-encoded bytes of the request target are not valid UTF-8");
+    }
   }
 }

@@ -1,9 +1,7 @@
 package dev.fenceline.gateway.http;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fenceline.protocol.json.Json;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -32,10 +30,6 @@ public sealed interface Response {
   }
 
   static Complete ofJson(int status, String contentType, JsonNode body) {
-    try {
-      return ofBytes(status, contentType, Json.MAPPER.writeValueAsBytes(body));
-    } catch (JsonProcessingException exception) {
-      throw new UncheckedIOException(exception);
-    }
+    return ofBytes(status, contentType, Json.formatBytes(body));
   }
 }

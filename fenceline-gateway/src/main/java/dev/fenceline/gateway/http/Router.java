@@ -21,6 +21,9 @@ public final class Router {
   private record Route(
       String method, String template, Pattern path, boolean isPublic, Handler handler) {}
 
+  /** A request and its handler, which is a refusal unless the request is authorized and routed. */
+  record Call(Request request, String routeLabel, Handler handler, boolean needsBody) {}
+
   private static final String SCHEME = "Bearer ";
 
   private final byte[] token;
@@ -54,30 +57,31 @@ public final class Router {
     return routes.stream().map(route -> route.method() + " " + route.template()).toList();
   }
 
-  /** Returns a future that does not fail. */
-  CompletableFuture<Response> routeRequest(Request request) {
+  /** Selects the handler from the request's head alone. A GET route also serves HEAD. */
+  Call routeRequest(Request request) {
+    String method = request.getMethod().equals("HEAD") ? "GET" : request.getMethod();
     List<String> allowedMethods = new ArrayList<>();
     for (Route route : routes) {
       if (route.path().matcher(request.getRawPath()).matches()) {
-        if (route.method().equals(request.getMethod())) {
-          return runHandler(route.template(), route.isPublic(), route.handler(), request);
+        if (route.method().equals(method)) {
+          var call = new Call(request, route.template(), route.handler(), !method.equals("GET"));
+          return route.isPublic() ? call : authenticateCall(call);
         }
-        allowedMethods.add(route.method());
+        allowedMethods.add(route.method().equals("GET") ? "GET, HEAD" : route.method());
       }
     }
     // The label is fixed, so that a caller cannot create series.
-    return runHandler("unmatched", false, _ -> refuseRoute(request, allowedMethods), request);
+    return authenticateCall(
+        new Call(request, "unmatched", _ -> refuseRoute(request, allowedMethods), false));
   }
 
-  private CompletableFuture<Response> runHandler(
-      String routeLabel, boolean isPublic, Handler handler, Request request) {
+  /** Returns a future that does not fail. */
+  CompletableFuture<Response> runCall(Call call) {
     long startNanos = System.nanoTime();
+    String routeLabel = call.routeLabel();
     CompletableFuture<? extends Response> future;
     try {
-      if (!isPublic) {
-        checkToken(request);
-      }
-      future = handler.handleRequest(request);
+      future = call.handler().handleRequest(call.request());
     } catch (RuntimeException exception) {
       future = CompletableFuture.failedFuture(exception);
     }
@@ -107,17 +111,24 @@ public final class Router {
             .withHeader("Allow", allowed));
   }
 
-  private void checkToken(Request request) {
-    String header = request.getHeader("Authorization");
-    if (header == null
-        || !header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
-        || !MessageDigest.isEqual(
-            header.substring(SCHEME.length()).strip().getBytes(StandardCharsets.UTF_8), token)) {
-      throw new Problem(
-          401,
-          "UNAUTHENTICATED",
-          "send the header `Authorization: Bearer TOKEN` with the gateway's token");
-    }
+  private Call authenticateCall(Call call) {
+    String header = call.request().getHeader("Authorization");
+    boolean isAuthenticated =
+        header != null
+            && header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
+            && MessageDigest.isEqual(
+                header.substring(SCHEME.length()).strip().getBytes(StandardCharsets.UTF_8), token);
+    return isAuthenticated
+        ? call
+        : new Call(call.request(), call.routeLabel(), _ -> refuseToken(), false);
+  }
+
+  private static CompletableFuture<Response> refuseToken() {
+    return CompletableFuture.failedFuture(
+        new Problem(
+            401,
+            "UNAUTHENTICATED",
+            "send the header `Authorization: Bearer TOKEN` with the gateway's token"));
   }
 
   private static Pattern compileTemplate(String template) {

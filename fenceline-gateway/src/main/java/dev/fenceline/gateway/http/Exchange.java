@@ -1,0 +1,225 @@
+package dev.fenceline.gateway.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.time.Instant;
+import java.util.Date;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request and its response. The body is buffered only after the router has accepted the head.
+ * Any other body is read and discarded, since closing with unread input could reset the connection
+ * before the client reads the refusal. Use it on the event loop.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class Exchange {
+  private static final int BODY_TIMEOUT_SECONDS = 30;
+
+  private record Upload(Router.Call call, RequestBody body, Future<?> timeout) {}
+
+  private final SocketChannel channel;
+  private final Router router;
+  private final BufferBudget.Reservation reservation;
+  private final Runnable onFinish;
+  private final boolean isHeadMethod;
+  private boolean isKeepAlive;
+  private boolean isContinueExpected;
+  private @Nullable Upload upload;
+  private boolean isRequestRead;
+  private boolean isHandlerRunning;
+  private boolean isResponseWritten;
+
+  /** {@code onFinish} runs once the connection is ready for another request. */
+  Exchange(
+      SocketChannel channel,
+      HttpRequest head,
+      Router router,
+      BufferBudget.Reservation reservation,
+      Runnable onFinish) {
+    this.channel = channel;
+    this.router = router;
+    this.reservation = reservation;
+    this.onFinish = onFinish;
+    isHeadMethod = head.method().equals(HttpMethod.HEAD);
+    isKeepAlive = HttpUtil.isKeepAlive(head);
+    isContinueExpected = HttpUtil.is100ContinueExpected(head);
+  }
+
+  /** Takes the head, and then each part of the body. */
+  void readMessage(HttpObject message) {
+    boolean isMalformed = message.decoderResult().isFailure();
+    isKeepAlive &= !isMalformed;
+    isRequestRead = isMalformed || message instanceof LastHttpContent;
+    if (upload == null && !(message instanceof HttpRequest)) {
+      finishIfComplete();
+      return;
+    }
+    try {
+      if (isMalformed) {
+        throw new IllegalArgumentException(
+            "malformed HTTP request: " + message.decoderResult().cause().getMessage());
+      } else if (upload == null) {
+        readHead((HttpRequest) message);
+      } else {
+        readContent(upload, (HttpContent) message);
+      }
+    } catch (Problem | IllegalArgumentException exception) {
+      isKeepAlive &= exception instanceof Problem;
+      discardBody();
+      writeResponse(Problem.fromFailure(exception).toResponse());
+    }
+  }
+
+  boolean isHandlerRunning() {
+    return isHandlerRunning;
+  }
+
+  /** Frees an incomplete body. */
+  void discardBody() {
+    if (upload != null) {
+      upload.timeout().cancel(false);
+      upload = null;
+      reservation.release();
+    }
+  }
+
+  private void readHead(HttpRequest head) {
+    Router.Call call = router.routeRequest(new Request(head));
+    if (!call.needsBody()) {
+      runHandler(call);
+      return;
+    }
+    upload =
+        new Upload(
+            call,
+            new RequestBody(reservation, HttpUtil.getContentLength(head, 0L)),
+            channel
+                .eventLoop()
+                .schedule(this::refuseSlowBody, BODY_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+    if (isContinueExpected) {
+      isContinueExpected = false;
+      channel.writeAndFlush(
+          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  private void readContent(Upload current, HttpContent content) {
+    current.body().appendBytes(content.content());
+    if (isRequestRead) {
+      // The reservation lasts until the response, since the handler holds what it parses.
+      current.timeout().cancel(false);
+      upload = null;
+      current.call().request().setBody(current.body().getBytes());
+      runHandler(current.call());
+    }
+  }
+
+  private void refuseSlowBody() {
+    discardBody();
+    isKeepAlive = false;
+    writeResponse(
+        new Problem(
+                408,
+                "BODY_TIMEOUT",
+                "the body did not arrive within " + BODY_TIMEOUT_SECONDS + " s")
+            .toResponse());
+  }
+
+  private void runHandler(Router.Call call) {
+    boolean isReadOnly = !call.needsBody();
+    isHandlerRunning = true;
+    router
+        .runCall(call)
+        .thenAcceptAsync(response -> onResponse(response, isReadOnly), channel.eventLoop());
+  }
+
+  private void onResponse(Response response, boolean isReadOnly) {
+    isHandlerRunning = false;
+    reservation.release();
+    switch (response) {
+      case Response.Events events -> startEvents(events);
+      case Response.Complete complete -> {
+        if (reservation.tryResize(complete.body().remaining())) {
+          writeResponse(complete);
+        } else if (isReadOnly) {
+          writeResponse(BufferBudget.createRefusal().toResponse());
+        } else {
+          // A refusal would claim that the request had no effect.
+          channel.close();
+        }
+      }
+    }
+  }
+
+  private void writeResponse(Response.Complete response) {
+    // Without 100 Continue, the next bytes may be either the body or another request.
+    isKeepAlive &= isRequestRead || !isContinueExpected;
+    var encoded =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(response.status()),
+            isHeadMethod ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(response.body()));
+    addCommonHeaders(encoded);
+    response.headers().forEach(encoded.headers()::set);
+    HttpUtil.setContentLength(encoded, response.body().remaining());
+    channel
+        .writeAndFlush(encoded)
+        .addListener(
+            _ -> {
+              reservation.release();
+              isResponseWritten = true;
+              if (!isKeepAlive) {
+                channel.shutdownOutput();
+              }
+              finishIfComplete();
+            });
+  }
+
+  private void startEvents(Response.Events events) {
+    isKeepAlive = false;
+    var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+    addCommonHeaders(head);
+    head.headers().set(HttpHeaderNames.CONTENT_TYPE, "text/event-stream");
+    HttpUtil.setTransferEncodingChunked(head, true);
+    channel.writeAndFlush(head);
+    if (isHeadMethod) {
+      // The producer still runs, to release what its handler acquired.
+      channel.close();
+    }
+    events.producer().accept(new EventStream(channel));
+  }
+
+  private void addCommonHeaders(HttpResponse response) {
+    response
+        .headers()
+        .set(HttpHeaderNames.DATE, DateFormatter.format(Date.from(Instant.now())))
+        .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+        .set("x-content-type-options", "nosniff");
+    HttpUtil.setKeepAlive(response, isKeepAlive);
+  }
+
+  private void finishIfComplete() {
+    if (isRequestRead && isResponseWritten) {
+      if (isKeepAlive) {
+        onFinish.run();
+      } else {
+        channel.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package dev.fenceline.gateway.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import java.util.List;
+
+/**
+ * A decoder that pauses between requests. Pipelined requests then wait in the socket buffer, except
+ * for the bytes of one read.
+ */
+final class SerialRequestDecoder extends HttpRequestDecoder {
+  private boolean isPaused;
+
+  void pauseDecoding() {
+    isPaused = true;
+  }
+
+  void resumeDecoding(Channel channel) {
+    // The caller may be running inside decode, which is not reentrant.
+    channel
+        .eventLoop()
+        .execute(
+            () -> {
+              isPaused = false;
+              channel.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER);
+              channel.config().setAutoRead(!isPaused || actualReadableBytes() == 0);
+            });
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output)
+      throws Exception {
+    if (isPaused) {
+      context.channel().config().setAutoRead(false);
+    } else {
+      super.decode(context, input, output);
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    // After a read that yields no message, the base class requests another.
+    if (!isPaused) {
+      super.channelReadComplete(context);
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package dev.fenceline.gateway.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** HTTP framing and memory limits, over raw loopback sockets. */
+class HttpServerTest {
+  private static final String POST = "POST /echo HTTP/1.1\r\nAuthorization: Bearer token\r\n";
+  private static final String LARGEST_UPLOAD =
+      POST + "Expect: 100-continue\r\nContent-Length: " + HttpServer.MAX_BODY_BYTES + "\r\n\r\n";
+  private static final String LAST_REQUEST = "GET /livez HTTP/1.1\r\nConnection: close\r\n\r\n";
+
+  private final EventLoopGroup eventLoops =
+      new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+  private final List<Socket> sockets = new ArrayList<>();
+  private HttpServer server;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    var router = new Router("token", new PrometheusRegistry());
+    router.addPublicRoute("/livez", _ -> createResponse("alive".getBytes(US_ASCII)));
+    router.addPublicRoute("/large", _ -> createResponse(new byte[BufferBudget.MAX_BYTES * 2 / 5]));
+    router.addRoute(
+        "POST",
+        "/echo",
+        request ->
+            CompletableFuture.completedFuture(
+                Response.ofJson(200, request.parseBody().getValue("value"))));
+    server =
+        new HttpServer(
+            eventLoops.next(), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), router);
+  }
+
+  @AfterEach
+  void stopServer() throws IOException {
+    closeSockets();
+    server.close();
+    eventLoops.shutdownGracefully(0, 10, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  @Test
+  void refusesAMissingTokenBeforeTheBodyArrives() throws IOException {
+    Socket socket = sendText("POST /echo HTTP/1.1\r\nContent-Length: 1000000\r\n\r\n");
+    assertThat(readHead(socket)).startsWith("HTTP/1.1 401");
+
+    socket.getOutputStream().write(("x".repeat(1_000_000) + LAST_REQUEST).getBytes(US_ASCII));
+    assertThat(readToEnd(socket)).endsWith("alive");
+  }
+
+  @Test
+  void deliversARefusalToAClientThatFirstWritesItsWholeBody() throws IOException {
+    String head = "POST /echo HTTP/1.1\r\nConnection: close\r\nContent-Length: 16000000\r\n\r\n";
+
+    assertThat(readToEnd(sendText(head + "x".repeat(16_000_000)))).startsWith("HTTP/1.1 401");
+  }
+
+  @Test
+  void sendsNoContinueWithoutTheToken() throws IOException {
+    assertThat(readToEnd(sendText(LARGEST_UPLOAD.replace("token", "wrong"))))
+        .startsWith("HTTP/1.1 401")
+        .contains("connection: close");
+  }
+
+  @Test
+  void boundsAllRequestBodiesAndStillServesSmallOnes() throws IOException {
+    for (int count = 0; count < BufferBudget.MAX_BYTES / HttpServer.MAX_BODY_BYTES; count++) {
+      assertThat(readHead(sendText(LARGEST_UPLOAD))).startsWith("HTTP/1.1 100");
+    }
+    assertThat(readHead(sendText(LARGEST_UPLOAD)))
+        .startsWith("HTTP/1.1 429")
+        .contains("Retry-After");
+    assertThat(readHead(sendText(createChunkedRequest(1 << 20)))).startsWith("HTTP/1.1 429");
+    assertThat(readHead(sendText(createChunkedRequest(1 << 10)))).startsWith("HTTP/1.1 200");
+
+    closeSockets();
+    await().until(() -> readHead(sendText(LARGEST_UPLOAD)).startsWith("HTTP/1.1 100"));
+  }
+
+  @Test
+  void releasesTheBudgetOfEachAnsweredRequest() throws IOException {
+    String requests = createChunkedRequest(3 << 20).repeat(20);
+
+    assertThat(readToEnd(sendText(requests + LAST_REQUEST)).split("HTTP/1.1 200", -1)).hasSize(22);
+  }
+
+  @Test
+  void boundsUnreadResponses() throws IOException {
+    String request = "GET /large HTTP/1.1\r\n\r\n";
+    assertThat(readHead(sendText(request))).startsWith("HTTP/1.1 200");
+    assertThat(readHead(sendText(request))).startsWith("HTTP/1.1 200");
+    assertThat(readHead(sendText(request))).startsWith("HTTP/1.1 429");
+
+    closeSockets();
+    await().until(() -> readHead(sendText(request)).startsWith("HTTP/1.1 200"));
+  }
+
+  @Test
+  void answersAPipelinedOversizedRequestInOrder() throws IOException {
+    int length = HttpServer.MAX_BODY_BYTES + 1;
+    String requests =
+        createChunkedRequest(1)
+            + (POST + "Content-Length: " + length + "\r\n\r\n" + " ".repeat(length))
+            + createChunkedRequest(length)
+            + LAST_REQUEST;
+
+    assertThat(readToEnd(sendText(requests)))
+        .startsWith("HTTP/1.1 200")
+        .containsSubsequence("HTTP/1.1 413", "HTTP/1.1 413", "alive");
+  }
+
+  @Test
+  void answersPipelinedRequestsThatSpanManyReads() throws IOException {
+    String requests =
+        ("GET /livez HTTP/1.1\r\nPadding: " + "x".repeat(1000) + "\r\n\r\n").repeat(200);
+
+    assertThat(readToEnd(sendText(requests + LAST_REQUEST)).split("alive", -1)).hasSize(202);
+  }
+
+  @Test
+  void answersHeadWithTheHeadersOfGet() throws IOException {
+    Socket socket = sendText("HEAD /livez HTTP/1.1\r\n\r\n" + LAST_REQUEST);
+
+    assertThat(readHead(socket))
+        .startsWith("HTTP/1.1 200")
+        .contains("content-length: 5")
+        .containsPattern("date: \\w{3}, \\d\\d \\w{3} \\d{4} [\\d:]{8} GMT");
+    assertThat(readToEnd(socket)).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void acceptsAnAbsoluteTarget() throws IOException {
+    assertThat(readHead(sendText("GET http://localhost:7030/livez?a=b HTTP/1.1\r\n\r\n")))
+        .startsWith("HTTP/1.1 200");
+  }
+
+  private static CompletableFuture<Response> createResponse(byte[] body) {
+    return CompletableFuture.completedFuture(Response.ofBytes(200, "text/plain", body));
+  }
+
+  private static String createChunkedRequest(int paddingLength) {
+    String body = " ".repeat(paddingLength) + "{\"value\":1}";
+    return POST
+        + "Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n".formatted(body.length(), body);
+  }
+
+  private Socket sendText(String text) throws IOException {
+    var socket = new Socket(InetAddress.getLoopbackAddress(), server.getAddress().getPort());
+    sockets.add(socket);
+    socket.setSoTimeout(20_000);
+    socket.getOutputStream().write(text.getBytes(US_ASCII));
+    return socket;
+  }
+
+  private void closeSockets() throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  private static String readHead(Socket socket) throws IOException {
+    var head = new StringBuilder();
+    while (head.indexOf("\r\n\r\n") < 0) {
+      int next = socket.getInputStream().read();
+      assertThat(next).as("the byte after %s", head).isNotNegative();
+      head.append((char) next);
+    }
+    return head.toString();
+  }
+
+  private static String readToEnd(Socket socket) throws IOException {
+    return new String(socket.getInputStream().readAllBytes(), US_ASCII);
+  }
+}
