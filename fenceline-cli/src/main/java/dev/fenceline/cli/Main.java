@@ -1,9 +1,12 @@
 package dev.fenceline.cli;
 
+import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -37,7 +40,14 @@ public final class Main {
 
   private Main() {}
 
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws IOException {
+    // Replicas put formatted numbers into certified refusals, so their digits must be the same.
+    Locale.setDefault(Locale.ROOT);
+    Optional<String> encodingError = ArgumentEncoding.findError(arguments);
+    if (encodingError.isPresent()) {
+      System.err.println("fenceline: " + encodingError.get());
+      System.exit(ExitCode.USAGE);
+    }
     System.exit(createCommandLine(arguments).execute(arguments));
   }
 
