@@ -220,6 +220,9 @@ public final class ConsensusNode implements Consensus {
   /** Handles the parts of a message that count only in the current epoch. */
   private void dispatchEpochParts(Peer sender, ConsensusMessage message)
       throws InvalidMessageException {
+    if (message.getConfirmsEpoch()) {
+      epoch.confirmation.addConfirmation(sender.index);
+    }
     if (message.hasProposal() && sender.index == context.getLeaderIndex()) {
       epoch.proposals.addProposal(message.getProposal());
     }
@@ -328,7 +331,7 @@ public final class ConsensusNode implements Consensus {
 
   private void updateActivity() {
     boolean isActive = isStarted && recovery.updateProgress();
-    if (isStarted && isLeader() && recovery.hasForgottenVotes()) {
+    if (isStarted && isLeader() && context.hasForgottenVotes) {
       epoch.stepDown("the leader may have forgotten votes");
     }
     if (isActive != context.isActive) {

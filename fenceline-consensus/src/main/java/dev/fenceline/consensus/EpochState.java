@@ -15,6 +15,7 @@ final class EpochState {
   /** The time that a leader's blocks in flight get to commit before it hands over. */
   private static final long DRAIN_TIMEOUT_NANOS = 20_000_000;
 
+  final EpochConfirmation confirmation;
   final VoteCollector collector;
   final Voter voter;
   final LeaderMonitor monitor;
@@ -31,6 +32,7 @@ final class EpochState {
 
   EpochState(NodeContext context, long graceNanos, Consumer<SignedPrepareVote> onPrepareVote) {
     this.context = context;
+    confirmation = new EpochConfirmation(context);
     collector = new VoteCollector(context);
     voter = new Voter(context, collector, onPrepareVote);
     monitor = new LeaderMonitor(context, graceNanos);
@@ -75,6 +77,7 @@ final class EpochState {
 
   /** Reports, votes and proposes as far as the chain allows. */
   void runStep() {
+    confirmation.sendConfirmation();
     sendReport();
     if (collector.isCollecting()) {
       collector.formCertificates();
@@ -96,11 +99,12 @@ final class EpochState {
     if (fault != null) {
       suspicion.addCause(fault);
     }
-    return suspicion.exchangeSuspects();
+    return confirmation.isConfirmed() ? suspicion.exchangeSuspects() : null;
   }
 
   void onTick() {
     ticksUntilReport = Math.max(0, ticksUntilReport - 1);
+    confirmation.onTick();
     suspicion.onTick();
     voter.onTick();
     if (context.isLeader()) {
@@ -126,7 +130,7 @@ final class EpochState {
     Rank lock = context.state.getLock();
     if (ticksUntilReport > 0
         || !context.isActive
-        || !context.isEpochDurable
+        || !confirmation.isConfirmed()
         || hasFirstBlock()
         || lock.epoch() >= context.getEpoch()) {
       return;

@@ -33,6 +33,9 @@ final class NodeContext {
   /** Whether the log durably holds the current epoch. */
   boolean isEpochDurable;
 
+  /** Whether the log may lack signatures of this replica. {@link Recovery} sets and clears it. */
+  boolean hasForgottenVotes;
+
   private final Runnable step;
   private boolean isStepScheduled;
 
@@ -73,6 +76,10 @@ final class NodeContext {
     return getLeaderIndex() == ownIndex;
   }
 
+  boolean mayConfirmEpoch() {
+    return isEpochDurable && !hasForgottenVotes;
+  }
+
   /** Requires an index other than the own one. */
   Peer getPeer(int index) {
     return peers.get(index < ownIndex ? index : index - 1);
@@ -96,7 +103,8 @@ final class NodeContext {
 
   /** Starts a message that proves this replica's epoch and the head of its chain. */
   ConsensusMessage.Builder createEnvelope() {
-    ConsensusMessage.Builder message = ConsensusMessage.newBuilder().setEpoch(getEpoch());
+    ConsensusMessage.Builder message =
+        ConsensusMessage.newBuilder().setEpoch(getEpoch()).setConfirmsEpoch(mayConfirmEpoch());
     BlockCertificate.Committed proof = chain.getCommitProof();
     if (proof != null) {
       message.setCommitProof(proof.message());

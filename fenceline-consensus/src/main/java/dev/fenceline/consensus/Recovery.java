@@ -13,9 +13,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when a replica that has started may vote. It needs fresh statuses from 4 peers and the
- * commits that they prove. If it may have forgotten votes, it needs 5 intact peers and a commit in
- * an epoch after theirs.
+ * Decides when a replica that has started may vote. It needs fresh statuses from 4 intact peers and
+ * the commits that they prove. If it may have forgotten votes, it needs 5 intact peers and a commit
+ * in an epoch after theirs.
  */
 final class Recovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
@@ -24,14 +24,12 @@ final class Recovery {
   private final NodeContext context;
   private final WriteAheadLog log;
   private final long nonce;
-  private final BitSet freshPeers = new BitSet();
   private final BitSet intactPeers = new BitSet();
   private long targetSequence;
   private boolean hasCaughtUp;
-  private boolean hasForgottenVotes;
   private boolean isClearingMarker;
 
-  /** No forgotten vote is from a later epoch. */
+  /** No forgotten signature is from a later epoch. */
   private long forgottenEpoch = UNKNOWN_EPOCH;
 
   Recovery(NodeContext context, WriteAheadLog log, long nonce) {
@@ -46,17 +44,13 @@ final class Recovery {
     }
   }
 
-  boolean hasForgottenVotes() {
-    return hasForgottenVotes;
-  }
-
   /** Returns the nonce that {@code peer} should repeat, or 0 if it has done so. */
   long getProbeNonce(Peer peer) {
-    return (hasForgottenVotes ? intactPeers : freshPeers).get(peer.index) ? 0 : nonce;
+    return intactPeers.get(peer.index) ? 0 : nonce;
   }
 
   boolean needsHandover() {
-    return hasForgottenVotes && hasCaughtUp && forgottenEpoch == context.getEpoch();
+    return context.hasForgottenVotes && hasCaughtUp && forgottenEpoch == context.getEpoch();
   }
 
   /** Counts the reply to a probe. The message's proof of its epoch has been applied. */
@@ -84,7 +78,6 @@ final class Recovery {
         break;
       }
     }
-    freshPeers.set(peer.index);
     intactPeers.set(peer.index, !status.getHasForgottenVotes());
   }
 
@@ -92,19 +85,20 @@ final class Recovery {
   boolean updateProgress() {
     ChainBlock committed = context.chain.getCommitted();
     hasCaughtUp |=
-        freshPeers.cardinality() >= Quorums.QUORUM - 1 && committed.getSequence() >= targetSequence;
-    if (hasForgottenVotes
+        intactPeers.cardinality() >= Quorums.QUORUM - 1
+            && committed.getSequence() >= targetSequence;
+    if (context.hasForgottenVotes
         && forgottenEpoch == UNKNOWN_EPOCH
         && intactPeers.cardinality() >= Quorums.QUORUM) {
       forgottenEpoch = context.getEpoch();
     }
-    if (hasForgottenVotes
+    if (context.hasForgottenVotes
         && forgottenEpoch != UNKNOWN_EPOCH
         && committed.rank.epoch() > forgottenEpoch) {
       clearMarker(committed.rank.epoch());
     }
     return hasCaughtUp
-        && !hasForgottenVotes
+        && !context.hasForgottenVotes
         && !context.chain.hasDiverged()
         && !context.state.getLock().isAbove(context.chain.getHighest().rank);
   }
@@ -127,11 +121,11 @@ final class Recovery {
   }
 
   private void markForgottenVotes(String reason) {
-    if (!hasForgottenVotes) {
+    if (!context.hasForgottenVotes) {
       LOGGER.warn(
           "This replica does not vote until a block commits in a later epoch, because {}.", reason);
       log.setMayHaveLostRecords(true);
-      hasForgottenVotes = true;
+      context.hasForgottenVotes = true;
       forgottenEpoch = UNKNOWN_EPOCH;
     }
   }
@@ -147,7 +141,7 @@ final class Recovery {
     context.log.sync(
         () -> {
           log.setMayHaveLostRecords(false);
-          hasForgottenVotes = false;
+          context.hasForgottenVotes = false;
           isClearingMarker = false;
           LOGGER.info("This replica has rejoined in epoch={}.", epoch);
           context.scheduleStep();

@@ -116,7 +116,7 @@ final class StatusExchange {
     PeerStatus.Builder status =
         PeerStatus.newBuilder()
             .setProbeNonce(recovery.getProbeNonce(peer))
-            .setHasForgottenVotes(recovery.hasForgottenVotes())
+            .setHasForgottenVotes(context.hasForgottenVotes)
             .setRequestsHandover(recovery.needsHandover())
             .setLastVote(lastOwnVote)
             .setClockNanos(nowNanos);

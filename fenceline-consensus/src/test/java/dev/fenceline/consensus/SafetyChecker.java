@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Checks agreement and the voting rules, from the signatures and commits of every replica. */
 final class SafetyChecker {
@@ -25,7 +26,8 @@ final class SafetyChecker {
   private static final class SignerHistory {
     final Map<Rank, ByteString> prepareVotes = new HashMap<>();
     Rank highestCommitVote = Rank.GENESIS;
-    long reportedEpoch;
+    long syncedEpoch;
+    long signedEpoch;
     long certifiedSequence;
   }
 
@@ -61,6 +63,10 @@ final class SafetyChecker {
     committedHashes.put(base.getSequence(), base.getBlockHash());
   }
 
+  void onEpochSynced(int index, long epoch) {
+    histories[index].syncedEpoch = Math.max(histories[index].syncedEpoch, epoch);
+  }
+
   void onExecuted(Block block, ByteString hash) {
     blocksByHash.put(hash, block);
   }
@@ -86,30 +92,49 @@ final class SafetyChecker {
     switch (domain) {
       case PREPARE -> {
         Rank rank = new Rank(buffer.getLong(4), buffer.getLong(12));
-        assertThat(rank.epoch())
-            .as("vote epoch of replica %d", index)
-            .isGreaterThanOrEqualTo(history.reportedEpoch);
+        checkEpoch(index, history, domain, rank.epoch());
         assertThat(history.prepareVotes.computeIfAbsent(rank, _ -> message))
             .as("prepare vote of replica %d at %s", index, rank)
             .isEqualTo(message);
       }
       case COMMIT -> onCommitVote(index, history, message);
       case EPOCH_REPORT -> {
-        history.reportedEpoch = Math.max(history.reportedEpoch, buffer.getLong(4));
+        checkEpoch(index, history, domain, buffer.getLong(4));
         assertThat(new Rank(buffer.getLong(12), buffer.getLong(20)))
             .as("report of replica %d", index)
             .isGreaterThanOrEqualTo(history.highestCommitVote);
       }
-      case SUSPECT, BATCH, RESTORE -> {}
+      case SUSPECT -> checkEpoch(index, history, domain, buffer.getLong(4));
+      case BATCH, RESTORE -> {}
     }
+  }
+
+  /**
+   * Checks that the signer and a quorum have synced {@code epoch}, and that a vote or a report is
+   * from no earlier epoch than any of the signer's signatures, on any of its disks.
+   */
+  private void checkEpoch(int index, SignerHistory history, Keyring.Domain domain, long epoch) {
+    long syncedCount =
+        IntStream.range(0, Quorums.GROUP_SIZE)
+            .filter(other -> histories[other].syncedEpoch >= epoch)
+            .count();
+    if (histories[index].syncedEpoch < epoch || syncedCount < Quorums.QUORUM) {
+      throw new AssertionError(
+          "replica %d signed %s in epoch=%d with syncedEpoch=%d and syncedCount=%d"
+              .formatted(index, domain, epoch, histories[index].syncedEpoch, syncedCount));
+    }
+    if (domain != Keyring.Domain.SUSPECT && epoch < history.signedEpoch) {
+      throw new AssertionError(
+          "replica %d signed %s in epoch=%d after a signature in epoch=%d"
+              .formatted(index, domain, epoch, history.signedEpoch));
+    }
+    history.signedEpoch = Math.max(history.signedEpoch, epoch);
   }
 
   private void onCommitVote(int index, SignerHistory history, ByteString message) {
     Receipt receipt = ToyApplication.parseReceipt(message);
     Rank rank = new Rank(receipt.getEpoch(), receipt.getSequence());
-    assertThat(rank.epoch())
-        .as("commit vote epoch of replica %d", index)
-        .isGreaterThanOrEqualTo(history.reportedEpoch);
+    checkEpoch(index, history, Keyring.Domain.COMMIT, rank.epoch());
     history.highestCommitVote = Collections.max(List.of(history.highestCommitVote, rank));
     BitSet voters = commitVoters.computeIfAbsent(message, _ -> new BitSet());
     voters.set(index);

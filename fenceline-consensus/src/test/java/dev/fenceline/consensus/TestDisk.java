@@ -6,6 +6,7 @@ import dev.fenceline.protocol.wire.Receipt;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** What outlives a replica's process: its log and its application's last checkpoint. */
 final class TestDisk {
@@ -32,6 +33,15 @@ final class TestDisk {
     return copy;
   }
 
+  /** Returns the highest epoch among the records from {@code position} on that are synced. */
+  private long findSyncedEpoch(long position) {
+    return records.subMap(position, durablePosition).values().stream()
+        .map(bytes -> ConsensusLog.parseRecord(position, bytes).getVoting())
+        .mapToLong(voting -> voting.getEpochProof().getEpoch())
+        .max()
+        .orElse(0);
+  }
+
   /** Keeps the synced records and the first {@code keptCount} unsynced ones. */
   void losePower(long keptCount) {
     nextPosition = Math.min(nextPosition, durablePosition + keptCount);
@@ -40,7 +50,7 @@ final class TestDisk {
   }
 
   /** Returns a process's view of the log. {@code runAfterSync} delays its argument, in order. */
-  WriteAheadLog openLog(Consumer<Runnable> runAfterSync) {
+  WriteAheadLog openLog(Consumer<Runnable> runAfterSync, LongConsumer onEpochSynced) {
     return new WriteAheadLog() {
       @Override
       public void replay(Visitor visitor) {
@@ -69,7 +79,9 @@ final class TestDisk {
         long position = nextPosition;
         runAfterSync.accept(
             () -> {
+              long previousPosition = durablePosition;
               durablePosition = position;
+              onEpochSynced.accept(findSyncedEpoch(previousPosition));
               onDurable.run();
             });
       }

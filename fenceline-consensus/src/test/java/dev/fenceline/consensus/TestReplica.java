@@ -53,7 +53,9 @@ final class TestReplica implements Scheduler {
     application = new ToyApplication(this);
     Environment environment =
         new Environment(group.config, keyring, this, TestConnection::new, group.random);
-    node = new ConsensusNode(environment, disk.openLog(this::runAfterSync), application);
+    WriteAheadLog log =
+        disk.openLog(this::runAfterSync, epoch -> group.checker.onEpochSynced(index, epoch));
+    node = new ConsensusNode(environment, log, application);
     node.start(disk.checkpoint);
     application.onStatusChanged();
     runRequestTimer();
@@ -78,6 +80,11 @@ final class TestReplica implements Scheduler {
     kill();
     disk = newDisk;
     start();
+  }
+
+  /** Completes no sync for {@code durationNanos}. */
+  void stallDisk(long durationNanos) {
+    lastSyncNanos = Math.max(lastSyncNanos, getMonotonicNanos() + durationNanos);
   }
 
   void pause() {

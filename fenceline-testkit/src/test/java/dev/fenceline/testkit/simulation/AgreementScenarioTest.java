@@ -7,8 +7,11 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.BlockData;
+import dev.fenceline.protocol.wire.BlockPayload;
+import dev.fenceline.protocol.wire.EpochNotice;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.ReplicaState;
 import dev.fenceline.testkit.byzantine.Behavior;
@@ -133,12 +136,16 @@ final class AgreementScenarioTest {
     scenario.changeLeader(0);
     scenario.commitCommands(0, 1, Duration.ofMillis(100));
     List<ReplicaNode.DiskImage> disks = replicas.stream().map(ReplicaNode::copyDisk).toList();
-    // No sync completes, so the client hears of 3 epochs that no disk holds.
+    // No sync completes, so no disk holds epoch 2. The notices take the client 2 epochs further.
     replicas.forEach(replica -> replica.addSyncDelay(Scenario.TIMEOUT.toNanos()));
-    for (int count = 0; count < 3; count++) {
-      scenario.changeLeader(0);
-      scenario.cluster.runFor(Duration.ofMillis(20));
+    scenario.changeLeader(0);
+    ClientNode coordinator = scenario.cluster.getCoordinator(0);
+    Frame notice = Frame.newBuilder().setEpochNotice(EpochNotice.newBuilder().setEpoch(4)).build();
+    for (ReplicaNode replica : replicas) {
+      ((Endpoint) coordinator.getClient())
+          .onFrame(coordinator.getProcess().getConnection(replica.getPrincipal()), notice);
     }
+    scenario.cluster.runFor(Duration.ofMillis(60));
     for (int index = 0; index < replicas.size(); index++) {
       replicas.get(index).rollBackDisk(disks.get(index));
       replicas.get(index).addSyncDelay(-Scenario.TIMEOUT.toNanos());
@@ -183,8 +190,10 @@ final class AgreementScenarioTest {
     release.run();
     Frame.Builder rival = proposals.getFirst().frame().toBuilder();
     BlockData.Builder data = rival.getConsensusBuilder().getProposalBuilder().getDataBuilder();
-    data.setBlock(
-        Block.parseFrom(data.getBlock()).toBuilder().clearPayload().build().toByteString());
+    Block.Builder block = Block.parseFrom(data.getBlock()).toBuilder();
+    BlockPayload payload = BlockPayload.parseFrom(block.getPayload());
+    block.setPayload(payload.toBuilder().clearBatches().build().toByteString());
+    data.setBlock(block.build().toByteString());
     scenario.sendFrame(
         scenario.cluster.getReplica(FIRST_LEADER), List.of(voter, control), rival.build());
     scenario.cluster.runFor(Duration.ofMillis(200));
