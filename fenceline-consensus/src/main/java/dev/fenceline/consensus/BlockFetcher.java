@@ -1,6 +1,7 @@
 package dev.fenceline.consensus;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.BlockData;
 import dev.fenceline.protocol.wire.BlockPage;
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches certified blocks from the peers that claim to be ahead. Every page is verified against a
- * certificate before it is used. The source is the peer with the lowest time per block so far.
+ * certificate before it is used. The source is the peer with the lowest time per block so far. A
+ * snapshot is requested only when 3 peers, and so an honest one, have discarded a requested block.
  */
 final class BlockFetcher {
   private static final class Source {
@@ -22,7 +24,15 @@ final class BlockFetcher {
     /** The number of the failure that was its latest result, or 0 after a success. */
     long failureNumber;
 
+    /** The sequence of the request that has neither a reply nor a timeout yet, or 0. */
     long requestedSequence;
+
+    /** The sequence of the latest request until its reply arrives, however late; otherwise 0. */
+    long unansweredSequence;
+
+    /** The requested sequence that it claims to have discarded, or 0. */
+    long discardedSequence;
+
     long requestNanos;
     long requestActiveNanos;
     boolean isCoolingDown;
@@ -47,8 +57,6 @@ final class BlockFetcher {
   /** The source to ask again on the next tick, in case the leader is leaving this replica out. */
   private @Nullable Source polledSource;
 
-  private boolean isSnapshotOffered;
-
   BlockFetcher(NodeContext context, CertificateInbox inbox) {
     this.context = context;
     this.inbox = inbox;
@@ -67,6 +75,7 @@ final class BlockFetcher {
    */
   void requestPage(boolean isUrgent) {
     Source best = null;
+    int discardedCount = 0;
     for (Source source : sources) {
       if (source.requestedSequence != 0 && source.failureNumber == 0) {
         return;
@@ -74,9 +83,12 @@ final class BlockFetcher {
       if (isCandidate(source, isUrgent) && (best == null || PREFERENCE.compare(source, best) < 0)) {
         best = source;
       }
+      if (source.discardedSequence > context.chain.getCommitted().getSequence()) {
+        discardedCount++;
+      }
     }
-    if (isSnapshotOffered && (best == null || best.failureNumber > 0)) {
-      isSnapshotOffered = false;
+    if (discardedCount >= Quorums.WEAK_QUORUM && (best == null || best.failureNumber > 0)) {
+      sources.forEach(source -> source.discardedSequence = 0);
       context.application.requestSnapshot();
     }
     if (best != null) {
@@ -102,27 +114,25 @@ final class BlockFetcher {
     }
   }
 
-  /** Adds a page's blocks to the chain, and returns whether it advanced. */
-  boolean onPage(Peer peer, ConsensusMessage message) throws InvalidMessageException {
+  /** Adds a requested page's blocks to the chain, and returns whether it advanced. */
+  boolean onPage(Peer peer, BlockPage page) throws InvalidMessageException {
     Source source = sources.get(context.peers.indexOf(peer));
-    BlockPage page = message.getPage();
     // A page that comes after its timeout is still used: the network may be slower than assumed.
-    if (source.requestedSequence == page.getFromSequence()) {
-      source.requestedSequence = 0;
+    if (source.unansweredSequence == 0 || source.unansweredSequence != page.getFromSequence()) {
+      return false;
     }
+    source.requestedSequence = 0;
+    source.unansweredSequence = 0;
+    source.discardedSequence = page.getIsDiscarded() ? page.getFromSequence() : 0;
     long elapsedNanos = context.getNowNanos() - source.requestNanos;
     boolean hasAdvanced = false;
     try {
       hasAdvanced = page.getBlocksCount() > 0 && applyPage(page);
-      if (page.getIsDiscarded()) {
-        checkSnapshotOffer(message);
-      }
     } finally {
       if (hasAdvanced) {
         source.failureNumber = 0;
         source.nanosPerBlock = 1 + elapsedNanos / page.getBlocksCount();
         polledSource = source;
-        isSnapshotOffered = false;
       } else {
         recordFailure(source);
       }
@@ -162,6 +172,7 @@ final class BlockFetcher {
       start = cursor;
     }
     source.requestedSequence = start.getSequence() + 1;
+    source.unansweredSequence = source.requestedSequence;
     source.requestNanos = context.getNowNanos();
     source.requestActiveNanos = context.timeouts.getActiveNanos();
     source.peer.send(
@@ -173,17 +184,6 @@ final class BlockFetcher {
   private void recordFailure(Source source) {
     source.failureNumber = ++failureCount;
     source.isCoolingDown = true;
-  }
-
-  private void checkSnapshotOffer(ConsensusMessage message) throws InvalidMessageException {
-    if (message.hasCommitProof()) {
-      BlockCertificate proof = BlockCertificate.parseCommitted(message.getCommitProof());
-      if (isMissing(proof)
-          && message.getPage().getFromSequence() > context.chain.getCommitted().getSequence()) {
-        context.signatures.verifyCertificate(proof);
-        isSnapshotOffered = true;
-      }
-    }
   }
 
   private boolean applyPage(BlockPage page) throws InvalidMessageException {

@@ -194,7 +194,7 @@ public final class ConsensusNode implements Consensus {
       acceptProposals();
       epoch.voter.castVotes();
     }
-    boolean hasFetched = message.hasPage() && fetcher.onPage(sender, message);
+    boolean hasFetched = message.hasPage() && fetcher.onPage(sender, message.getPage());
     inbox.onEnvelope(sender, message);
     if (hasFetched) {
       epoch.monitor.onCatchUpProgress();

@@ -35,7 +35,7 @@ final class ReadBarrier {
       this.connection = connection;
     }
 
-    /** Evaluates the request on {@code engine}: at first, and again after a rollback. */
+    /** Evaluates the request on {@code engine}: at first, and again after a suspension. */
     abstract void evaluate(StateMachine engine);
 
     /** Returns true, and captures the answer, once the barrier of {@link #evaluate} is cleared. */
@@ -51,6 +51,7 @@ final class ReadBarrier {
   private final Scheduler scheduler;
   private final ExecutionChain chain;
   private final long timeoutNanos;
+  private final List<Waiter> suspendedWaiters = new ArrayList<>();
   private final List<Waiter> awaitingSettlement = new ArrayList<>();
   private final Deque<Waiter> awaitingCommit = new ArrayDeque<>();
   private final Map<Principal, Long> waitingBytes = new HashMap<>();
@@ -72,9 +73,7 @@ final class ReadBarrier {
   void addWaiter(Waiter waiter, int byteCount) {
     chargeWaiter(waiter, byteCount);
     waiter.arrivalNanos = scheduler.getMonotonicNanos();
-    if (!tryAdvance(waiter)) {
-      awaitingSettlement.add(waiter);
-    }
+    enqueueWaiter(waiter);
     releaseCommitted();
   }
 
@@ -97,12 +96,25 @@ final class ReadBarrier {
     }
   }
 
-  /** Evaluates every waiter again, after the state machine was replaced. */
-  void restartWaiters() {
-    awaitingSettlement.addAll(awaitingCommit);
+  /**
+   * Voids every evaluation, because the state that it used is being replaced. The new state may
+   * lack blocks that the replica has commit-voted for, so neither an answer nor a hint is sent
+   * until {@link #resumeWaiters}.
+   */
+  void suspendWaiters() {
+    suspendedWaiters.addAll(awaitingSettlement);
+    suspendedWaiters.addAll(awaitingCommit);
+    awaitingSettlement.clear();
     awaitingCommit.clear();
-    awaitingSettlement.forEach(waiter -> waiter.evaluate(chain.getEngine()));
-    onBlockExecuted();
+  }
+
+  /** Evaluates the suspended waiters as if they had just arrived. Requires an active replica. */
+  void resumeWaiters() {
+    for (Waiter waiter : suspendedWaiters) {
+      waiter.evaluate(chain.getEngine());
+      enqueueWaiter(waiter);
+    }
+    suspendedWaiters.clear();
     releaseCommitted();
   }
 
@@ -116,6 +128,7 @@ final class ReadBarrier {
           }
           return isDropped;
         };
+    suspendedWaiters.removeIf(drop);
     awaitingSettlement.removeIf(drop);
     awaitingCommit.removeIf(drop);
   }
@@ -126,6 +139,12 @@ final class ReadBarrier {
         waiter ->
             nowNanos - waiter.arrivalNanos > timeoutNanos || !waiter.connection.isConnected());
     awaitingSettlement.forEach(Waiter::onDelayed);
+  }
+
+  private void enqueueWaiter(Waiter waiter) {
+    if (!tryAdvance(waiter)) {
+      awaitingSettlement.add(waiter);
+    }
   }
 
   private boolean tryAdvance(Waiter waiter) {

@@ -302,8 +302,21 @@ public final class Replica implements Endpoint, FramePreparer {
   private void loadSnapshot() {
     chain.loadSnapshot();
     pool.clear();
-    readBarrier.restartWaiters();
+    restartWaiters();
     consensus.onSnapshotInstalled(chain.getEngine().getLastReceipt());
+  }
+
+  /** Resumes in a later task, after consensus has executed the certified blocks again. */
+  private void restartWaiters() {
+    readBarrier.suspendWaiters();
+    environment.scheduler().execute(this::resumeWaiters);
+  }
+
+  private void resumeWaiters() {
+    if (consensus.isActive()) {
+      readBarrier.resumeWaiters();
+      speculationService.sendReplies();
+    }
   }
 
   private void raiseAlarm(Fork fork) {
@@ -371,7 +384,7 @@ public final class Replica implements Endpoint, FramePreparer {
     public void rollBackTo(long sequence) {
       if (sequence < chain.getExecutedSequence()) {
         chain.rollBackTo(sequence);
-        readBarrier.restartWaiters();
+        restartWaiters();
       }
     }
 
@@ -391,6 +404,11 @@ public final class Replica implements Endpoint, FramePreparer {
     @Override
     public void onStatusChanged() {
       synchronizeEpoch();
+      if (consensus.isActive()) {
+        environment.scheduler().execute(Replica.this::resumeWaiters);
+      } else {
+        readBarrier.suspendWaiters();
+      }
       clients.forEach(Replica.this::sendEpochNotice);
     }
 
