@@ -5,7 +5,6 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.CandidateVote;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,10 +59,12 @@ final class Admission {
         continue;
       }
       Footprint footprint = new Footprint(effect);
-      List<Contention.Hold> holds = contention.listHolds(own);
+      Holds holds = contention.holds;
       BalanceRange balances =
-          footprint.hasLedgerLine ? BalanceRange.computeRange(effect.resource, holds) : null;
-      if (conflictsWithHolds(footprint, holds, balances)
+          footprint.hasLedgerLine ? holds.computeBalances(effect.resource.balance, own) : null;
+      if ((balances != null && !footprint.acceptsBalances(balances.low, balances.high))
+          || holds.hasRival(
+              footprint, own, rival -> isConflict(footprint, rival.getUnion(), balances))
           || conflictsWithClaims(footprint, contention, balances, decisionId, age)) {
         return true;
       }
@@ -71,25 +72,14 @@ final class Admission {
     return false;
   }
 
-  private boolean conflictsWithHolds(
-      Footprint footprint, List<Contention.Hold> holds, @Nullable BalanceRange balances) {
-    if (balances != null && !footprint.acceptsBalances(balances.low, balances.high)) {
-      return true;
-    }
-    for (Contention.Hold hold : holds) {
-      if (isExclusive || footprint.conflictsWith(hold.footprint())) {
-        return true;
-      }
-      // The hold may run after the part and after any hold of a third decision.
-      if (balances != null
-          && !hold.footprint()
-              .acceptsBalances(
-                  balances.low + hold.decision().escrowedDebit - footprint.debit,
-                  balances.high - hold.decision().escrowedCredit + footprint.credit)) {
-        return true;
-      }
-    }
-    return false;
+  private boolean isConflict(Footprint footprint, Footprint held, @Nullable BalanceRange balances) {
+    // The hold may run after the part and after any hold of a third decision.
+    return isExclusive
+        || footprint.conflictsWith(held)
+        || (balances != null
+            && !held.acceptsBalances(
+                balances.low + held.debit - footprint.debit,
+                balances.high - held.credit + footprint.credit));
   }
 
   private boolean conflictsWithClaims(

@@ -1,7 +1,6 @@
 package dev.fenceline.engine;
 
 import dev.fenceline.protocol.wire.FailureReason;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An inclusive range of possible balances. */
@@ -12,31 +11,6 @@ final class BalanceRange {
   BalanceRange(long low, long high) {
     this.low = low;
     this.high = high;
-  }
-
-  /**
-   * Returns the balances that the resource can have under any outcome of {@code holds}, and sets
-   * each of their decisions' escrow. Admission keeps both ends within 64 bits.
-   */
-  static BalanceRange computeRange(Resource resource, List<Contention.Hold> holds) {
-    BalanceRange range = new BalanceRange(resource.balance, resource.balance);
-    for (Contention.Hold hold : holds) {
-      hold.decision().escrowedDebit = 0;
-      hold.decision().escrowedCredit = 0;
-    }
-    for (Contention.Hold hold : holds) {
-      ReservedDecision decision = hold.decision();
-      Footprint footprint = hold.footprint();
-      if (Long.compareUnsigned(footprint.debit, decision.escrowedDebit) > 0) {
-        range.low -= footprint.debit - decision.escrowedDebit;
-        decision.escrowedDebit = footprint.debit;
-      }
-      if (Long.compareUnsigned(footprint.credit, decision.escrowedCredit) > 0) {
-        range.high += footprint.credit - decision.escrowedCredit;
-        decision.escrowedCredit = footprint.credit;
-      }
-    }
-    return range;
   }
 
   /**

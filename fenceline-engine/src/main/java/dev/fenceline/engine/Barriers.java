@@ -17,7 +17,7 @@ final class Barriers {
     List<Contention> awaited = null;
     for (ResolvedEffect effect : effects) {
       Contention contention = effect.resource.contention;
-      if (contention != null && contention.hasHoldAbove(timestamp, timestamp)) {
+      if (contention != null && contention.holds.hasHoldAbove(timestamp, timestamp)) {
         awaited = awaited == null ? new ArrayList<>() : awaited;
         awaited.add(contention);
       }
@@ -39,7 +39,7 @@ final class Barriers {
     @Override
     public boolean isCleared() {
       while (!awaited.isEmpty()
-          && !awaited.getLast().hasHoldAbove(timestamp, clock.getTimestamp())) {
+          && !awaited.getLast().holds.hasHoldAbove(timestamp, clock.getTimestamp())) {
         awaited.removeLast();
       }
       return awaited.isEmpty();
@@ -65,14 +65,14 @@ final class Barriers {
           return false;
         }
         lastCommitTimestamp = timestamp;
-        for (Contention.QueuedChain queued : contention.queue) {
+        for (CommitQueue.QueuedChain queued : contention.queue.listChains()) {
           if (queued.commit().admittedTimestamp <= timestamp) {
             lastCommitTimestamp = Math.max(lastCommitTimestamp, queued.commit().timestamp);
           }
         }
       }
       return contention.queue.isEmpty()
-          || contention.queue.element().commit().timestamp > lastCommitTimestamp;
+          || contention.queue.getLowestTimestamp() > lastCommitTimestamp;
     }
   }
 }

@@ -80,6 +80,9 @@ final class CommitOrder {
           commit.queuedChains.set(effect.index);
           queueChain(commit, effect);
         }
+        if (contention != null) {
+          contention.holds.onCommitted(effect);
+        }
       }
     }
     if (!commit.queuedChains.isEmpty()) {
@@ -98,8 +101,8 @@ final class CommitOrder {
     Contention contention = resource.contention;
     while (contention != null
         && !contention.queue.isEmpty()
-        && contention.queue.element().commit().timestamp <= contention.getLowestProposal()) {
-      Contention.QueuedChain queued = contention.queue.remove();
+        && contention.queue.getLowestTimestamp() <= contention.getLowestProposal()) {
+      CommitQueue.QueuedChain queued = contention.queue.removeFirst();
       queued.commit().queuedChains.clear(queued.chain().index);
       applyChain(queued.commit(), queued.chain());
     }
@@ -138,7 +141,7 @@ final class CommitOrder {
   }
 
   private static void queueChain(Commit commit, ResolvedEffect chain) {
-    chain.resource.getOrCreateContention().queue.add(new Contention.QueuedChain(commit, chain));
+    chain.resource.getOrCreateContention().queue.addChain(commit, chain);
   }
 
   private void applyChain(Commit commit, ResolvedEffect chain) {

@@ -4,9 +4,7 @@ import dev.fenceline.engine.calendar.Calendar;
 import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.FailureReason;
-import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a part against committed state without changing it. */
@@ -60,7 +58,7 @@ final class Feasibility {
       }
       if (effect.isChainStart() && !isKnownFeasible(effect)) {
         Contention contention = includesHolds ? effect.resource.contention : null;
-        Failure failure = checkChain(effect, contention == null ? null : contention.listHolds(own));
+        Failure failure = checkChain(effect, contention == null ? null : contention.holds, own);
         if (failure != null && (first == null || failure.effectIndex() < first.effectIndex())) {
           first = failure;
         }
@@ -84,7 +82,7 @@ final class Feasibility {
   }
 
   private static @Nullable Failure checkChain(
-      ResolvedEffect chain, @Nullable List<Contention.Hold> holds) {
+      ResolvedEffect chain, @Nullable Holds holds, @Nullable ReservedDecision own) {
     Resource resource = chain.resource;
     BalanceRange balances = null;
     for (ResolvedEffect effect = chain; effect != null; effect = effect.next) {
@@ -92,18 +90,18 @@ final class Feasibility {
         balances =
             holds == null
                 ? new BalanceRange(resource.balance, resource.balance)
-                : BalanceRange.computeRange(resource, holds);
+                : holds.computeBalances(resource.balance, own);
       }
       FailureReason reason =
           switch (effect.operation) {
             case EffectCursor.ACQUIRE_LEASE ->
-                canAcquire(effect, holds) ? null : FailureReason.LEASE_OVERLAP;
+                canAcquire(effect, holds, own) ? null : FailureReason.LEASE_OVERLAP;
             case EffectCursor.RELEASE_LEASE ->
-                canRelease(effect, holds) ? null : FailureReason.LEASE_NOT_HELD;
+                canRelease(effect, holds, own) ? null : FailureReason.LEASE_NOT_HELD;
             case EffectCursor.POST_LEDGER_LINE ->
                 Objects.requireNonNull(balances).postLine(effect.first, effect.second);
             case EffectCursor.EXPECT_VERSION ->
-                canHaveVersion(effect, holds) ? null : FailureReason.VERSION_MISMATCH;
+                canHaveVersion(effect, holds, own) ? null : FailureReason.VERSION_MISMATCH;
             default -> null;
           };
       if (reason != null) {
@@ -113,7 +111,8 @@ final class Feasibility {
     return null;
   }
 
-  private static boolean canAcquire(ResolvedEffect effect, @Nullable List<Contention.Hold> holds) {
+  private static boolean canAcquire(
+      ResolvedEffect effect, @Nullable Holds holds, @Nullable ReservedDecision own) {
     for (ResolvedEffect earlier = effect.previous; earlier != null; earlier = earlier.previous) {
       if (earlier.overlapsAcquire(effect) && earlier.releasedAtIndex > effect.index) {
         return false;
@@ -126,8 +125,9 @@ final class Feasibility {
     calendar.suggestPage(effect.pageIndex);
     long time = effect.first;
     while (calendar.seekLease(time) && calendar.getStart() < effect.second) {
-      long start = calendar.getStart();
-      if (!isReleasedBefore(effect, start) && !hasHold(holds, held -> held.releasesLease(start))) {
+      boolean isReleaseReserved =
+          holds != null && holds.skipReleasedLeases(calendar, effect.second, own);
+      if (!isReleaseReserved && !isReleasedBefore(effect, calendar.getStart())) {
         return false;
       }
       time = calendar.getEnd();
@@ -135,7 +135,8 @@ final class Feasibility {
     return true;
   }
 
-  private static boolean canRelease(ResolvedEffect effect, @Nullable List<Contention.Hold> holds) {
+  private static boolean canRelease(
+      ResolvedEffect effect, @Nullable Holds holds, @Nullable ReservedDecision own) {
     for (ResolvedEffect earlier = effect.previous; earlier != null; earlier = earlier.previous) {
       if ((earlier.isAcquire() || earlier.isRelease()) && earlier.first == effect.first) {
         boolean isHeld = earlier.isAcquire() && earlier.hasSameText(effect);
@@ -147,21 +148,16 @@ final class Feasibility {
     }
     Calendar calendar = effect.resource.calendar;
     return (calendar != null && effect.seekReleasedLease(calendar))
-        || hasHold(holds, held -> held.acquiresLease(effect));
+        || (holds != null && holds.acquiresLease(effect, own));
   }
 
   private static boolean canHaveVersion(
-      ResolvedEffect effect, @Nullable List<Contention.Hold> holds) {
+      ResolvedEffect effect, @Nullable Holds holds, @Nullable ReservedDecision own) {
     long missingCount = effect.first - effect.resource.getCommittedVersion();
     if (missingCount <= 0 || holds == null) {
       return missingCount == 0;
     }
-    return missingCount
-        <= holds.stream()
-            .filter(hold -> hold.footprint().hasWrite())
-            .map(Contention.Hold::decision)
-            .distinct()
-            .count();
+    return missingCount <= holds.countWriters(own);
   }
 
   private static boolean isReleasedBefore(ResolvedEffect effect, long start) {
@@ -171,10 +167,5 @@ final class Feasibility {
       }
     }
     return false;
-  }
-
-  private static boolean hasHold(
-      @Nullable List<Contention.Hold> holds, Predicate<Footprint> condition) {
-    return holds != null && holds.stream().map(Contention.Hold::footprint).anyMatch(condition);
   }
 }

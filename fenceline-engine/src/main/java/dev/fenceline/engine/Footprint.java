@@ -1,8 +1,11 @@
 package dev.fenceline.engine;
 
 import dev.fenceline.protocol.effect.EffectCursor;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** What a part that is not infeasible requires of one resource, and what it changes there. */
 final class Footprint {
@@ -13,14 +16,15 @@ final class Footprint {
 
   final long maximumBalance;
 
-  /** The net change of the balance, as unsigned magnitudes of which at least one is 0. */
+  /** The net change of the balance, as unsigned magnitudes. Only a union has both. */
   final long debit;
 
   final long credit;
 
   final boolean hasLedgerLine;
-  private final Windows acquired;
-  private final Windows released;
+  final int effectCount;
+  final Windows acquired;
+  final Windows released;
   private final boolean hasWrite;
   private final boolean expectsVersion;
 
@@ -29,7 +33,9 @@ final class Footprint {
     BalanceRange finalBalances = new BalanceRange(Long.MIN_VALUE, Long.MAX_VALUE);
     long change = 0;
     int operations = 0;
+    int chainLength = 0;
     for (ResolvedEffect effect = chain; effect != null; effect = effect.next) {
+      chainLength++;
       operations |= 1 << effect.operation;
       if (effect.operation == EffectCursor.POST_LEDGER_LINE) {
         finalBalances.postLine(effect.first, effect.second);
@@ -47,6 +53,34 @@ final class Footprint {
     released = Windows.collectReleased(chain);
     expectsVersion = (operations & (1 << EffectCursor.EXPECT_VERSION)) != 0;
     hasWrite = chain.hasWriteInChain();
+    effectCount = chainLength;
+  }
+
+  private Footprint(Footprint first, Footprint second) {
+    chain = first.chain;
+    minimumBalance = Math.max(first.minimumBalance, second.minimumBalance);
+    maximumBalance = Math.min(first.maximumBalance, second.maximumBalance);
+    debit = Long.compareUnsigned(first.debit, second.debit) > 0 ? first.debit : second.debit;
+    credit = Long.compareUnsigned(first.credit, second.credit) > 0 ? first.credit : second.credit;
+    hasLedgerLine = first.hasLedgerLine || second.hasLedgerLine;
+    acquired = first.acquired.createUnion(second.acquired);
+    released = first.released.createUnion(second.released);
+    expectsVersion = first.expectsVersion || second.expectsVersion;
+    hasWrite = first.hasWrite || second.hasWrite;
+    effectCount = first.effectCount + second.effectCount;
+  }
+
+  /**
+   * Returns a footprint that conflicts with whatever one of {@code alternatives} does, and has
+   * their largest debit and their largest credit.
+   */
+  static Footprint createUnion(List<Footprint> alternatives) {
+    int middle = alternatives.size() / 2;
+    return middle == 0
+        ? alternatives.getFirst()
+        : new Footprint(
+            createUnion(alternatives.subList(0, middle)),
+            createUnion(alternatives.subList(middle, alternatives.size())));
   }
 
   /** Returns the footprint of {@code part} on each of its resources. */
@@ -78,6 +112,20 @@ final class Footprint {
 
   boolean releasesLease(long start) {
     return released.containsTime(start);
+  }
+
+  /** Returns the starts of the released leases, except those that the chain itself acquires. */
+  LongStream streamReleasedLeaseStarts() {
+    LongSet acquiredStarts = new LongAVLTreeSet();
+    LongStream.Builder starts = LongStream.builder();
+    for (ResolvedEffect effect = chain; effect != null; effect = effect.next) {
+      if (effect.isAcquire()) {
+        acquiredStarts.add(effect.first);
+      } else if (effect.isRelease() && !acquiredStarts.contains(effect.first)) {
+        starts.add(effect.first);
+      }
+    }
+    return starts.build();
   }
 
   /** Returns whether the chain acquires the lease that {@code release} names. */

@@ -110,16 +110,20 @@ final class Reservations {
     attempts.remove(proposal);
     rows.deleteRow(proposal);
     addUsage(reserved, -1);
-    List<Resource> resources = reserved.listResources();
-    for (Resource resource : resources) {
-      List<Contention.Hold> holds = resource.getOrCreateContention().holds;
-      int index = 0;
-      while (holds.get(index).proposedTimestamp() != proposal) {
-        index++;
+    List<Resource> resources = new ArrayList<>(decision.holds.size());
+    // An attempt's holds are adjacent, and an escrow removes its newest hold fastest.
+    int index = decision.holds.size();
+    for (; index > 0 && decision.holds.get(index - 1).proposedTimestamp >= proposal; index--) {
+      Hold hold = decision.holds.get(index - 1);
+      if (hold.proposedTimestamp == proposal) {
+        Resource resource = hold.footprint.chain.resource;
+        resource.getOrCreateContention().holds.removeHold(hold);
+        decision.effectCount -= hold.footprint.effectCount;
+        resources.add(resource);
       }
-      holds.remove(index);
     }
-    return resources;
+    decision.holds.subList(index, index + resources.size()).clear();
+    return resources.reversed();
   }
 
   void captureChanges(Checkpoint checkpoint) {
@@ -135,10 +139,9 @@ final class Reservations {
     for (ResolvedPart part : reserved.parts()) {
       if (part != null) {
         for (Footprint footprint : Footprint.listFootprints(part)) {
-          Contention contention = footprint.chain.resource.getOrCreateContention();
-          contention.holds.add(
-              new Contention.Hold(
-                  decision, reserved.proposedTimestamp(), reserved.getTimestampLimit(), footprint));
+          Holds holds = footprint.chain.resource.getOrCreateContention().holds;
+          decision.holds.add(holds.addHold(decision, reserved, footprint));
+          decision.effectCount += footprint.effectCount;
         }
       }
     }

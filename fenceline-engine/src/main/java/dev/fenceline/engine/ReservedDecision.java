@@ -7,11 +7,8 @@ import java.util.List;
 final class ReservedDecision {
   final List<ReservedAttempt> attempts = new ArrayList<>(1);
 
-  /**
-   * The largest unsigned debit and credit among the candidates, on the resource of the last {@link
-   * BalanceRange#computeRange} that included this decision.
-   */
-  long escrowedDebit;
+  /** The holds of those attempts, oldest first. */
+  final List<Hold> holds = new ArrayList<>();
 
-  long escrowedCredit;
+  int effectCount;
 }

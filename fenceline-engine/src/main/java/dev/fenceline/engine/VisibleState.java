@@ -1,7 +1,6 @@
 package dev.fenceline.engine;
 
 import dev.fenceline.engine.calendar.Calendar;
-import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.LeaseRecord;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
@@ -38,22 +37,16 @@ final class VisibleState {
   }
 
   static long readBalance(Resource resource) {
-    long balance = resource.balance;
-    if (resource.contention != null) {
-      for (Contention.QueuedChain queued : resource.contention.queue) {
-        for (ResolvedEffect effect = queued.chain(); effect != null; effect = effect.next) {
-          balance -= effect.operation == EffectCursor.POST_LEDGER_LINE ? effect.first : 0;
-        }
-      }
-    }
-    return balance;
+    Contention contention = resource.contention;
+    return resource.balance - (contention == null ? 0 : contention.queue.getBalanceChange());
   }
 
-  /** Lists the effects of the queued commits in the order in which they will be applied. */
+  /** Lists the queued effects in the order of their application, if any of them changes a lease. */
   private static List<ResolvedEffect> listQueuedEffects(Resource resource) {
     List<ResolvedEffect> effects = new ArrayList<>();
-    if (resource.contention != null) {
-      for (Contention.QueuedChain queued : resource.contention.queue.stream().sorted().toList()) {
+    Contention contention = resource.contention;
+    if (contention != null && contention.queue.getLeaseEffectCount() > 0) {
+      for (var queued : contention.queue.listChains().stream().sorted().toList()) {
         for (ResolvedEffect effect = queued.chain(); effect != null; effect = effect.next) {
           effects.add(effect);
         }

@@ -1,6 +1,7 @@
 package dev.fenceline.engine;
 
 import dev.fenceline.protocol.effect.EffectCursor;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -24,6 +25,38 @@ final class Windows {
   /** Returns the first second of each lease that a chain releases. */
   static Windows collectReleased(ResolvedEffect chain) {
     return collectWindows(chain, EffectCursor.RELEASE_LEASE);
+  }
+
+  int getCount() {
+    return bounds.length / 2;
+  }
+
+  long getStart(int index) {
+    return bounds[2 * index];
+  }
+
+  long getEnd(int index) {
+    return bounds[2 * index + 1];
+  }
+
+  Windows createUnion(Windows other) {
+    if (bounds.length == 0 || other.bounds.length == 0) {
+      return bounds.length == 0 ? other : this;
+    }
+    long[] union = new long[bounds.length + other.bounds.length];
+    int length = 0;
+    int index = 0;
+    int otherIndex = 0;
+    while (index < getCount() || otherIndex < other.getCount()) {
+      if (otherIndex == other.getCount()
+          || (index < getCount() && getStart(index) <= other.getStart(otherIndex))) {
+        length = appendWindow(union, length, getStart(index), getEnd(index++));
+      } else {
+        length =
+            appendWindow(union, length, other.getStart(otherIndex), other.getEnd(otherIndex++));
+      }
+    }
+    return new Windows(LongArrays.trim(union, length));
   }
 
   boolean containsTime(long time) {
@@ -50,14 +83,14 @@ final class Windows {
     return nextIndex % 2 == 1 || (nextIndex < bounds.length && bounds[nextIndex] < end);
   }
 
-  private static long getEnd(ResolvedEffect effect) {
+  private static long getWindowEnd(ResolvedEffect effect) {
     return effect.isAcquire() ? effect.second : effect.first + 1;
   }
 
   private static Windows collectWindows(ResolvedEffect chain, int operation) {
     if (chain.next == null) {
       return chain.operation == operation
-          ? new Windows(new long[] {chain.first, getEnd(chain)})
+          ? new Windows(new long[] {chain.first, getWindowEnd(chain)})
           : EMPTY;
     }
     List<ResolvedEffect> effects = new ArrayList<>();
@@ -74,14 +107,19 @@ final class Windows {
     long[] bounds = new long[effects.size() * 2];
     int length = 0;
     for (ResolvedEffect effect : effects) {
-      long end = getEnd(effect);
-      if (length > 0 && effect.first <= bounds[length - 1]) {
-        bounds[length - 1] = Math.max(bounds[length - 1], end);
-      } else {
-        bounds[length++] = effect.first;
-        bounds[length++] = end;
-      }
+      length = appendWindow(bounds, length, effect.first, getWindowEnd(effect));
     }
-    return new Windows(length == bounds.length ? bounds : Arrays.copyOf(bounds, length));
+    return new Windows(LongArrays.trim(bounds, length));
+  }
+
+  /** Adds a window that starts no earlier than the others, and returns the new length. */
+  private static int appendWindow(long[] bounds, int length, long start, long end) {
+    if (length > 0 && start <= bounds[length - 1]) {
+      bounds[length - 1] = Math.max(bounds[length - 1], end);
+      return length;
+    }
+    bounds[length] = start;
+    bounds[length + 1] = end;
+    return length + 2;
   }
 }

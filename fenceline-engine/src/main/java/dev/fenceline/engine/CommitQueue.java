@@ -1,0 +1,88 @@
+package dev.fenceline.engine;
+
+import dev.fenceline.protocol.effect.EffectCursor;
+import java.util.Collection;
+import java.util.NavigableSet;
+import java.util.PriorityQueue;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The commits on one resource that wait for a hold with a lower proposal, with running sums. */
+final class CommitQueue {
+  /** A commit's effects on the resource. */
+  record QueuedChain(Commit commit, ResolvedEffect chain) implements Comparable<QueuedChain> {
+    @Override
+    public int compareTo(QueuedChain other) {
+      return Long.compare(commit.timestamp, other.commit.timestamp);
+    }
+  }
+
+  private final PriorityQueue<QueuedChain> chains = new PriorityQueue<>(1);
+
+  /** Only claims need it, so it is null until {@link #findOldestAdmission} finds a commit. */
+  private @Nullable NavigableSet<Long> admittedTimestamps;
+
+  private long balanceChange;
+  private int leaseEffectCount;
+
+  boolean isEmpty() {
+    return chains.isEmpty();
+  }
+
+  /** Returns a view, in no particular order. */
+  Collection<QueuedChain> listChains() {
+    return chains;
+  }
+
+  /** Requires a queue that is not empty. */
+  long getLowestTimestamp() {
+    return chains.element().commit().timestamp;
+  }
+
+  /** Returns the sum of the queued ledger lines, which may wrap. */
+  long getBalanceChange() {
+    return balanceChange;
+  }
+
+  int getLeaseEffectCount() {
+    return leaseEffectCount;
+  }
+
+  void addChain(Commit commit, ResolvedEffect chain) {
+    chains.add(new QueuedChain(commit, chain));
+    addToSums(chain, 1);
+    if (admittedTimestamps != null) {
+      admittedTimestamps.add(commit.admittedTimestamp);
+    }
+  }
+
+  /** Removes the chain with the lowest commit timestamp. */
+  QueuedChain removeFirst() {
+    QueuedChain removed = chains.remove();
+    addToSums(removed.chain(), -1);
+    if (admittedTimestamps != null) {
+      admittedTimestamps.remove(removed.commit().admittedTimestamp);
+    }
+    return removed;
+  }
+
+  long findOldestAdmission() {
+    if (chains.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    if (admittedTimestamps == null) {
+      admittedTimestamps = new TreeSet<>();
+      for (QueuedChain queued : chains) {
+        admittedTimestamps.add(queued.commit().admittedTimestamp);
+      }
+    }
+    return admittedTimestamps.first();
+  }
+
+  private void addToSums(ResolvedEffect chain, int sign) {
+    for (ResolvedEffect effect = chain; effect != null; effect = effect.next) {
+      balanceChange += effect.operation == EffectCursor.POST_LEDGER_LINE ? sign * effect.first : 0;
+      leaseEffectCount += effect.isAcquire() || effect.isRelease() ? sign : 0;
+    }
+  }
+}

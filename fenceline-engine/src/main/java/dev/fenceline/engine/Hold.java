@@ -1,0 +1,26 @@
+package dev.fenceline.engine;
+
+import org.jspecify.annotations.Nullable;
+
+/** A reserved candidate's effects on one resource, as a node of that resource's {@link Holds}. */
+final class Hold {
+  final Escrow escrow;
+  final long proposedTimestamp;
+  final long timestampLimit;
+  final Footprint footprint;
+
+  /** The resource's holds, in ascending order of proposal. */
+  @Nullable Hold previous;
+
+  @Nullable Hold next;
+
+  /** The next older hold of the same escrow. */
+  @Nullable Hold sibling;
+
+  Hold(Escrow escrow, ReservedAttempt reserved, Footprint footprint) {
+    this.escrow = escrow;
+    this.proposedTimestamp = reserved.proposedTimestamp();
+    this.timestampLimit = reserved.getTimestampLimit();
+    this.footprint = footprint;
+  }
+}

@@ -1,0 +1,228 @@
+package dev.fenceline.engine;
+
+import dev.fenceline.engine.calendar.Calendar;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The holds on one resource. Each query leaves out the decision {@code own}, and takes logarithmic
+ * time in the number of other decisions. See journal/hold-indexes.md.
+ */
+final class Holds {
+  /** Up to this many effects, a scan is faster than maintaining an index. */
+  static final int MAX_SCANNED_EFFECTS = 16;
+
+  private @Nullable Hold first;
+  private @Nullable Hold last;
+
+  /** The clock has reached the timestamp limit of every hold before this one. */
+  private @Nullable Hold firstUnelapsed;
+
+  private @Nullable Escrow firstStale;
+  private @Nullable HoldIndex index;
+  private int effectCount;
+
+  /** Sums over the unions of the escrows. */
+  private long debitSum;
+
+  private long creditSum;
+  private int writerCount;
+
+  boolean isEmpty() {
+    return first == null;
+  }
+
+  long getLowestProposal() {
+    return first == null ? Long.MAX_VALUE : first.proposedTimestamp;
+  }
+
+  /** Requires a proposal that is not below that of any other hold. */
+  Hold addHold(ReservedDecision decision, ReservedAttempt reserved, Footprint footprint) {
+    if (index == null && effectCount + footprint.effectCount > MAX_SCANNED_EFFECTS) {
+      createIndex();
+    }
+    Escrow escrow = findEscrow(decision);
+    if (escrow == null) {
+      escrow = new Escrow(decision);
+      queueStale(escrow);
+      if (index != null) {
+        index.escrows.put(decision, escrow);
+      }
+    }
+    invalidateUnion(escrow);
+    Hold hold = new Hold(escrow, reserved, footprint);
+    escrow.addHold(hold);
+    linkHolds(last, hold);
+    last = hold;
+    firstUnelapsed = firstUnelapsed == null ? hold : firstUnelapsed;
+    effectCount += footprint.effectCount;
+    return hold;
+  }
+
+  void removeHold(Hold hold) {
+    invalidateUnion(hold.escrow);
+    hold.escrow.removeHold(hold);
+    linkHolds(hold.previous, hold.next);
+    firstUnelapsed = hold.equals(firstUnelapsed) ? hold.next : firstUnelapsed;
+    effectCount -= hold.footprint.effectCount;
+    if (first == null) {
+      index = null;
+      firstStale = null;
+    } else if (index != null && hold.escrow.newestHold == null) {
+      index.escrows.remove(hold.escrow.decision);
+    }
+  }
+
+  /**
+   * Returns whether a hold that existed at {@code arrivalTimestamp} may still commit with a
+   * timestamp above {@code currentTimestamp}, which must not decrease between calls.
+   */
+  boolean hasHoldAbove(long arrivalTimestamp, long currentTimestamp) {
+    while (firstUnelapsed != null && firstUnelapsed.timestampLimit <= currentTimestamp) {
+      firstUnelapsed = firstUnelapsed.next;
+    }
+    return firstUnelapsed != null && firstUnelapsed.proposedTimestamp <= arrivalTimestamp;
+  }
+
+  /** Returns the balances under any outcome. Admission keeps both ends within 64 bits. */
+  BalanceRange computeBalances(long balance, @Nullable ReservedDecision own) {
+    Footprint excluded = findUnion(own);
+    return new BalanceRange(
+        balance - debitSum + (excluded == null ? 0 : excluded.debit),
+        balance + creditSum - (excluded == null ? 0 : excluded.credit));
+  }
+
+  /** Returns the number of decisions that may give the resource a version. */
+  int countWriters(@Nullable ReservedDecision own) {
+    Footprint excluded = findUnion(own);
+    return writerCount - (excluded != null && excluded.hasWrite() ? 1 : 0);
+  }
+
+  /**
+   * Returns whether an escrow satisfies {@code isConflict}, which must be one of the conditions
+   * that {@link HoldIndex#hasRival} lists for {@code footprint}.
+   */
+  boolean hasRival(
+      Footprint footprint, @Nullable ReservedDecision own, Predicate<Escrow> isConflict) {
+    refreshUnions();
+    return index == null ? scanRivals(own, isConflict) : index.hasRival(footprint, own, isConflict);
+  }
+
+  /** Returns whether a hold acquires the lease that {@code release} names. */
+  boolean acquiresLease(ResolvedEffect release, @Nullable ReservedDecision own) {
+    refreshUnions();
+    Predicate<Escrow> isAcquirer = escrow -> escrow.acquiresLease(release);
+    return index == null
+        ? scanRivals(own, isAcquirer)
+        : index.hasAcquirer(release.first, own, isAcquirer);
+  }
+
+  /**
+   * Returns whether a hold releases the lease at the calendar's cursor. If so, it may advance the
+   * cursor over consecutive leases that holds release too, toward {@code endTime}.
+   */
+  boolean skipReleasedLeases(Calendar calendar, long endTime, @Nullable ReservedDecision own) {
+    refreshUnions();
+    long start = calendar.getStart();
+    return index == null
+        ? scanRivals(own, escrow -> escrow.getUnion().releasesLease(start))
+        : index.skipReleasedLeases(calendar, endTime, own);
+  }
+
+  /** Must follow each commit of a chain on the resource. */
+  void onCommitted(ResolvedEffect chain) {
+    for (ResolvedEffect effect = chain; index != null && effect != null; effect = effect.next) {
+      if (effect.isAcquire()) {
+        index.endRunBefore(effect.first);
+      }
+    }
+  }
+
+  private boolean scanRivals(@Nullable ReservedDecision own, Predicate<Escrow> condition) {
+    for (Hold hold = first; hold != null; hold = hold.next) {
+      if (hold.escrow.isRivalOf(own) && condition.test(hold.escrow)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private @Nullable Footprint findUnion(@Nullable ReservedDecision decision) {
+    refreshUnions();
+    Escrow escrow = decision == null ? null : findEscrow(decision);
+    return escrow == null ? null : escrow.union;
+  }
+
+  private @Nullable Escrow findEscrow(ReservedDecision decision) {
+    if (index != null) {
+      return index.escrows.get(decision);
+    }
+    Hold hold = last;
+    while (hold != null && hold.escrow.isRivalOf(decision)) {
+      hold = hold.previous;
+    }
+    return hold == null ? null : hold.escrow;
+  }
+
+  private void linkHolds(@Nullable Hold previous, @Nullable Hold next) {
+    if (previous == null) {
+      first = next;
+    } else {
+      previous.next = next;
+    }
+    if (next == null) {
+      last = previous;
+    } else {
+      next.previous = previous;
+    }
+  }
+
+  private void createIndex() {
+    HoldIndex created = new HoldIndex();
+    for (Hold hold = first; hold != null; hold = hold.next) {
+      invalidateUnion(hold.escrow);
+      created.escrows.put(hold.escrow.decision, hold.escrow);
+    }
+    index = created;
+  }
+
+  private void invalidateUnion(Escrow escrow) {
+    if (escrow.union != null) {
+      addToSums(escrow.union, -1);
+      if (index != null) {
+        index.removeUnion(escrow);
+      }
+      escrow.union = null;
+      queueStale(escrow);
+    }
+  }
+
+  private void queueStale(Escrow escrow) {
+    escrow.nextStale = firstStale;
+    firstStale = escrow;
+  }
+
+  /** It runs before a query, so an attempt's candidates are merged once rather than one by one. */
+  private void refreshUnions() {
+    while (firstStale != null) {
+      Escrow escrow = firstStale;
+      firstStale = escrow.nextStale;
+      escrow.nextStale = null;
+      Hold hold = escrow.newestHold;
+      if (hold != null) {
+        escrow.union =
+            hold.sibling == null ? hold.footprint : Footprint.createUnion(escrow.listFootprints());
+        addToSums(escrow.union, 1);
+        if (index != null) {
+          index.addUnion(escrow);
+        }
+      }
+    }
+  }
+
+  private void addToSums(Footprint union, int sign) {
+    debitSum += sign * union.debit;
+    creditSum += sign * union.credit;
+    writerCount += union.hasWrite() ? sign : 0;
+  }
+}

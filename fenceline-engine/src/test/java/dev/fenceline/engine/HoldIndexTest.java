@@ -1,0 +1,48 @@
+package dev.fenceline.engine;
+
+import static dev.fenceline.engine.TestCluster.acquireLease;
+import static dev.fenceline.engine.TestCluster.releaseLease;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.Attempt;
+import dev.fenceline.protocol.wire.CandidateStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HoldIndexTest {
+  private static final String BERTH = "T01/z1/berth";
+
+  /** The checksums come from release 0.1.0, which compared each part with every hold. */
+  @ParameterizedTest
+  @CsvSource({"1, 3890207774", "6, 990594511"})
+  void votesAsAScanOfAllHoldsDoes(long seed, long expectedChecksum) {
+    CRC32 checksum = new CRC32();
+    new HoldWorkload(seed).runAttempts(1000).forEach(vote -> checksum.update(vote.toByteArray()));
+    assertThat(checksum.getValue()).isEqualTo(expectedChecksum);
+  }
+
+  @Test
+  void endsARunOfReleasedLeasesAtTheDecisionsOwnRelease() {
+    TestCluster cluster = new TestCluster();
+    int leaseCount = 2 * Holds.MAX_SCANNED_EFFECTS;
+    List<Attempt> releases = new ArrayList<>();
+    for (int start = 0; start < leaseCount; start++) {
+      cluster.commitRemotely(acquireLease(BERTH, start, start + 1));
+      releases.add(cluster.createAttempt(releaseLease(BERTH, start)));
+      cluster.reserveAttempt(1, releases.getLast());
+    }
+    Effect acquire = acquireLease(BERTH, 0, leaseCount);
+    assertThat(cluster.reserveAttempt(1, cluster.createAttempt(acquire)).listStatuses())
+        .containsExactly(CandidateStatus.BLOCKED);
+    Attempt rival =
+        cluster.createAttempt(
+            releases.get(leaseCount / 2).getDecision(), List.of(List.of(acquire)));
+    assertThat(cluster.reserveAttempt(1, rival).listStatuses())
+        .containsExactly(CandidateStatus.INFEASIBLE);
+  }
+}
