@@ -15,6 +15,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Properties;
 import java.util.Set;
 
@@ -50,7 +51,7 @@ public final class DataDirectory implements AutoCloseable {
    * @throws IOException if {@code path} already holds data
    */
   public static void format(Path path, ByteString clusterId, Principal replica) throws IOException {
-    DurableFiles.createDirectories(path);
+    createPrivateDirectory(path);
     if (hasData(path)) {
       throw new IOException("cannot format data directory " + path + ": it is not empty");
     }
@@ -64,7 +65,7 @@ public final class DataDirectory implements AutoCloseable {
    */
   public static DataDirectory open(Path path, ByteString clusterId, Principal replica)
       throws IOException {
-    DurableFiles.createDirectories(path);
+    createPrivateDirectory(path);
     FileChannel lockChannel = FileChannel.open(path.resolve(LOCK_FILE), CREATE, WRITE);
     DataDirectory directory = new DataDirectory(path, clusterId, replica, lockChannel);
     try {
@@ -109,6 +110,12 @@ public final class DataDirectory implements AutoCloseable {
   @Override
   public void close() throws IOException {
     lockChannel.close();
+  }
+
+  /** Also restricts an existing directory to its owner. */
+  private static void createPrivateDirectory(Path path) throws IOException {
+    DurableFiles.createDirectories(path);
+    Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
   }
 
   private void acquireLock() throws IOException {

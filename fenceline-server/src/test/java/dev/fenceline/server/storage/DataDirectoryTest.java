@@ -12,6 +12,7 @@ import dev.fenceline.protocol.Principal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,6 +30,17 @@ class DataDirectoryTest {
     try (DataDirectory used = openDirectory(path.resolve("formatted"))) {
       assertThat(used.isNew()).isFalse();
     }
+  }
+
+  @Test
+  void restrictsAnExistingDirectoryToItsOwner() throws IOException {
+    formatDirectory(path).close();
+    Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwxr-xr-x"));
+
+    openDirectory(path).close();
+
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+        .isEqualTo("rwx------");
   }
 
   @Test
