@@ -28,33 +28,55 @@ import java.util.regex.Pattern;
  */
 record HostList(
     List<String> replicaHosts, List<String> coordinatorHosts, List<String> ledgerHosts) {
-  private static final Pattern SEPARATOR = Pattern.compile("[\\h,;]+");
+  /** Nobody connects to a coordinator, so its bundle works on any machine under this name. */
+  static final String DEFAULT_COORDINATOR_HOST = "localhost";
+
+  /** No host or role contains a separator, so the quotes of CSV fields are separators too. */
+  private static final Pattern SEPARATOR = Pattern.compile("[\\h,;\"]+");
+
+  private static final Set<String> ROLES = Set.of("replica", "coordinator", "ledger");
   private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+  private static final Set<String> HOST_COLUMN_TITLES =
+      Set.of(
+          "host",
+          "hosts",
+          "hostname",
+          "hostnames",
+          "host_name",
+          "ip",
+          "ip_address",
+          "address",
+          "fqdn");
+
+  /** These may be a column's title as well as a host. */
+  private static final Pattern AMBIGUOUS_TITLE = Pattern.compile("(name|server|machine|node)s?");
+
+  private static final Pattern WORD = Pattern.compile("[a-z_-]+");
+
+  private record Line(int number, String host, List<String> roles) {}
 
   static HostList readFile(Path file) throws IOException {
     var hosts = new HostList(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     Map<String, Integer> hostLines = new HashMap<>();
-    List<String> lines = readLines(file);
-    for (int line = 1; line <= lines.size(); line++) {
-      String content = lines.get(line - 1).replace(BYTE_ORDER_MARK, "").split("#", -1)[0];
-      List<String> fields =
-          SEPARATOR
-              .splitAsStream(content.toLowerCase(Locale.ROOT))
-              .filter(field -> !field.isEmpty())
-              .toList();
-      if (fields.isEmpty()) {
-        continue;
-      }
-      Integer firstLine = hostLines.putIfAbsent(fields.getFirst(), line);
+    for (Line line : skipHeader(file, parseLines(file))) {
+      Integer firstLine = hostLines.putIfAbsent(line.host(), line.number());
       if (firstLine != null) {
         throw new ConfigException(
-            file, line, "host " + fields.getFirst() + " is already on line " + firstLine);
+            file, line.number(), "host " + line.host() + " is already on line " + firstLine);
       }
       try {
-        hosts.addHost(fields.getFirst(), fields.subList(1, fields.size()));
+        hosts.addHost(line.host(), line.roles());
       } catch (IllegalArgumentException exception) {
-        throw new ConfigException(file, line, String.valueOf(exception.getMessage()));
+        throw new ConfigException(file, line.number(), String.valueOf(exception.getMessage()));
       }
+    }
+    if (hosts.coordinatorHosts.isEmpty() && hostLines.containsKey(DEFAULT_COORDINATOR_HOST)) {
+      throw new ConfigException(
+          file
+              + " lists "
+              + DEFAULT_COORDINATOR_HOST
+              + ", and so needs a host with the role coordinator");
     }
     if (hosts.replicaHosts.size() < Quorums.GROUP_SIZE) {
       throw new ConfigException(
@@ -62,6 +84,49 @@ record HostList(
               .formatted(file, hosts.replicaHosts.size(), Quorums.GROUP_SIZE));
     }
     return hosts;
+  }
+
+  private static List<Line> parseLines(Path file) throws IOException {
+    List<Line> lines = new ArrayList<>();
+    int lineNumber = 0;
+    for (String text : readLines(file)) {
+      lineNumber++;
+      String content = text.replace(BYTE_ORDER_MARK, "").split("#", -1)[0];
+      List<String> fields =
+          SEPARATOR
+              .splitAsStream(content.toLowerCase(Locale.ROOT))
+              .filter(field -> !field.isEmpty())
+              .toList();
+      if (!fields.isEmpty()) {
+        lines.add(new Line(lineNumber, fields.getFirst(), fields.subList(1, fields.size())));
+      }
+    }
+    return lines;
+  }
+
+  /** A header that became a host would get keys, and leave its groups a member short. */
+  private static List<Line> skipHeader(Path file, List<Line> lines) {
+    if (lines.isEmpty() || lines.getFirst().roles().stream().anyMatch(ROLES::contains)) {
+      return lines;
+    }
+    Line first = lines.getFirst();
+    List<Line> others = lines.subList(1, lines.size());
+    if (HOST_COLUMN_TITLES.contains(first.host())) {
+      return others;
+    }
+    boolean isOnlyWord =
+        WORD.matcher(first.host()).matches()
+            && others.stream()
+                .limit(Quorums.GROUP_SIZE - 1)
+                .noneMatch(line -> WORD.matcher(line.host()).matches());
+    if (isOnlyWord || AMBIGUOUS_TITLE.matcher(first.host()).matches()) {
+      throw new ConfigException(
+          file,
+          first.number(),
+          Names.quote(first.host())
+              + " may be a header; start the line with # if it is, or else add the host's role");
+    }
+    return lines;
   }
 
   private static List<String> readLines(Path file) throws IOException {
@@ -89,12 +154,14 @@ record HostList(
   }
 
   /**
-   * Returns each member's host. Replica counts differ by at most one between hosts. A role with no
-   * host of its own shares the replica hosts.
+   * Returns each member's host. Replica counts differ by at most one between hosts. Ledger shards
+   * with no host of their own share the replica hosts. Coordinators never do, since their keys can
+   * commit.
    */
   Function<Principal, String> placeMembers(int groupCount) {
     Map<Principal, String> replicas = ReplicaPlacement.placeReplicas(replicaHosts, groupCount);
-    List<String> coordinators = coordinatorHosts.isEmpty() ? replicaHosts : coordinatorHosts;
+    List<String> coordinators =
+        coordinatorHosts.isEmpty() ? List.of(DEFAULT_COORDINATOR_HOST) : coordinatorHosts;
     List<String> ledgers = ledgerHosts.isEmpty() ? replicaHosts.reversed() : ledgerHosts;
     return principal -> {
       if (principal.role() == Role.REPLICA) {

@@ -86,9 +86,11 @@ final class InitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    HostList hosts;
     ClusterGenerator generator;
     try {
-      generator = new ClusterGenerator(createLayout(), settingsOption.parseSettings());
+      hosts = hostFile == null ? null : HostList.readFile(hostFile);
+      generator = new ClusterGenerator(createLayout(hosts), settingsOption.parseSettings());
     } catch (IllegalArgumentException exception) {
       throw new ParameterException(spec.commandLine(), exception.getMessage(), exception);
     }
@@ -109,11 +111,16 @@ final class InitCommand implements Callable<Integer> {
           "Copy each directory in %s to its host, and run `fenceline cluster start` on it there.%n",
           ClusterInitializer.getBundleRoot(directory.getRoot()));
     }
+    if (hosts != null && hosts.coordinatorHosts().isEmpty()) {
+      output.printf(
+          "No host has the role coordinator. Copy %s to the planners' machine, which should hold no replica.%n",
+          ClusterInitializer.getBundleRoot(directory.getRoot())
+              .resolve(HostList.DEFAULT_COORDINATOR_HOST));
+    }
     return 0;
   }
 
-  private ClusterLayout createLayout() throws IOException {
-    HostList hosts = hostFile == null ? null : HostList.readFile(hostFile);
+  private ClusterLayout createLayout(@Nullable HostList hosts) throws IOException {
     int ledgerHostCount = hosts == null ? 0 : Math.min(hosts.ledgerHosts().size(), groupCount);
     var size =
         new ClusterLayout.Size(

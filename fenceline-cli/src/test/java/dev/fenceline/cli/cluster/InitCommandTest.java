@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InitCommandTest {
   private static final String REPLICA_HOSTS =
@@ -115,6 +116,43 @@ class InitCommandTest {
 
     assertThat(result.exitCode()).isEqualTo(2);
     assertThat(result.errors()).contains(expectedMessage);
+  }
+
+  @Test
+  void keepsCoordinatorKeysOffReplicaHosts() throws IOException {
+    assertThat(initializeWithHosts(REPLICA_HOSTS).getOutput()).contains("hosts/localhost");
+
+    try (Stream<Path> files = Files.walk(root.resolve("hosts"))) {
+      assertThat(files.filter(file -> file.getFileName().toString().startsWith("coordinator")))
+          .isNotEmpty()
+          .allMatch(file -> file.startsWith(root.resolve("hosts/localhost")));
+    }
+    assertThat(root.resolve("hosts/localhost/keys")).isDirectoryNotContaining("glob:**replica*");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"hostname", "Host Name;Role", "\"IP address\",\"roles\""})
+  void skipsAHeaderAndReadsQuotedFields(String header) throws IOException {
+    String rows = REPLICA_HOSTS.replaceAll("(.+)", "\"$1\",\"replica\"");
+    HostList hosts =
+        HostList.readFile(
+            Files.writeString(
+                root.resolve("hosts.csv"),
+                header + "\n" + rows + "planner,\"coordinator, ledger\""));
+
+    assertThat(hosts)
+        .isEqualTo(
+            new HostList(REPLICA_HOSTS.lines().toList(), List.of("planner"), List.of("planner")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"server", "Rechner"})
+  void refusesAFirstLineThatMayBeAHeaderUnlessItHasARole(String word) throws IOException {
+    CommandResult result = initializeWithHosts(word + "\n" + REPLICA_HOSTS);
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.errors()).contains("line 1", "may be a header");
+
+    assertThat(initializeWithHosts(word + " replica\n" + REPLICA_HOSTS).exitCode()).isZero();
   }
 
   @Test
