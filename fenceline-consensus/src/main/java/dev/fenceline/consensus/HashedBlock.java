@@ -1,13 +1,18 @@
 package dev.fenceline.consensus;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.wire.Block;
 
 /** A block with its bytes as sent, their digest and its hash. */
 record HashedBlock(Block block, ByteString bytes, ByteString digest, ByteString hash) {
   private static final int MAX_HEADER_BYTES = 1024;
+
+  /** A retained unknown field would take many times its size in memory. */
+  private static final Parser<Block> PARSER = DiscardUnknownFieldsParser.wrap(Block.parser());
 
   static HashedBlock fromBlock(Block block) {
     ByteString bytes = block.toByteString();
@@ -24,7 +29,7 @@ record HashedBlock(Block block, ByteString bytes, ByteString digest, ByteString 
       throw new InvalidMessageException("block size=" + bytes.size() + " exceeds the limit");
     }
     try {
-      return fromDigest(Block.parseFrom(bytes), bytes, digest);
+      return fromDigest(PARSER.parseFrom(bytes), bytes, digest);
     } catch (InvalidProtocolBufferException exception) {
       throw new InvalidMessageException("malformed block: " + exception.getMessage());
     }

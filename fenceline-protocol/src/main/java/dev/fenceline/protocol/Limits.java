@@ -29,5 +29,11 @@ public final class Limits {
   public static final int MAX_FRAME_BYTES = 16 << 20;
   public static final int MAX_RECEIPTS_PER_PROOF = 256;
 
+  /** The messages, strings and byte strings in a frame, a batch or a payload, at any depth. */
+  public static final int MAX_VALUES_PER_MESSAGE = 1 << 18;
+
+  /** The input and output that a replica buffers for all peers outside its group together. */
+  public static final int MAX_CLIENT_BUFFER_BYTES = 64 << 20;
+
   private Limits() {}
 }

@@ -2,6 +2,7 @@ package dev.fenceline.transport;
 
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.InputFailures;
 import dev.fenceline.protocol.wire.Frame;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,13 +51,20 @@ abstract class AbstractConnection implements Connection, Session.Owner {
   }
 
   @Override
+  public void disconnectPeer(RuntimeException cause) {
+    if (session != null) {
+      session.closeWithFailure(new PeerRefusedException(cause));
+    }
+  }
+
+  @Override
   public void onFrame(Session source, Frame frame) {
     runFrameAction(source, connection -> context.getEndpoint().onFrame(connection, frame));
   }
 
   void runFrameAction(Session source, Consumer<Connection> action) {
     try {
-      action.accept(this);
+      InputFailures.runFrameHandler(this, () -> action.accept(this));
     } catch (Throwable failure) {
       source.close();
       context.loop.reportFailure(failure);
@@ -67,8 +75,14 @@ abstract class AbstractConnection implements Connection, Session.Owner {
     return session;
   }
 
+  /** Returns whether this node dials the peer. */
+  boolean isPeerServer() {
+    return true;
+  }
+
   void attachSession(Session newSession) {
     session = newSession;
+    context.limitSession(newSession, peer, isPeerServer());
     if (context.worker != null) {
       newSession.setInputQueue(new InputQueue(this, newSession, context.worker));
     }

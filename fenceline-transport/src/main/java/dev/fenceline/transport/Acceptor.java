@@ -19,14 +19,10 @@ final class Acceptor implements Session.Owner {
   static final int MAX_UNAUTHENTICATED = 256;
   static final int MAX_CONNECTIONS_PER_PRINCIPAL = 32;
 
-  /** Only members of its group have a reason to send larger frames to a listener. */
-  static final int MAX_CLIENT_FRAME_BYTES = 4 << 20;
-
   private final NodeContext context;
   private final Function<Principal, PersistentConnection> getGroupConnection;
   private final Map<Session, InetAddress> unauthenticated = new LinkedHashMap<>();
   private final Map<Principal, Set<Session>> sessionsByPeer = new HashMap<>();
-  private final BufferBudget budget = new BufferBudget(sessionsByPeer.values());
 
   Acceptor(NodeContext context, Function<Principal, PersistentConnection> getGroupConnection) {
     this.context = context;
@@ -61,7 +57,7 @@ final class Acceptor implements Session.Owner {
     if (context.isGroupPeer(peer)) {
       getGroupConnection.apply(peer).onAuthenticated(session, peerName);
     } else {
-      session.setClientLimits(MAX_CLIENT_FRAME_BYTES, budget);
+
       new InboundConnection(context, peer).onAuthenticated(session, peerName);
     }
   }

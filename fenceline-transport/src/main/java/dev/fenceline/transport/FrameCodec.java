@@ -1,11 +1,12 @@
 package dev.fenceline.transport;
 
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
 import com.google.protobuf.WireFormat;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.limit.FrameLimits;
 import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.SenderRole;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.io.IOException;
@@ -23,11 +24,6 @@ final class FrameCodec {
   static final int GREETING_BYTES = 8;
   static final int HEADER_BYTES = 4;
   private static final int MAGIC = 0x464e434c;
-
-  /**
-   * Retained unknown fields would let a peer pad valid proofs, which recipients cache and relay.
-   */
-  private static final Parser<Frame> PARSER = DiscardUnknownFieldsParser.wrap(Frame.parser());
 
   private FrameCodec() {}
 
@@ -64,41 +60,51 @@ final class FrameCodec {
   }
 
   /**
-   * Returns a view of the next serialized frame, or null if it is incomplete. Throws {@link
-   * CorruptedFrameException} if it is longer than {@code maxFrameBytes}.
+   * Returns the next serialized frame, or null if it is incomplete. Throws {@link
+   * CorruptedFrameException} as soon as its first bytes show that {@code role} may not send it.
    */
-  static @Nullable ByteBuffer readContent(ByteBuf input, int maxFrameBytes) {
-    while (input.readableBytes() >= HEADER_BYTES) {
-      int length = input.getInt(input.readerIndex());
-      if (length < 0 || length > maxFrameBytes) {
-        throw new CorruptedFrameException(
-            "frame length="
-                + Integer.toUnsignedString(length)
-                + " exceeds the limit of "
-                + maxFrameBytes);
-      }
-      if (input.readableBytes() < HEADER_BYTES + length) {
-        return null;
-      }
+  static byte @Nullable [] readContent(ByteBuf input, SenderRole role) {
+    while (input.readableBytes() >= HEADER_BYTES && input.getInt(input.readerIndex()) == 0) {
       input.skipBytes(HEADER_BYTES);
-      if (length != 0) {
-        ByteBuffer content = input.nioBuffer(input.readerIndex(), length);
-        input.skipBytes(length);
-        return content;
-      }
     }
-    return null;
+    if (input.readableBytes() < HEADER_BYTES) {
+      return null;
+    }
+    int length = input.getInt(input.readerIndex());
+    if (length < FrameLimits.KIND_BYTES || length > Limits.MAX_FRAME_BYTES) {
+      throw new CorruptedFrameException(
+          "frame length=%s; expected %d to %d"
+              .formatted(
+                  Integer.toUnsignedString(length),
+                  FrameLimits.KIND_BYTES,
+                  Limits.MAX_FRAME_BYTES));
+    }
+    if (input.readableBytes() < HEADER_BYTES + FrameLimits.KIND_BYTES) {
+      return null;
+    }
+    int offset = input.readerIndex() + HEADER_BYTES;
+    try {
+      FrameLimits.checkKind(role, input.getByte(offset), input.getByte(offset + 1), length);
+    } catch (InvalidProtocolBufferException exception) {
+      throw new CorruptedFrameException("refused frame: " + exception.getMessage());
+    }
+    if (input.readableBytes() < HEADER_BYTES + length) {
+      return null;
+    }
+    byte[] content = new byte[length];
+    input.skipBytes(HEADER_BYTES).readBytes(content);
+    return content;
   }
 
   /** Returns the kind that the first byte of a serialized frame suggests, if any. */
-  static Frame.@Nullable KindCase peekKind(ByteBuffer content) {
-    return Frame.KindCase.forNumber(WireFormat.getTagFieldNumber(content.get(content.position())));
+  static Frame.@Nullable KindCase peekKind(byte[] content) {
+    return Frame.KindCase.forNumber(WireFormat.getTagFieldNumber(content[0]));
   }
 
-  /** Throws {@link CorruptedFrameException} if {@code content} is malformed. */
-  static Frame parseFrame(ByteBuffer content) {
+  /** Throws {@link CorruptedFrameException} if {@code content} is malformed or exceeds a limit. */
+  static Frame parseFrame(byte[] content, SenderRole role) {
     try {
-      return PARSER.parseFrom(content);
+      return FrameLimits.parseFrame(role, content);
     } catch (InvalidProtocolBufferException exception) {
       throw new CorruptedFrameException("malformed frame: " + exception.getMessage());
     }

@@ -14,6 +14,11 @@ final class InboundConnection extends AbstractConnection {
   }
 
   @Override
+  boolean isPeerServer() {
+    return false;
+  }
+
+  @Override
   public void onGreeting(Session session) {
     session.sendGreeting();
     attachSession(session);

@@ -3,7 +3,6 @@ package dev.fenceline.transport;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.FramePreparer;
 import io.netty.handler.codec.CorruptedFrameException;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -67,22 +66,21 @@ final class InputQueue {
     return byteCount;
   }
 
-  /** Copies a serialized frame into the queue, or returns false if the caller must deliver it. */
-  boolean offerContent(ByteBuffer content) {
-    updateRate(content.remaining());
+  /** Queues a serialized frame, or returns false if the caller must deliver it. */
+  boolean offerContent(byte[] content) {
+    updateRate(content.length);
     boolean isSubmitted =
-        content.remaining() >= (isBusy ? MIN_BUSY_PREPARED_BYTES : MIN_PREPARED_BYTES)
+        content.length >= (isBusy ? MIN_BUSY_PREPARED_BYTES : MIN_PREPARED_BYTES)
             && worker.preparer.isPrepared(FrameCodec.peekKind(content));
     if (entries.isEmpty() && !isSubmitted) {
       return false;
     }
-    byte[] bytes = new byte[content.remaining()];
-    content.get(bytes);
+
     Entry entry = new Entry();
-    entry.content = bytes;
+    entry.content = content;
     entry.isSubmitted = isSubmitted;
     entries.add(entry);
-    byteCount += ENTRY_OVERHEAD_BYTES + bytes.length;
+    byteCount += ENTRY_OVERHEAD_BYTES + content.length;
     if (isSubmitted) {
       worker.executor.execute(() -> prepareEntry(entry));
     }
@@ -90,9 +88,9 @@ final class InputQueue {
     return true;
   }
 
-  /** Delivers every frame, because the peer has closed the socket. */
+  /** Delivers the frames without waiting for the worker, because the peer has closed the socket. */
   void deliverAllEntries() {
-    while (!entries.isEmpty()) {
+    while (!entries.isEmpty() && session.tryContinueInput()) {
       deliverFirstEntry();
     }
   }
@@ -118,17 +116,27 @@ final class InputQueue {
     try {
       entry.action =
           worker.preparer.prepareFrame(
-              connection.peer, FrameCodec.parseFrame(ByteBuffer.wrap(content)));
+              connection.peer, FrameCodec.parseFrame(content, session.getPeerRole()));
     } catch (CorruptedFrameException exception) {
       entry.action = unused -> session.closeWithFailure(exception);
+    } catch (RuntimeException exception) {
+      // The event loop decides whether it is the peer's fault.
+      entry.action =
+          unused -> {
+            throw exception;
+          };
     } catch (Throwable failure) {
       loop.reportFailure(failure);
     }
     loop.execute(this::deliverReadyEntries);
   }
 
-  private void deliverReadyEntries() {
+  void deliverReadyEntries() {
     while (!entries.isEmpty() && isReady(entries.element())) {
+      if (!session.tryContinueInput()) {
+        session.updateCharge();
+        return;
+      }
       deliverFirstEntry();
     }
     session.updateCharge();
@@ -158,16 +166,17 @@ final class InputQueue {
     if (!session.isOpen()) {
       return;
     }
+    long startNanos = System.nanoTime();
     Consumer<Connection> action = entry.action;
     try {
       if (action == null) {
-        connection.onFrame(session, FrameCodec.parseFrame(ByteBuffer.wrap(content)));
+        connection.onFrame(session, FrameCodec.parseFrame(content, session.getPeerRole()));
       } else {
         connection.runFrameAction(session, action);
       }
     } catch (CorruptedFrameException exception) {
       session.closeWithFailure(exception);
     }
-    loop.flushOverdueOutput();
+    session.onFrameDelivered(startNanos);
   }
 }

@@ -2,8 +2,10 @@ package dev.fenceline.transport;
 
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.limit.FrameLimits;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.FramePreparer;
+import dev.fenceline.protocol.wire.SenderRole;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
@@ -15,8 +17,10 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -51,6 +55,8 @@ final class NodeContext {
   private final TlsContext tls;
   private final Membership membership;
   private final Set<Session> sessions = new HashSet<>();
+  private final Map<Principal, TimeSlice> timeSlices = new HashMap<>();
+  private final BufferBudget budget;
   private @Nullable Endpoint endpoint;
   private long nextWarningNanos = System.nanoTime();
 
@@ -60,6 +66,7 @@ final class NodeContext {
     this.tls = tls;
     this.membership = membership;
     loop = new NodeLoop(eventLoop);
+    budget = new BufferBudget(principal);
   }
 
   void start(Endpoint newEndpoint) {
@@ -81,9 +88,19 @@ final class NodeContext {
   }
 
   boolean isGroupPeer(Principal peer) {
-    return principal.role() == Principal.Role.REPLICA
-        && peer.isReplicaOf(principal.group())
-        && !peer.equals(principal);
+    return FrameLimits.getRole(peer, principal, false) == SenderRole.GROUP_PEER;
+  }
+
+  /** Applies the limits of {@code peer}. A group peer has one session, which needs no budget. */
+  void limitSession(Session session, Principal peer, boolean isServer) {
+    boolean hasBudget = !isGroupPeer(peer);
+    if (hasBudget) {
+      budget.addSession(peer, session);
+    }
+    session.setPeerLimits(
+        FrameLimits.getRole(peer, principal, isServer),
+        timeSlices.computeIfAbsent(peer, key -> new TimeSlice(loop)),
+        hasBudget ? budget : null);
   }
 
   @Nullable Principal findMember(String name) {
@@ -144,7 +161,7 @@ final class NodeContext {
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
     SslHandler tlsHandler = tls.createHandler(isClient, HANDSHAKE_EXECUTOR);
-    var session = new Session(loop, channel, tlsHandler, owner);
+    var session = new Session(loop, channel, tlsHandler, owner, this::logWarning);
     channel.pipeline().addLast(tlsHandler, session);
     sessions.add(session);
     session.addCloseListener(() -> sessions.remove(session));

@@ -1,8 +1,10 @@
 package dev.fenceline.transport;
 
-import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.limit.FrameLimits;
 import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.SenderRole;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -10,14 +12,12 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One socket: the TLS handshake, the exchange of greetings, and then frames in both directions. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -45,11 +45,11 @@ final class Session extends ByteToMessageDecoder {
   private static final int WRITABLE_QUEUED_BYTES = 1 << 20;
   private static final int MAX_READ_BYTES = 64 << 10;
   private static final byte[] KEEPALIVE = new byte[FrameCodec.HEADER_BYTES];
-  private static final Logger LOGGER = LoggerFactory.getLogger(Session.class);
 
   private final NodeLoop loop;
   private final Channel channel;
   private final SslHandler tls;
+  private final Consumer<String> warningLog;
   private final List<Runnable> closeListeners = new ArrayList<>();
   private final List<byte[]> deferredFrames = new ArrayList<>();
   private Owner owner;
@@ -61,17 +61,22 @@ final class Session extends ByteToMessageDecoder {
   private long queuedBytes;
   private long incompleteInputBytes;
   private long chargedBytes;
-  private int maxFrameBytes = Limits.MAX_FRAME_BYTES;
+  private SenderRole peerRole = SenderRole.SENDER_ROLE_UNSPECIFIED;
+  private TimeSlice timeSlice;
+  private boolean isInputPaused;
   private int ticksSinceRead;
   private int ticksSinceWrite;
   private boolean hasPeerGreeted;
   private boolean isClosed;
 
-  Session(NodeLoop loop, Channel channel, SslHandler tls, Owner owner) {
+  Session(
+      NodeLoop loop, Channel channel, SslHandler tls, Owner owner, Consumer<String> warningLog) {
+    this.warningLog = warningLog;
     this.loop = loop;
     this.channel = channel;
     this.tls = tls;
     this.owner = owner;
+    timeSlice = new TimeSlice(loop);
     channel
         .config()
         .setRecvByteBufAllocator(
@@ -87,10 +92,43 @@ final class Session extends ByteToMessageDecoder {
     inputQueue = queue;
   }
 
-  /** Applies the limits for a client of a listener. */
-  void setClientLimits(int frameLimit, BufferBudget sharedBudget) {
-    maxFrameBytes = frameLimit;
+  /** Until this call, the peer may send no frame. */
+  void setPeerLimits(SenderRole role, TimeSlice peerSlice, @Nullable BufferBudget sharedBudget) {
+    peerRole = role;
+    timeSlice = peerSlice;
     budget = sharedBudget;
+  }
+
+  SenderRole getPeerRole() {
+    return peerRole;
+  }
+
+  /** Returns whether a frame may be delivered now. If not, reading pauses until a later slice. */
+  boolean tryContinueInput() {
+    if (timeSlice.isExhausted() && !isInputPaused) {
+      isInputPaused = true;
+      channel.config().setAutoRead(false);
+      timeSlice.addPausedSession(this);
+    }
+    return !isInputPaused;
+  }
+
+  /** Accounts for a frame whose delivery began at {@code startNanos}. */
+  void onFrameDelivered(long startNanos) {
+    timeSlice.chargeTime(startNanos);
+    loop.flushOverdueOutput();
+  }
+
+  void resumeInput() {
+    isInputPaused = false;
+    if (inputQueue != null) {
+      inputQueue.deliverReadyEntries();
+    }
+    ChannelHandlerContext tlsContext = channel.pipeline().context(tls);
+    if (tlsContext != null && !isClosed) {
+      tlsContext.fireChannelRead(Unpooled.EMPTY_BUFFER);
+      channel.config().setAutoRead(!isInputPaused);
+    }
   }
 
   long getChargedBytes() {
@@ -145,12 +183,10 @@ final class Session extends ByteToMessageDecoder {
     if (isClosed || queuedBytes >= MAX_QUEUED_BYTES) {
       return false;
     }
-    if (frame.getSerializedSize() > Limits.MAX_FRAME_BYTES) {
-      LOGGER.error(
-          "Dropped a {} frame of {} bytes; the limit is {}",
-          frame.getKindCase(),
-          frame.getSerializedSize(),
-          Limits.MAX_FRAME_BYTES);
+    if (FrameLimits.isOversized(frame)) {
+      warningLog.accept(
+          "Dropped a %s frame of %d bytes, which exceeds the limit of its kind"
+              .formatted(frame.getKindCase(), frame.getSerializedSize()));
       return false;
     }
     byte[] bytes = loop.encodeFrame(frame);
@@ -253,19 +289,37 @@ final class Session extends ByteToMessageDecoder {
       owner.onGreeting(this);
     }
     ticksSinceRead = 0;
-    while (!isClosed) {
-      ByteBuffer content = FrameCodec.readContent(input, maxFrameBytes);
+    while (!isClosed && input.isReadable() && tryContinueInput()) {
+      byte[] content = FrameCodec.readContent(input, peerRole);
       if (content == null) {
-        incompleteInputBytes = input.readableBytes();
-        updateCharge();
-        return;
+        break;
       }
       if (inputQueue == null || !inputQueue.offerContent(content)) {
-        owner.onFrame(this, FrameCodec.parseFrame(content));
-        loop.flushOverdueOutput();
+        long startNanos = System.nanoTime();
+        owner.onFrame(this, FrameCodec.parseFrame(content, peerRole));
+        onFrameDelivered(startNanos);
       }
     }
-    input.skipBytes(input.readableBytes());
+    if (isClosed) {
+      input.skipBytes(input.readableBytes());
+    }
+    // One unread byte retains the whole buffer.
+    incompleteInputBytes = input.isReadable() ? input.capacity() : 0;
+    updateCharge();
+  }
+
+  /** The superclass would request another read from a paused socket. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    discardSomeReadBytes();
+  }
+
+  /** The last frames of a closed socket get one slice of their own, and the rest is dropped. */
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    timeSlice = new TimeSlice(loop);
+    isInputPaused = false;
+    super.channelInactive(context);
   }
 
   @Override

@@ -3,10 +3,13 @@ package dev.fenceline.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.crypto.Pem;
 import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.InputFailures;
+import dev.fenceline.protocol.wire.Frame;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -17,8 +20,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
@@ -78,7 +83,17 @@ class AdmissionTest extends TransportFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"ffffffff", "00400001", "00000002ffff", "000000020a05"})
+  @ValueSource(
+      strings = {
+        "ffffffff",
+        "01000001",
+        // The first bytes of a Submit above its limit, and of a ConsensusMessage from a
+        // coordinator.
+        "002000012200",
+        "000010000a00",
+        "00000002ffff",
+        "000000020a05"
+      })
   void malformedFrameClosesOnlyItsConnection(String hex) throws Exception {
     TestNode server = startNode(REPLICA_0);
     TestNode client = startNode(COORDINATOR);
@@ -147,18 +162,20 @@ class AdmissionTest extends TransportFixture {
     TestNode server = startNode(REPLICA_0);
     TestNode neighbour = startNode(Principal.ofCoordinator(1));
     Connection connection = neighbour.connectTo(REPLICA_0);
+    // Each frame lacks its last byte, and its buffer has grown to 4 MiB.
+    int frameBytes = 2 << 20;
     byte[] incompleteFrame =
-        ByteBuffer.allocate(Acceptor.MAX_CLIENT_FRAME_BYTES)
-            .putInt(Acceptor.MAX_CLIENT_FRAME_BYTES)
+        ByteBuffer.allocate(FrameCodec.HEADER_BYTES + frameBytes - 1)
+            .putInt(frameBytes)
+            .put(createLargeFrame(1).toByteArray())
             .array();
-    for (int count = 0; count < BufferBudget.MAX_BYTES / incompleteFrame.length; count++) {
+    for (int count = 0; count < Limits.MAX_CLIENT_BUFFER_BYTES / (2 * frameBytes) + 1; count++) {
       openAuthenticatedSocket().getOutputStream().write(incompleteFrame);
     }
-
-    neighbour.sendFrame(connection, createLargeFrame(3 << 20));
-    openAuthenticatedSocket().getOutputStream().write(incompleteFrame, 0, 1_000);
-
     waitUntil(() -> server.endpoint().disconnectCount.get() == 1);
+
+    neighbour.sendFrame(connection, createLargeFrame(2_000_000));
+
     assertThat(server.endpoint().takeFrame().hasSubmit()).isTrue();
     assertThat(neighbour.endpoint().disconnectCount).hasValue(0);
   }
@@ -187,6 +204,29 @@ class AdmissionTest extends TransportFixture {
     assertClosed(socket);
     assertThat(failure.get(30, TimeUnit.SECONDS)).hasMessage("planted");
     openAuthenticatedSocket();
+  }
+
+  @Test
+  void invalidValueClosesItsConnectionWithoutAFailureOfTheNode() throws Exception {
+    TestNode server = startNode(REPLICA_0);
+    var failure = new CompletableFuture<Throwable>();
+    server.node().setFailureHandler(failure::complete);
+    Consumer<Frame> checkIndex = frame -> Objects.checkIndex(frame.getStatus().getRequestId(), 7);
+    server.endpoint().frameHandler = (connection, frame) -> checkIndex.accept(frame);
+    Socket socket = openAuthenticatedSocket();
+
+    socket.getOutputStream().write(FrameCodec.encodeFrame(createFrame(7)));
+
+    assertClosed(socket);
+    Socket nextSocket = openAuthenticatedSocket();
+    assertThat(failure).isNotDone();
+
+    server.endpoint().frameHandler =
+        (connection, frame) -> InputFailures.runStateChange(() -> checkIndex.accept(frame));
+    nextSocket.getOutputStream().write(FrameCodec.encodeFrame(createFrame(7)));
+
+    assertThat(failure.get(30, TimeUnit.SECONDS))
+        .hasCauseInstanceOf(IndexOutOfBoundsException.class);
   }
 
   private SSLSocket openTlsSocket() throws IOException {

@@ -13,18 +13,18 @@ class ConnectionTest extends TransportFixture {
   @Test
   void deliversFramesInOrderInBothDirections() throws Exception {
     TestNode server = startNode(REPLICA_0);
-    server.endpoint().frameHandler = Connection::send;
+    server.endpoint().frameHandler = (source, frame) -> source.send(createEcho(frame));
     TestNode client = startNode(COORDINATOR);
     Connection connection = client.connectTo(REPLICA_0);
     List<Frame> frames = new ArrayList<>();
     for (int index = 0; index < 2_000; index++) {
-      frames.add(index == 1_000 ? createLargeFrame(3 << 20) : createFrame(index));
+      frames.add(index == 1_000 ? createLargeFrame(2_000_000) : createFrame(index));
     }
 
     client.node().execute(() -> frames.forEach(connection::send));
 
     for (Frame expected : frames) {
-      assertThat(client.endpoint().takeFrame()).isEqualTo(expected);
+      assertThat(client.endpoint().takeFrame()).isEqualTo(createEcho(expected));
     }
     assertThat(server.endpoint().connected)
         .extracting(Connection::getPeer)

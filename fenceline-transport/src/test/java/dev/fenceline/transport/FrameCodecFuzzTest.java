@@ -1,6 +1,7 @@
 package dev.fenceline.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
@@ -11,7 +12,8 @@ import dev.fenceline.protocol.wire.Launch;
 import dev.fenceline.protocol.wire.LaunchBatch;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ReadRequest;
-import dev.fenceline.protocol.wire.SubmitReply;
+import dev.fenceline.protocol.wire.RelayRequest;
+import dev.fenceline.protocol.wire.SenderRole;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -47,8 +49,7 @@ class FrameCodecFuzzTest {
                                   DecisionKey.newBuilder().setHome("T01/quay-1").setName("call"))))
               .build(),
           Frame.newBuilder()
-              .setSubmitReply(
-                  SubmitReply.newBuilder().setProof(CommitProof.newBuilder().addReceipts(DIGEST)))
+              .setRelayRequest(RelayRequest.newBuilder().setFrame(DIGEST).addTags(DIGEST))
               .build());
 
   private record Decoded(List<Frame> frames, boolean isRejected) {}
@@ -120,9 +121,9 @@ class FrameCodecFuzzTest {
     try {
       while (input.writerIndex() < stream.length) {
         input.writerIndex(Math.min(stream.length, input.writerIndex() + fragmentSize.getAsInt()));
-        ByteBuffer content;
-        while ((content = FrameCodec.readContent(input, MAX_FRAME_BYTES)) != null) {
-          frames.add(FrameCodec.parseFrame(content));
+        byte[] content;
+        while ((content = FrameCodec.readContent(input, SenderRole.COORDINATOR)) != null) {
+          frames.add(FrameCodec.parseFrame(content, SenderRole.COORDINATOR));
         }
       }
       return new Decoded(frames, false);
@@ -132,16 +133,17 @@ class FrameCodecFuzzTest {
   }
 
   @Test
-  void discardsUnknownFields() {
-    CommitProof proof =
-        CommitProof.newBuilder().addReceipts(ByteString.copyFromUtf8("receipt")).build();
+  void rejectsUnknownFields() {
+    CommitProof proof = CommitProof.getDefaultInstance();
     UnknownFieldSet padding =
         UnknownFieldSet.newBuilder()
             .addField(99, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
             .build();
     Frame.Builder frame = Frame.newBuilder();
     frame.getSubmitReplyBuilder().setProof(proof.toBuilder().setUnknownFields(padding));
-    Frame parsed = FrameCodec.parseFrame(ByteBuffer.wrap(frame.build().toByteArray()));
-    assertThat(parsed.getSubmitReply().getProof()).isEqualTo(proof);
+    assertThatThrownBy(
+            () -> FrameCodec.parseFrame(frame.build().toByteArray(), SenderRole.REPLICA_SERVER))
+        .hasMessageContaining(
+            "CommitProof has a misordered, unknown or redundant field with number=99");
   }
 }

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.Frame;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SchedulingTest extends TransportFixture {
@@ -37,13 +39,13 @@ class SchedulingTest extends TransportFixture {
   @Test
   void selfSubmittingTaskStarvesNeitherReadsNorWrites() throws Exception {
     TestNode server = startNode(REPLICA_0);
-    server.endpoint().frameHandler = Connection::send;
+    server.endpoint().frameHandler = (source, frame) -> source.send(createEcho(frame));
     submitRepeatedly(server.node());
     TestNode client = startNode(COORDINATOR);
 
     client.sendFrame(client.connectTo(REPLICA_0), createFrame(1));
 
-    assertThat(client.endpoint().takeFrame()).isEqualTo(createFrame(1));
+    assertThat(client.endpoint().takeFrame()).isEqualTo(createEcho(createFrame(1)));
   }
 
   @Test
@@ -98,10 +100,42 @@ class SchedulingTest extends TransportFixture {
     release.complete(null);
 
     int precedingCount = 0;
-    while (!server.endpoint().takeFrame().hasEpochNotice()) {
+    while (!server.endpoint().takeFrame().hasStatus()) {
       precedingCount++;
     }
     assertThat(precedingCount).isLessThan(64);
+  }
+
+  @Test
+  void smallCostlyFramesOfOnePrincipalDoNotDelayAnother() throws Exception {
+    TestNode server = startNode(REPLICA_0);
+    TestNode busyClient = startNode(COORDINATOR);
+    TestNode quietClient = startNode(Principal.ofCoordinator(1));
+    Connection busy = busyClient.connectTo(REPLICA_0);
+    Connection quiet = quietClient.connectTo(REPLICA_0);
+    server.endpoint().frameHandler =
+        (connection, frame) -> {
+          if (frame.equals(createFrame(1))) {
+            quietClient
+                .node()
+                .call(
+                    () -> {
+                      quiet.send(createLargeFrame(1));
+                      quiet.flush();
+                      return true;
+                    });
+          }
+          LockSupport.parkNanos(TimeSlice.LENGTH_NANOS / 4);
+        };
+    List<Frame> costly =
+        LongStream.rangeClosed(1, 500).mapToObj(TransportFixture::createFrame).toList();
+
+    busyClient.node().execute(() -> costly.forEach(busy::send));
+
+    waitUntil(() -> server.endpoint().frames.size() == costly.size() + 1);
+    List<Frame> delivered = List.copyOf(server.endpoint().frames);
+    assertThat(delivered.indexOf(createLargeFrame(1))).isBetween(1, 32);
+    assertThat(delivered).filteredOn(Frame::hasStatus).isEqualTo(costly);
   }
 
   private static void submitRepeatedly(Scheduler scheduler) {

@@ -3,13 +3,15 @@ package dev.fenceline.transport;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ClusterGenerator;
 import dev.fenceline.protocol.config.ClusterLayout;
 import dev.fenceline.protocol.runtime.Connection;
-import dev.fenceline.protocol.wire.EpochNotice;
 import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.ReadReply;
+import dev.fenceline.protocol.wire.StatusRequest;
 import dev.fenceline.protocol.wire.Submit;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -118,12 +120,21 @@ abstract class TransportFixture {
   }
 
   static Frame createFrame(long number) {
-    return Frame.newBuilder().setEpochNotice(EpochNotice.newBuilder().setEpoch(number)).build();
+    return Frame.newBuilder().setStatus(StatusRequest.newBuilder().setRequestId(number)).build();
+  }
+
+  /** Returns a frame that a replica may send, and that holds all of {@code request}. */
+  static Frame createEcho(Frame request) {
+    return Frame.newBuilder()
+        .setReadReply(ReadReply.newBuilder().setAnswer(request.toByteString()))
+        .build();
   }
 
   static Frame createLargeFrame(int byteCount) {
-    return Frame.newBuilder()
-        .setSubmit(Submit.newBuilder().addParts(ByteString.copyFrom(new byte[byteCount])))
-        .build();
+    Submit.Builder submit = Submit.newBuilder();
+    for (int remaining = byteCount; remaining > 0; remaining -= Limits.MAX_PART_BYTES) {
+      submit.addParts(ByteString.copyFrom(new byte[Math.min(remaining, Limits.MAX_PART_BYTES)]));
+    }
+    return Frame.newBuilder().setSubmit(submit).build();
   }
 }

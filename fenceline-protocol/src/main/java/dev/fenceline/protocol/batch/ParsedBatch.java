@@ -6,13 +6,18 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.limit.FrameLimits;
+import dev.fenceline.protocol.limit.MessageLimits;
 import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.RequestBatch;
+import dev.fenceline.protocol.wire.SenderRole;
 import dev.fenceline.protocol.wire.SignedBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -26,6 +31,15 @@ public record ParsedBatch(
 
   private static final Parser<RequestBatch> PARSER =
       DiscardUnknownFieldsParser.wrap(RequestBatch.parser());
+  private static final MessageLimits BODY_LIMITS =
+      MessageLimits.compileType(RequestBatch.getDescriptor());
+  private static final MessageLimits REQUEST_LIMITS =
+      MessageLimits.compileType(Request.getDescriptor());
+
+  // Queues count a batch's bytes and requests. These two limit the objects that it holds for them;
+  // no valid request comes near, except a configuration with many terminals.
+  private static final int FREE_VALUES_PER_REQUEST = 8;
+  private static final int MIN_BYTES_PER_VALUE = 5;
 
   /** A request, with its attempt if it is a commit, reserve or resolve request. */
   public static final class ParsedRequest {
@@ -126,13 +140,40 @@ public record ParsedBatch(
     }
   }
 
-  /** Throws {@link IllegalArgumentException} if the batch is malformed or for another group. */
+  /**
+   * Throws {@link IllegalArgumentException} if the batch is malformed, exceeds a limit or is for
+   * another group.
+   */
   public static ParsedBatch parseBatch(ClusterConfig config, int group, SignedBatch signed) {
     if (signed.getSerializedSize() > Limits.MAX_BATCH_BYTES) {
       throw new IllegalArgumentException(
           "the batch has %d bytes; the limit is %d"
               .formatted(signed.getSerializedSize(), Limits.MAX_BATCH_BYTES));
     }
+    int valueCount;
+    try {
+      valueCount = BODY_LIMITS.checkMessage(signed.getBody().newCodedInput());
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IllegalArgumentException("invalid batch: " + exception.getMessage(), exception);
+    }
+    ParsedBatch batch = parseCertifiedBatch(config, group, signed);
+    int maxValueCount =
+        FREE_VALUES_PER_REQUEST * batch.requests.size()
+            + signed.getBody().size() / MIN_BYTES_PER_VALUE;
+    if (valueCount > maxValueCount) {
+      throw new IllegalArgumentException(
+          "the batch has %d values; the limit for its size is %d"
+              .formatted(valueCount, maxValueCount));
+    }
+    return batch;
+  }
+
+  /**
+   * Like {@link #parseBatch}, without the limits of the fields. A quorum may have accepted the
+   * batch under other limits.
+   */
+  public static ParsedBatch parseCertifiedBatch(
+      ClusterConfig config, int group, SignedBatch signed) {
     RequestBatch body;
     try {
       body = PARSER.parseFrom(signed.getBody());
@@ -173,6 +214,18 @@ public record ParsedBatch(
         Digests.computeDigest(Digests.Domain.BATCH, signed.getBody()),
         Principal.decode(body.getSender()),
         requests);
+  }
+
+  /** Throws unless the sender's role in {@code group} allows the kind of every request. */
+  public void checkRequestKinds(int group) throws RefusalException {
+    SenderRole role =
+        sender.isReplicaOf(group) ? SenderRole.GROUP_PEER : FrameLimits.getClientRole(sender);
+    for (ParsedRequest request : requests) {
+      if (REQUEST_LIMITS.isFieldForbidden(role, request.kind.getNumber())) {
+        throw new RefusalException(
+            ErrorCode.PERMISSION_DENIED, sender + " may not send a " + request.kind + " request");
+      }
+    }
   }
 
   public boolean hasValidSignature(Keyring keyring) {

@@ -1,11 +1,11 @@
 package dev.fenceline.protocol.crypto;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.fenceline.protocol.limit.FrameLimits;
 import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.SenderRole;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -21,7 +21,6 @@ public final class RelayAuthenticator {
   public static final int KEY_BYTES = 32;
 
   private static final String ALGORITHM = "HmacSHA256";
-  private static final Parser<Frame> PARSER = DiscardUnknownFieldsParser.wrap(Frame.parser());
 
   private final Mac mac;
   private final boolean isClient;
@@ -55,7 +54,9 @@ public final class RelayAuthenticator {
     }
     receivedSequence = sequence;
     try {
-      return PARSER.parseFrom(frame);
+      return FrameLimits.parseFrame(
+          isClient ? SenderRole.REPLICA_SERVER : SenderRole.COORDINATOR,
+          ByteStrings.getArray(frame));
     } catch (InvalidProtocolBufferException exception) {
       return null;
     }

@@ -29,6 +29,14 @@ public interface Connection {
   /** Returns whether it is connected and its queue is short enough for bulk data. */
   boolean isWritable();
 
+  /**
+   * Ends the current socket, because handling a frame of the peer threw {@code cause}. A connection
+   * without a socket rethrows {@code cause}, so that it fails a test or a simulation.
+   */
+  default void disconnectPeer(RuntimeException cause) {
+    throw cause;
+  }
+
   /** Closes it for good. */
   void close();
 }

@@ -44,10 +44,13 @@ record BlockContent(
     }
   }
 
-  /** Throws {@link IllegalArgumentException} if a batch is malformed. */
+  /**
+   * Parses a certified block's batches. Throws {@link IllegalArgumentException} if one is
+   * malformed.
+   */
   static List<ParsedBatch> parseBatches(ClusterConfig config, int group, BlockPayload payload) {
     return payload.getBatchesList().stream()
-        .map(signed -> ParsedBatch.parseBatch(config, group, signed))
+        .map(signed -> ParsedBatch.parseCertifiedBatch(config, group, signed))
         .toList();
   }
 }

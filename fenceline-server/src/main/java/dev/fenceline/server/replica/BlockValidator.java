@@ -40,7 +40,7 @@ final class BlockValidator {
   Application.Validation validateBlock(
       Block block, @Nullable List<ByteString> attachments, boolean isTrusted) {
     try {
-      InputParser.ParsedPayload parsed = parser.parsePayload(block.getPayload());
+      InputParser.ParsedPayload parsed = parser.parsePayload(block.getPayload(), isTrusted);
       BlockPayload payload = parsed.message();
       GroupConfig config = payload.hasConfig() ? payload.getConfig() : null;
       if (config != null && isTrusted) {
@@ -62,7 +62,7 @@ final class BlockValidator {
         return new Application.Validation.MissingAttachments();
       }
       if (!isTrusted) {
-        checkSize(block, batches, parts);
+        checkSize(block, parts);
         checkSignatures(batches);
       }
       return new Application.Validation.Valid(
@@ -118,18 +118,14 @@ final class BlockValidator {
     return parts;
   }
 
-  private static void checkSize(Block block, List<ParsedBatch> batches, List<byte[]> parts) {
+  private static void checkSize(Block block, List<byte[]> parts) {
     long byteCount = block.getPayload().size();
     for (byte[] part : parts) {
       byteCount += part.length;
     }
-    int requestCount = 0;
-    for (ParsedBatch batch : batches) {
-      requestCount += batch.requests().size();
-    }
-    if (byteCount > Limits.MAX_BLOCK_BYTES || requestCount > MAX_REQUESTS_PER_BLOCK) {
-      throw new IllegalArgumentException(
-          "the block is too large: bytes=%d requests=%d".formatted(byteCount, requestCount));
+
+    if (byteCount > Limits.MAX_BLOCK_BYTES) {
+      throw new IllegalArgumentException("the block is too large: bytes=" + byteCount);
     }
   }
 

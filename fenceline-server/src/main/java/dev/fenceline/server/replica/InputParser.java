@@ -1,12 +1,16 @@
 package dev.fenceline.server.replica;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.ByteStrings;
+import dev.fenceline.protocol.limit.MessageLimits;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.BlockPayload;
 import dev.fenceline.protocol.wire.SignedBatch;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +30,9 @@ final class InputParser {
     @Nullable ParsedBatch batch;
     @Nullable ParsedPayload payload;
   }
+
+  private static final MessageLimits PAYLOAD_LIMITS =
+      MessageLimits.compileType(BlockPayload.getDescriptor());
 
   private final ClusterConfig config;
   private final int group;
@@ -52,14 +59,40 @@ final class InputParser {
         : ParsedBatch.parseBatch(config, group, signed);
   }
 
-  ParsedPayload parsePayload(ByteString bytes) {
+  /** A certified block is exempt from the limits, which may have changed since it was proposed. */
+  ParsedPayload parsePayload(ByteString bytes, boolean isCertified) {
     ParsedPayload parsed = prepared == null ? null : prepared.payload;
     // Unlike ByteString.equals, this comparison is vectorized.
     if (parsed != null
         && Arrays.equals(ByteStrings.getArray(parsed.bytes), ByteStrings.getArray(bytes))) {
       return parsed;
     }
+    if (!isCertified) {
+      return parseProposedPayload(bytes);
+    }
     BlockPayload message = BlockContent.parsePayload(bytes);
     return new ParsedPayload(bytes, message, BlockContent.parseBatches(config, group, message));
+  }
+
+  private ParsedPayload parseProposedPayload(ByteString bytes) {
+    try {
+      PAYLOAD_LIMITS.checkMessage(bytes.newCodedInput());
+      BlockPayload message = BlockContent.parsePayload(bytes);
+      List<ParsedBatch> batches = new ArrayList<>(message.getBatchesCount());
+      int requestCount = 0;
+      for (SignedBatch signed : message.getBatchesList()) {
+        ParsedBatch batch = ParsedBatch.parseBatch(config, group, signed);
+        batch.checkRequestKinds(group);
+        requestCount += batch.requests().size();
+        if (requestCount > BlockValidator.MAX_REQUESTS_PER_BLOCK) {
+          throw new IllegalArgumentException(
+              "the block has more than " + BlockValidator.MAX_REQUESTS_PER_BLOCK + " requests");
+        }
+        batches.add(batch);
+      }
+      return new ParsedPayload(bytes, message, batches);
+    } catch (InvalidProtocolBufferException | RefusalException exception) {
+      throw new IllegalArgumentException("invalid payload: " + exception.getMessage(), exception);
+    }
   }
 }

@@ -1,7 +1,9 @@
 package dev.fenceline.server.replica;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import dev.fenceline.consensus.ConsensusEncoding;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
@@ -27,6 +29,8 @@ import java.util.List;
  * rejects the invalid input that this class skips.
  */
 final class InputPreparer {
+  private static final Parser<Block> BLOCK_PARSER = DiscardUnknownFieldsParser.wrap(Block.parser());
+
   private final Keyring keyring;
   private final Principal self;
   private final InputParser parser;
@@ -77,7 +81,7 @@ final class InputPreparer {
     }
     prepared.payload =
         parser.parsePayload(
-            Block.parseFrom(message.getProposal().getData().getBlock()).getPayload());
+            BLOCK_PARSER.parseFrom(message.getProposal().getData().getBlock()).getPayload(), false);
     for (ParsedBatch batch : prepared.payload.batches()) {
       verifyBatch(batch);
     }

@@ -191,6 +191,7 @@ final class SubmitService {
       throw new RefusalException(
           ErrorCode.PERMISSION_DENIED, source + " submitted a batch of " + batch.sender());
     }
+    batch.checkRequestKinds(self.group());
     PendingBatch pending =
         new PendingBatch(
             batch, source, environment.scheduler().getMonotonicNanos(), indexParts(submit));

@@ -115,10 +115,15 @@ class ReplicaInputTest {
   @Test
   void executesRandomSignedRequests() {
     int resultCount = 0;
-    for (int index = 0; index < 2000; index++) {
-      Principal sender =
-          List.of(COORDINATOR, Principal.OPERATOR, Principal.ofReplica(1, 0)).get(index % 3);
+    for (int index = 0; index < 4000; index++) {
       Request request = (Request) generateMessage(Request.newBuilder(), 0);
+      Principal sender =
+          switch (request.getKindCase()) {
+            case ACKNOWLEDGE -> Principal.ofConsumer(0);
+            case GET_WATERMARK -> Principal.ofReplica(1, 0);
+            case RESUME_PRUNING, RESTORE -> Principal.OPERATOR;
+            default -> COORDINATOR;
+          };
       RecordingConnection connection =
           sendFrame(0, sender, createSubmit(sender, List.of(request), index));
       cluster.runUntil(
@@ -168,7 +173,7 @@ class ReplicaInputTest {
   @Test
   void refusesOversizedBatches() {
     Request empty = Request.getDefaultInstance();
-    expectRefusal("request count=257", Collections.nCopies(257, empty));
+    expectRefusal("RequestBatch.requests has more than 256", Collections.nCopies(257, empty));
     expectRefusal(
         "the limit is",
         List.of(
@@ -176,7 +181,7 @@ class ReplicaInputTest {
                 .setRead(OrderedRead.newBuilder().setNonce(createBytes(Limits.MAX_BATCH_BYTES)))
                 .build()));
     expectRefusal(
-        "vote count=33",
+        "CommitRequest.votes has more than 32",
         List.of(
             Request.newBuilder()
                 .setCommit(
@@ -185,7 +190,7 @@ class ReplicaInputTest {
                 .build()));
   }
 
-  /** No batch could hold the requests that resolve the reservations of two such attempts. */
+  /** Padding would fill the batches that resolve the reservations of such attempts. */
   @Test
   void refusesAPaddedAttempt() {
     Attempt.Builder attempt =
@@ -197,7 +202,7 @@ class ReplicaInputTest {
         UnknownFieldSet.newBuilder()
             .addField(
                 99,
-                UnknownFieldSet.Field.newBuilder().addLengthDelimited(createBytes(400_000)).build())
+                UnknownFieldSet.Field.newBuilder().addLengthDelimited(createBytes(30_000)).build())
             .build());
     expectRefusal(
         "unknown or redundant field",

@@ -1,0 +1,47 @@
+package dev.fenceline.testkit.simulation.invariant;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.limit.FrameLimits;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.SenderRole;
+import dev.fenceline.testkit.simulation.world.SimulatedNetwork;
+import java.util.function.Predicate;
+
+/**
+ * Drops the frames that the transport refuses. No input may make an honest replica send one, since
+ * its recipient would close the connection.
+ */
+public final class FrameLimitMonitor implements SimulatedNetwork.FrameFilter {
+  private final Predicate<Principal> isByzantineReplica;
+  private Frame lastAcceptedFrame = Frame.getDefaultInstance();
+  private SenderRole lastAcceptedRole = SenderRole.SENDER_ROLE_UNSPECIFIED;
+
+  public FrameLimitMonitor(Predicate<Principal> isByzantineReplica) {
+    this.isByzantineReplica = isByzantineReplica;
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  public boolean acceptFrame(Principal sender, Principal receiver, Frame frame) {
+    boolean isReplica = sender.role() == Principal.Role.REPLICA;
+    // A replica is a client only for the batches that it submits to another group.
+    SenderRole role = FrameLimits.getRole(sender, receiver, isReplica && !frame.hasSubmit());
+    if (frame == lastAcceptedFrame && role == lastAcceptedRole) {
+      return true;
+    }
+    try {
+      FrameLimits.checkFrame(role, frame.toByteArray());
+    } catch (InvalidProtocolBufferException exception) {
+      if (isReplica && !isByzantineReplica.test(sender)) {
+        throw new IllegalStateException(
+            sender + " sent an invalid frame to " + receiver + ": " + exception.getMessage(),
+            exception);
+      }
+      return false;
+    }
+    lastAcceptedFrame = frame;
+    lastAcceptedRole = role;
+    return true;
+  }
+}
