@@ -67,7 +67,10 @@ final class CertificateInbox {
   /** Returns whether {@code certificate}, if valid, is worth its verification and its blocks. */
   boolean isUseful(@Nullable BlockCertificate certificate) {
     Chain chain = context.chain;
-    if (certificate == null || certificate.rank().epoch() > context.getEpoch()) {
+    if (certificate == null
+        || certificate.rank().epoch() > context.getEpoch()
+        || context.isAwaitingRestarts
+        || context.state.restarts.isDropped(certificate.rank())) {
       return false;
     }
     if (certificate.rank().sequence() <= chain.getCommitted().getSequence()) {

@@ -57,4 +57,7 @@ public interface Consensus {
    * that it ever commit-voted for and that may still commit.
    */
   boolean isActive();
+
+  /** Returns what the replica waits for, as text for an operator; empty while it is active. */
+  String getRecoveryCause();
 }

@@ -172,6 +172,11 @@ public final class ConsensusNode implements Consensus {
     return context.isActive;
   }
 
+  @Override
+  public String getRecoveryCause() {
+    return context.isActive ? "" : recovery.describeCause();
+  }
+
   private boolean isRunning() {
     return isStarted && !context.chain.hasDiverged();
   }
@@ -320,6 +325,7 @@ public final class ConsensusNode implements Consensus {
       peer.claimAgeTicks = Math.min(peer.claimAgeTicks + 1, PENALTY_TICKS);
     }
     epoch.onTick();
+    recovery.onTick();
     statusExchange.onTick();
     server.onTick();
     fetcher.onTick();

@@ -39,6 +39,11 @@ final class LogReplay {
     Chain chain = context.chain;
     chain.resetBase(base);
     context.state.raiseEpoch(EpochProof.newBuilder().setEpoch(base.getEpoch()).build());
+    RestartBoundaries restarts = context.state.restarts;
+    if (restarts.isDropped(context.state.getLock())) {
+      // A backup's state is ahead of its log if it came from a snapshot.
+      restarts.putBoundary(restarts.getLatestEpoch(), context.state.getLock());
+    }
     for (LoggedBlock block = blocksByHash.get(base.getBlockHash());
         block != null;
         block = blocksByHash.get(block.parentHash())) {

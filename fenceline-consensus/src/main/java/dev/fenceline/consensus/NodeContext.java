@@ -36,6 +36,9 @@ final class NodeContext {
   /** Whether the log may lack signatures of this replica. {@link Recovery} sets and clears it. */
   boolean hasForgottenVotes;
 
+  /** Whether the log may lack a restart of the group, which 3 peers have yet to name. */
+  boolean isAwaitingRestarts;
+
   private final Runnable step;
   private boolean isStepScheduled;
 

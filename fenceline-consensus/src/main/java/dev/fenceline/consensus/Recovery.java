@@ -7,7 +7,10 @@ import dev.fenceline.protocol.wire.BlockId;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.PeerStatus;
 import dev.fenceline.protocol.wire.ReplicaSignature;
+import dev.fenceline.protocol.wire.RestartBoundary;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,12 +23,18 @@ import org.slf4j.LoggerFactory;
 final class Recovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
   private static final long UNKNOWN_EPOCH = -1;
+  private static final int MAX_STATUS_BYTES = 2048;
+  private static final long FIRST_WARNING_NANOS = 10_000_000_000L;
+  private static final long WARNING_INTERVAL_NANOS = 300_000_000_000L;
 
   private final NodeContext context;
   private final WriteAheadLog log;
   private final long nonce;
   private final BitSet intactPeers = new BitSet();
-  private long targetSequence;
+  private final BitSet forgetfulPeers = new BitSet();
+  private final List<List<RestartBoundary>> claimedRestarts = new ArrayList<>();
+  private Rank targetRank = Rank.GENESIS;
+  private long nextWarningNanos = FIRST_WARNING_NANOS;
   private boolean hasCaughtUp;
   private boolean isClearingMarker;
 
@@ -41,6 +50,7 @@ final class Recovery {
   void start() {
     if (log.mayHaveLostRecords()) {
       markForgottenVotes("its log is empty, damaged or marked");
+      context.isAwaitingRestarts = true;
     }
   }
 
@@ -61,14 +71,12 @@ final class Recovery {
         || getProbeNonce(peer) == 0) {
       return;
     }
+    if (status.getSerializedSize() > MAX_STATUS_BYTES) {
+      throw new InvalidMessageException(
+          "status size=%d exceeds %d".formatted(status.getSerializedSize(), MAX_STATUS_BYTES));
+    }
     if (message.hasCommitProof()) {
-      BlockCertificate.Committed proof = BlockCertificate.parseCommitted(message.getCommitProof());
-      context.signatures.verifyCertificate(proof);
-      targetSequence = Math.max(targetSequence, proof.rank().sequence());
-      if (proof.rank().isAbove(context.state.getLock())
-          && isSignedHere(proof.message().getSignaturesList())) {
-        markForgottenVotes("its log lacks its commit vote at " + proof.rank());
-      }
+      checkCommitProof(BlockCertificate.parseCommitted(message.getCommitProof()));
     }
     checkPrepareVote(
         status.getRecipientLastVote().getBlock(), status.getRecipientLastVote().getSignature());
@@ -78,15 +86,55 @@ final class Recovery {
         break;
       }
     }
-    intactPeers.set(peer.index, !status.getHasForgottenVotes());
+    forgetfulPeers.set(peer.index, status.getHasForgottenVotes());
+    if (!status.getHasForgottenVotes()) {
+      intactPeers.set(peer.index);
+      learnRestarts(status.getRestartBoundariesList());
+    }
+  }
+
+  /** Logs the cause of a long recovery, at a limited rate. */
+  void onTick() {
+    long nowNanos = context.timeouts.getActiveNanos();
+    if (context.isActive) {
+      nextWarningNanos = nowNanos + FIRST_WARNING_NANOS;
+    } else if (nowNanos >= nextWarningNanos) {
+      nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
+      LOGGER.warn("This replica is still recovering: {}.", describeCause());
+    }
+  }
+
+  /** Returns what an inactive replica waits for. */
+  String describeCause() {
+    int forgetfulCount = forgetfulPeers.cardinality() + (context.hasForgottenVotes ? 1 : 0);
+    int requiredCount = context.hasForgottenVotes ? Quorums.QUORUM : Quorums.QUORUM - 1;
+    ChainBlock committed = context.chain.getCommitted();
+    if (context.chain.hasDiverged()) {
+      return "its state differs from the certified one; start it on an empty data directory";
+    }
+    if (forgetfulCount > Quorums.MAX_FAULTY) {
+      return forgetfulCount
+          + " of 7 replicas have an empty, damaged or old data directory, so the group has no"
+          + " quorum; check that the data volumes are mounted, or restore the group from a backup";
+    }
+    if (intactPeers.cardinality() < requiredCount) {
+      return "it needs answers from %d peers with intact data, and has %d"
+          .formatted(requiredCount, intactPeers.cardinality());
+    }
+    if (targetRank.isAbove(committed.rank)) {
+      return "it is catching up from sequence=%d to sequence=%d"
+          .formatted(committed.getSequence(), targetRank.sequence());
+    }
+    return context.hasForgottenVotes
+        ? "it may have forgotten votes, and needs a commit after epoch=" + forgottenEpoch
+        : "it lacks the certified block at sequence=" + context.state.getLock().sequence();
   }
 
   /** Advances recovery, and returns whether the replica may vote and answer clients. */
   boolean updateProgress() {
     ChainBlock committed = context.chain.getCommitted();
     hasCaughtUp |=
-        intactPeers.cardinality() >= Quorums.QUORUM - 1
-            && committed.getSequence() >= targetSequence;
+        intactPeers.cardinality() >= Quorums.QUORUM - 1 && !targetRank.isAbove(committed.rank);
     if (context.hasForgottenVotes
         && forgottenEpoch == UNKNOWN_EPOCH
         && intactPeers.cardinality() >= Quorums.QUORUM) {
@@ -103,6 +151,28 @@ final class Recovery {
         && !context.state.getLock().isAbove(context.chain.getHighest().rank);
   }
 
+  private void learnRestarts(List<RestartBoundary> boundaries) {
+    claimedRestarts.add(boundaries);
+    if (Collections.frequency(claimedRestarts, boundaries) >= Quorums.WEAK_QUORUM) {
+      context.state.restarts.adoptBoundaries(boundaries);
+      context.isAwaitingRestarts = false;
+    }
+  }
+
+  private void checkCommitProof(BlockCertificate.Committed proof) throws InvalidMessageException {
+    if (context.state.restarts.isDropped(proof.rank())) {
+      return;
+    }
+    context.signatures.verifyCertificate(proof);
+    if (proof.rank().isAbove(targetRank)) {
+      targetRank = proof.rank();
+    }
+    if (proof.rank().isAbove(context.state.getLock())
+        && isSignedHere(proof.message().getSignaturesList())) {
+      markForgottenVotes("its log lacks its commit vote at " + proof.rank());
+    }
+  }
+
   private boolean isSignedHere(List<ReplicaSignature> signatures) {
     return signatures.stream()
         .anyMatch(signature -> signature.getReplicaIndex() == context.ownIndex);
@@ -110,7 +180,9 @@ final class Recovery {
 
   private void checkPrepareVote(BlockId block, ByteString signature) {
     Rank rank = Rank.fromBlockId(block);
-    if (context.state.isAboveAllVotes(rank)
+    // A restart of the group replaces the log, and starts above the epochs of all earlier votes.
+    if (rank.epoch() >= context.state.restarts.getLatestEpoch()
+        && context.state.isAboveAllVotes(rank)
         && context.signatures.isValid(
             context.ownIndex,
             Keyring.Domain.PREPARE,

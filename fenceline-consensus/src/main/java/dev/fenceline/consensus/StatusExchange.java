@@ -124,7 +124,10 @@ final class StatusExchange {
       status.setEchoedClockNanos(link.peerClockNanos + (nowNanos - link.receivedNanos));
     }
     if (link.replyNonce != 0) {
-      status.setReplyNonce(link.replyNonce).setRecipientLastVote(link.lastVote);
+      status
+          .setReplyNonce(link.replyNonce)
+          .setRecipientLastVote(link.lastVote)
+          .addAllRestartBoundaries(context.state.restarts.listBoundaries());
     }
     peer.send(context.createEnvelope().setStatus(status));
   }

@@ -7,6 +7,8 @@ import dev.fenceline.protocol.wire.VotingRecord;
 
 /** The durable state that keeps a replica from contradicting its own signatures. */
 final class VotingState {
+  final RestartBoundaries restarts = new RestartBoundaries();
+
   private EpochProof epochProof = EpochProof.getDefaultInstance();
   private BlockId lastVote = BlockId.getDefaultInstance();
   private Rank lock = Rank.GENESIS;
@@ -81,6 +83,11 @@ final class VotingState {
     raiseLastVote(record.getLastVote());
     raiseLock(Rank.fromBlockId(record.getLock()));
     inheritCeiling(record.getVoteCeiling());
+    restarts.adoptBoundaries(record.getRestartBoundariesList());
+    if (!record.hasLock()) {
+      // Only a restart of the group appends a record that holds nothing but an epoch.
+      restarts.putBoundary(record.getEpochProof().getEpoch(), lock);
+    }
   }
 
   VotingRecord toRecord() {
@@ -89,6 +96,7 @@ final class VotingState {
         .setLastVote(lastVote)
         .setLock(lock.toBlockId(ByteString.EMPTY))
         .setVoteCeiling(voteCeiling.toBlockId(ByteString.EMPTY))
+        .addAllRestartBoundaries(restarts.listBoundaries())
         .build();
   }
 }

@@ -63,6 +63,12 @@ final class SafetyChecker {
     committedHashes.put(base.getSequence(), base.getBlockHash());
   }
 
+  /** Starts the record with the blocks that another run has committed so far. */
+  void adoptHistory(SafetyChecker other) {
+    blocksByHash.putAll(other.blocksByHash);
+    committedHashes.putAll(other.committedHashes);
+  }
+
   void onEpochSynced(int index, long epoch) {
     histories[index].syncedEpoch = Math.max(histories[index].syncedEpoch, epoch);
   }

@@ -17,6 +17,10 @@ final class TestReplica implements Scheduler {
   final TestGroup group;
   final int index;
   TestDisk disk = new TestDisk();
+
+  /** Checks its commits: that of its group, unless its disk holds another history. */
+  SafetyChecker checker;
+
   TestKeyring keyring;
   ToyApplication application;
   ConsensusNode node;
@@ -33,6 +37,7 @@ final class TestReplica implements Scheduler {
   TestReplica(TestGroup group, int index) {
     this.group = group;
     this.index = index;
+    checker = group.checker;
   }
 
   boolean isRunning() {

@@ -144,7 +144,7 @@ final class ToyApplication implements Application {
     assertThat(sequence).isBetween(committed.getSequence() + 1, getExecutedHead().getSequence());
     while (committed.getSequence() < sequence) {
       committed = executed.removeFirst();
-      replica.group.checker.checkCommit(committed.getSequence(), committed.getBlockHash());
+      replica.checker.checkCommit(committed.getSequence(), committed.getBlockHash());
       if (committed.getSequence() % CHECKPOINT_INTERVAL == 0) {
         replica.disk.checkpoint = committed;
         replica.node.releaseBlocksThrough(committed.getSequence());

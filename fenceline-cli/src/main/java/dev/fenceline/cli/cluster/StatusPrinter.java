@@ -10,10 +10,13 @@ import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import java.io.PrintWriter;
 import java.nio.file.Files;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.StringJoiner;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +62,7 @@ final class StatusPrinter {
               .put("index", report.replica().index())
               .put("pid", boxPid(report.pid()))
               .put("state", report.getState().name())
+              .put("recovery_cause", findRecoveryCause(report).orElse(null))
               .put("epoch", status.getEpoch())
               .put("is_leader", status.getIsLeader())
               .put("committed_sequence", status.getCommittedSequence())
@@ -109,6 +113,7 @@ final class StatusPrinter {
           formatPid(report.pid()),
           getAddress(report.replica()));
     }
+    printRecoveryCauses(output);
     if (Files.isDirectory(ClusterInitializer.getBundleRoot(directory.getRoot()))) {
       return;
     }
@@ -118,6 +123,24 @@ final class StatusPrinter {
       printService(output, gateway, "gateway", getGatewayUrl(gateway));
       output.println("The gateway's token is in " + directory.getGatewayTokenFile(gateway));
     }
+  }
+
+  private void printRecoveryCauses(PrintWriter output) {
+    Map<String, StringJoiner> replicasByCause = new LinkedHashMap<>();
+    for (ReplicaReport report : reports) {
+      findRecoveryCause(report)
+          .map(cause -> replicasByCause.computeIfAbsent(cause, _ -> new StringJoiner(", ")))
+          .ifPresent(replicas -> replicas.add(report.replica().toString()));
+    }
+    replicasByCause.forEach((cause, replicas) -> output.println(replicas + ": " + cause + "."));
+  }
+
+  /** The text comes from a replica that may be faulty, so only printable ASCII is kept. */
+  private static Optional<String> findRecoveryCause(ReplicaReport report) {
+    return report
+        .status()
+        .map(status -> status.getRecoveryCause().replaceAll("\\P{Print}", "?"))
+        .filter(cause -> !cause.isEmpty());
   }
 
   private void printService(PrintWriter output, Principal member, String role, String address) {

@@ -68,7 +68,10 @@ final class MonitoringServer {
     if (status == null) {
       sendText(exchange, HttpURLConnection.HTTP_UNAVAILABLE, "the event loop does not answer");
     } else if (path.equals("/readyz") && status.getState() != ReplicaState.ACTIVE) {
-      sendText(exchange, HttpURLConnection.HTTP_UNAVAILABLE, "state=" + status.getState());
+      sendText(
+          exchange,
+          HttpURLConnection.HTTP_UNAVAILABLE,
+          "state=" + status.getState() + ": " + status.getRecoveryCause());
     } else {
       sendText(exchange, HttpURLConnection.HTTP_OK, "ok");
     }

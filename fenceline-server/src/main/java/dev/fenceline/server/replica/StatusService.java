@@ -54,6 +54,7 @@ final class StatusService {
     ReplicaStatus.Builder status =
         ReplicaStatus.newBuilder()
             .setState(consensus.isActive() ? ReplicaState.ACTIVE : ReplicaState.RECOVERING)
+            .setRecoveryCause(consensus.getRecoveryCause())
             .setEpoch(consensus.getEpoch())
             .setIsLeader(consensus.isLeader())
             .setCommittedSequence(chain.getCommittedSequence())

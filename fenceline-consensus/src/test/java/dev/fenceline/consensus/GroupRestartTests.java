@@ -1,0 +1,104 @@
+package dev.fenceline.consensus;
+
+import static dev.fenceline.consensus.EventQueue.MILLISECOND;
+import static dev.fenceline.consensus.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.wire.ConsensusMessage;
+import dev.fenceline.protocol.wire.EpochProof;
+import dev.fenceline.protocol.wire.LogRecord;
+import dev.fenceline.protocol.wire.VotingRecord;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Starts of a whole group on other disks. After a restart from a backup, replica 0 is faulty: it
+ * runs on its old disk, and offers the certificates and blocks that the backup lacks.
+ */
+final class GroupRestartTests {
+  private static final long RESTART_EPOCH = 1_000;
+
+  private final TestGroup original = TestGroup.createWarm(Map.of());
+
+  @Test
+  void waitsInEpochZeroWhenAllDisksAreEmpty() {
+    TestGroup group = new TestGroup(1, Map.of());
+    group.replicas.forEach(replica -> replica.restartOn(TestDisk.createWiped()));
+    group.runFor(10 * SECOND);
+
+    assertThat(group.getHighestEpoch()).isZero();
+    for (TestReplica replica : group.replicas) {
+      assertThat(replica.node.getRecoveryCause()).startsWith("7 of 7 replicas have an empty");
+      assertThat(replica.disk.syncCount).isEqualTo(1);
+      // At most one status for each of 6 peers in each of 200 ticks.
+      assertThat(replica.sentMessageCount).isLessThanOrEqualTo(6 * 200);
+    }
+  }
+
+  @Test
+  void ignoresPrepareCertificateThatBackupLacks() {
+    TestGroup group = restoreGroup(Map.of());
+    original.filter = (_, _, message) -> message.hasPrepareCertificate() ? null : message;
+    original.submitRequest(1);
+    original.runFor(50 * MILLISECOND);
+
+    group.replicas.forEach(TestReplica::start);
+
+    assertCommitsWithoutFaultyReplica(group);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 128 << 20})
+  void ignoresCommitsThatBackupLacksAcrossLaterRestartsAndWipes(long retainedLogBytes) {
+    TestGroup group = restoreGroup(Map.of(Setting.RETAINED_LOG_BYTES, retainedLogBytes));
+    original.runLoad(SECOND, 5 * MILLISECOND);
+    group.replicas.forEach(TestReplica::start);
+    group.runLoad(2 * SECOND, 50 * MILLISECOND);
+
+    group.replicas.forEach(replica -> replica.losePower(0));
+    group.getReplica(4).disk = TestDisk.createWiped();
+    group.replicas.forEach(TestReplica::start);
+
+    assertCommitsWithoutFaultyReplica(group);
+  }
+
+  /** Returns a stopped group on copies of the current disk of replica 6. */
+  private TestGroup restoreGroup(Map<Setting, Long> settings) {
+    TestGroup group = new TestGroup(2, settings);
+    group.checker.adoptHistory(original.checker);
+    VotingRecord.Builder restart =
+        VotingRecord.newBuilder().setEpochProof(EpochProof.newBuilder().setEpoch(RESTART_EPOCH));
+    for (TestReplica replica : group.replicas) {
+      replica.disk = original.getReplica(6).disk.createCopy();
+      WriteAheadLog log = replica.disk.openLog(Runnable::run, _ -> {});
+      log.append(LogRecord.newBuilder().setVoting(restart).build());
+      log.sync(() -> {});
+    }
+    group.getReplica(0).disk = original.getReplica(0).disk;
+    group.getReplica(0).checker = original.checker;
+    group.filter =
+        (_, recipientIndex, message) -> recipientIndex == 0 ? keepRequests(message) : message;
+    // The faulty replica answers first.
+    for (int index = 1; index < group.replicas.size(); index++) {
+      group.extraDelayNanos[index] = 5 * MILLISECOND;
+    }
+    return group;
+  }
+
+  private static ConsensusMessage keepRequests(ConsensusMessage message) {
+    return ConsensusMessage.newBuilder()
+        .setStatus(message.getStatus())
+        .setRequestedPageSequence(message.getRequestedPageSequence())
+        .build();
+  }
+
+  private static void assertCommitsWithoutFaultyReplica(TestGroup group) {
+    group.runFor(3 * SECOND);
+    group.getReplica(0).kill();
+    group.commitRequest(5 * SECOND);
+    group.waitUntilAllActive();
+  }
+}
