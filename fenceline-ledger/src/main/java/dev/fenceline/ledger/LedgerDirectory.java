@@ -93,8 +93,8 @@ public final class LedgerDirectory {
     return root.resolve("group-" + group);
   }
 
-  /** Refuses a data directory that another cluster or another shard has used. */
-  void checkOwner() throws IOException {
+  /** Refuses a data directory that another cluster or another shard has used, and sets mode 700. */
+  void secureRoot() throws IOException {
     if (Files.notExists(root)) {
       return;
     }
@@ -107,6 +107,7 @@ public final class LedgerDirectory {
         }
       }
     }
+    Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
   }
 
   IOException createOpenFailure(Map<Integer, IOException> failures) {
@@ -132,9 +133,8 @@ public final class LedgerDirectory {
   }
 
   private void createRoot() throws IOException {
-    checkOwner();
     Files.createDirectories(root);
-    Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
+    secureRoot();
     Files.writeString(root.resolve(ownerName), "");
     Journal.syncDirectory(Objects.requireNonNull(root.getParent()));
   }

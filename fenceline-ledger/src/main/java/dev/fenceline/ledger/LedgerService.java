@@ -41,7 +41,7 @@ public final class LedgerService implements Closeable {
     Principal principal = Principal.ofConsumer(index);
     List<Integer> groups = directory.getConfig().getMember(principal).consumedGroups();
     var dataDirectory = new LedgerDirectory(directory, principal);
-    dataDirectory.checkOwner();
+    dataDirectory.secureRoot();
     LedgerService service = new LedgerService(directory, principal);
     try {
       service.openGroups(dataDirectory, groups, options);

@@ -16,9 +16,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves {@link LedgerRequest}s. Its methods run on the network thread. */
 final class RequestHandler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RequestHandler.class);
   private static final int MAX_REQUESTS_PER_PRINCIPAL = 256;
 
   private final Environment environment;
@@ -101,6 +104,7 @@ final class RequestHandler {
     try {
       return LedgerReply.newBuilder().setRecord(view.readPage(query));
     } catch (IOException exception) {
+      LOGGER.warn("Cannot read the record: {}", exception.toString());
       return LedgerReply.newBuilder()
           .setRefusal(
               Refusal.newBuilder()

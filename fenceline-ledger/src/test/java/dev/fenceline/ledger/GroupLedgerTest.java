@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.delivery.DeliveredBlock;
 import dev.fenceline.client.delivery.Delivery;
+import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.client.stream.VerifiedBlock;
 import dev.fenceline.ledger.state.GroupState;
@@ -33,6 +34,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -89,6 +91,92 @@ final class GroupLedgerTest {
         applyThrough(ledger, 3);
         assertAppliedOnce(ledger, 3);
       }
+    }
+  }
+
+  @Test
+  void refusesToStartIfAnySyncedByteIsDamagedOrMissing() throws IOException {
+    try (GroupLedger ledger = openLedger(ONE_SEGMENT)) {
+      applyThrough(ledger, 3);
+    }
+    for (Path file : List.of(listSegments().getFirst(), directory.resolve("sync-marker"))) {
+      byte[] intact = Files.readAllBytes(file);
+      for (int offset = 0; offset < intact.length; offset++) {
+        byte[] flipped = intact.clone();
+        flipped[offset] ^= 1;
+        for (byte[] damaged : List.of(flipped, Arrays.copyOf(intact, offset))) {
+          Files.write(file, damaged);
+          assertThatThrownBy(() -> openLedger(ONE_SEGMENT)).hasMessageContaining(file.toString());
+          assertThat(file).hasBinaryContent(damaged);
+        }
+      }
+      Files.delete(file);
+      assertThatThrownBy(() -> openLedger(ONE_SEGMENT)).hasMessage(file + " is missing");
+      Files.write(file, intact);
+    }
+  }
+
+  @Test
+  void neverReportsAStateAsDurableAfterAFailedSync() throws IOException {
+    GroupLedger ledger = openLedger(ONE_SEGMENT);
+    applyThrough(ledger, 1);
+    Path moved = Files.move(directory.resolve("sync-marker"), directory.resolve("moved"));
+    assertThatThrownBy(ledger::getDurableState).isInstanceOf(IOException.class);
+    Files.move(moved, directory.resolve("sync-marker"));
+    assertThatThrownBy(ledger::getDurableState).hasMessageContaining("earlier write or sync");
+    assertThatThrownBy(ledger::close).hasMessageContaining("earlier write or sync");
+  }
+
+  @Test
+  void keepsTheEntriesBeforeTheDamage() throws IOException {
+    try (GroupLedger ledger = openLedger(SMALL_SEGMENTS)) {
+      applyThrough(ledger, 100);
+    }
+    try (GroupLedger ledger = openLedger(ONE_SEGMENT)) {
+      applyThrough(ledger, 103);
+    }
+    byte[] bytes = Files.readAllBytes(listSegments().getLast());
+    bytes[bytes.length - 1] ^= 1;
+    Path damaged = Files.write(listSegments().getLast(), bytes);
+    Path source = directory;
+    directory = source.resolveSibling("recovered");
+    Journal.copyIntactPrefix(source, directory);
+    try (GroupLedger ledger = openLedger(SMALL_SEGMENTS)) {
+      assertThat(ledger.getDurableState().getRecordedSequence()).isEqualTo(102);
+      applyThrough(ledger, 200);
+      assertAppliedOnce(ledger, 200);
+    }
+    assertThat(damaged).hasBinaryContent(bytes);
+  }
+
+  /** Blocks 21 to 60 are lost and reinstated. The first pass over them is interrupted. */
+  @Test
+  void recordsTheRestoredHistoryAcrossARestart() throws IOException {
+    try (GroupLedger ledger = openLedger(SMALL_SEGMENTS)) {
+      applyThrough(ledger, 60);
+    }
+    for (long lastSequence : List.of(50L, 60L)) {
+      try (GroupLedger ledger = openLedger(SMALL_SEGMENTS)) {
+        Position lostPosition = ledger.getDurableState().getPosition(0);
+        assertThat(lostPosition.getSequence()).isEqualTo(60);
+        for (long sequence = 21; sequence <= lastSequence; sequence++) {
+          StreamBlock block =
+              createBlock(sequence, sequence, new Effect.PostLedgerLine(BERTH, 1, 0, ""));
+          ledger.applyDelivery(
+              new Delivery(List.of(new VerifiedBlock(block, 1, lostPosition)), lostPosition));
+        }
+        assertAppliedOnce(ledger, 60);
+        assertThat(readRecord(ledger)).allMatch(entry -> entry.getRepeatedBranchCount() == 0);
+      }
+    }
+    try (GroupLedger ledger = openLedger(SMALL_SEGMENTS)) {
+      applyThrough(ledger, 90);
+    }
+    try (GroupLedger ledger = openLedger(SMALL_SEGMENTS)) {
+      assertAppliedOnce(ledger, 90);
+      assertThat(readRecord(ledger))
+          .filteredOn(entry -> entry.getRepeatedBranchCount() == 1)
+          .hasSize(40);
     }
   }
 
@@ -215,6 +303,11 @@ final class GroupLedgerTest {
 
   private static void applyBlock(GroupLedger ledger, long sequence, long version, Effect... effects)
       throws IOException {
+    DeliveredBlock block = new VerifiedBlock(createBlock(sequence, version, effects), 0, null);
+    ledger.applyDelivery(new Delivery(List.of(block), block.getPosition()));
+  }
+
+  private static StreamBlock createBlock(long sequence, long version, Effect... effects) {
     Applied.Builder applied =
         Applied.newBuilder()
             .setDecision(createKey(sequence))
@@ -223,9 +316,7 @@ final class GroupLedgerTest {
             .addAllVersions(Collections.nCopies(effects.length, version));
     ByteString result = Result.newBuilder().setApplied(applied).build().toByteString();
     Receipt receipt = Receipt.newBuilder().setSequence(sequence).build();
-    DeliveredBlock block =
-        new VerifiedBlock(new StreamBlock(receipt, receipt.toByteString(), List.of(result)));
-    ledger.applyDelivery(new Delivery(List.of(block), block.getPosition()));
+    return new StreamBlock(receipt, receipt.toByteString(), List.of(result));
   }
 
   private static DecisionKey createKey(long number) {
@@ -247,6 +338,11 @@ final class GroupLedgerTest {
     assertThat(readBerth(ledger).getBalance()).isEqualTo(blockCount);
     assertThat(readBerth(ledger).getLeasesCount()).isEqualTo(blockCount);
     assertThat(ledger.getDurableState().getViolationCount()).isZero();
+    assertThat(readRecord(ledger).stream().map(LedgerEntry::getSequence).toList())
+        .isEqualTo(LongStream.rangeClosed(1, blockCount).boxed().toList());
+  }
+
+  private static List<LedgerEntry> readRecord(GroupLedger ledger) throws IOException {
     List<LedgerEntry> entries = new ArrayList<>();
     LedgerRecordPage page = LedgerRecordPage.newBuilder().setHasMore(true).build();
     while (page.getHasMore()) {
@@ -257,7 +353,6 @@ final class GroupLedgerTest {
               .readPage(LedgerRecordQuery.newBuilder().setFromSequence(from).build());
       entries.addAll(page.getEntriesList());
     }
-    assertThat(entries.stream().map(LedgerEntry::getSequence).toList())
-        .isEqualTo(LongStream.rangeClosed(1, blockCount).boxed().toList());
+    return entries.stream().filter(entry -> !entry.hasRewind()).toList();
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.fenceline.cli.CommandResult;
 import dev.fenceline.cli.cluster.LocalCluster;
 import dev.fenceline.client.ledger.LedgerClient;
@@ -15,7 +16,10 @@ import dev.fenceline.protocol.evidence.EvidenceFiles;
 import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.wire.CommandState;
 import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.testkit.fixture.Forgery;
 import dev.fenceline.testkit.fixture.SampleBranch;
 import dev.fenceline.testkit.fixture.SigningGroup;
@@ -32,6 +36,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -109,13 +114,8 @@ final class ExternalServiceIT {
                 .get("balance")
                 .asLong())
         .isEqualTo(603);
-    assertThat(
-            runCommand("external", "record", "--directory", root, "--group", 0).getOutput().lines())
-        .map(
-            line ->
-                Json.parseValue(line.getBytes(StandardCharsets.UTF_8))
-                    .at("/effects/0/version")
-                    .asLong())
+    assertThat(readRecord())
+        .map(line -> line.at("/effects/0/version").asLong())
         .isEqualTo(LongStream.rangeClosed(1, 603).boxed().toList());
     URI metrics =
         URI.create(
@@ -172,6 +172,15 @@ final class ExternalServiceIT {
           .isEqualTo("hoist fault");
       assertThat(planner.readCommandState(ACCOUNT, executed, 2).join().getState())
           .isEqualTo(CommandState.COMMAND_EXECUTED);
+      DecisionKey line = commitEffect(group, new Effect.PostLedgerLine(ACCOUNT, 1, 0, ""));
+      awaitDelivery();
+      assertThat(
+              List.of(
+                  planner.readCommandState(ACCOUNT, line, 3),
+                  planner.readCommandState("T01/quay/other", executed, 2),
+                  planner.readCommandState(ACCOUNT, line.toBuilder().setName("absent").build(), 1)))
+          .map(answer -> answer.join().getState())
+          .containsOnly(CommandState.COMMAND_NOT_FOUND);
       assertThatThrownBy(planner.setOutage(ACCOUNT, true, "")::join)
           .hasMessageContaining("has no grant");
     }
@@ -189,6 +198,74 @@ final class ExternalServiceIT {
                   .errors())
           .contains("coordinator-1 has no grant");
     }
+  }
+
+  @Test
+  void repeatsNoCommandAfterItsDiskIsLost() throws Exception {
+    DecisionKey earlier = commitEffect(group, new Effect.ExternalCommand(ACCOUNT, "earlier"));
+    commitLine(group, 5);
+    awaitDelivery();
+    cluster.killMember(SHARD);
+    DurableFiles.deleteRecursively(directory.getDataDirectory(SHARD));
+    assertThatThrownBy(() -> cluster.start(List.of(SHARD)))
+        .hasMessageContaining("external recover");
+    runCommand(
+            "external", "recover", "--directory", root, "--index=0", "--group=0", "--commands=skip")
+        .getOutput();
+    DecisionKey later = commitEffect(group, new Effect.ExternalCommand(ACCOUNT, "later"));
+    cluster.start(List.of(SHARD));
+    awaitDelivery();
+    assertThat(operator.readCommandState(ACCOUNT, earlier, 1).join().getState())
+        .isEqualTo(CommandState.COMMAND_UNKNOWN);
+    assertThat(operator.readCommandState(ACCOUNT, later, 3).join().getState())
+        .isEqualTo(CommandState.COMMAND_EXECUTED);
+    assertThat(readRecord())
+        .map(line -> line.get("type").asText() + line.at("/effects/0/version").asText())
+        .containsExactly("recovery", "delivery", "skipped_command", "delivery2", "delivery3");
+  }
+
+  @Test
+  void reportsARestoreAndThenAppliesEachEffectOnce() {
+    for (int count = 0; count < 5; count++) {
+      commitLine(group, 1);
+    }
+    awaitDelivery();
+    SigningGroup lost = group;
+    group = lost.createRestoredGroup(2);
+    sources.forEach(source -> source.setGroup(group));
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> operator.readStatus(0).join().getStreamError().startsWith("RESTORE_PENDING"));
+    group.reinstateBlocks(lost, 5);
+    awaitDelivery();
+    assertThat(
+            runCommand("external", "status", "--directory", root)
+                .parseOutput()
+                .get("effect_count")
+                .asLong())
+        .isEqualTo(5);
+    assertThat(readRecord())
+        .map(line -> line.at("/effects/0/version").asLong())
+        .containsExactly(1L, 2L, 3L, 4L, 5L);
+  }
+
+  @Test
+  void returnsARecordEntryThatExceedsAFragment() {
+    DecisionKey decision = SampleBranch.createDecision(directory.getConfig(), 0, "large");
+    Effect line = new Effect.PostLedgerLine(ACCOUNT, 1, 0, "m".repeat(1_000));
+    SampleBranch branch = new SampleBranch(directory.getConfig(), decision, List.of(line));
+    group.appendBlock(
+        LongStream.rangeClosed(1, 2_500)
+            .mapToObj(version -> branch.createApplied(0, version, version))
+            .toArray(Result[]::new));
+    awaitDelivery();
+    assertThat(
+            operator
+                .readRecordPage(0, LedgerRecordQuery.getDefaultInstance())
+                .join()
+                .getEntries(0)
+                .getResultsList())
+        .isEqualTo(group.getBlock(1).results());
   }
 
   @Test
@@ -233,6 +310,13 @@ final class ExternalServiceIT {
     assertThat(runCommand("audit", "--directory", root, "--offline").exitCode()).isZero();
     assertThat(runCommand("audit", "--directory", root, "--offline", "--evidence", copy).output())
         .contains("sequence=1");
+  }
+
+  private Stream<JsonNode> readRecord() {
+    return runCommand("external", "record", "--directory", root, "--group", 0)
+        .getOutput()
+        .lines()
+        .map(line -> Json.parseValue(line.getBytes(StandardCharsets.UTF_8)));
   }
 
   private void commitLine(SigningGroup target, long amount) {

@@ -21,6 +21,10 @@ public final class DeliveryException extends RuntimeException {
     POSITION_ACKNOWLEDGED,
     /** The group's block with the position's sequence has another receipt hash. */
     HISTORY_MISMATCH,
+    /** The group was restored from a backup, and the operator has not yet accepted that. */
+    RESTORE_PENDING,
+    /** A restore has discarded blocks before the position, and has not reinstated all of them. */
+    COMMITS_LOST,
     /** There is evidence that more than 2 members of the group are faulty. */
     GROUP_DISTRUSTED,
     /** No quorum reported the head within the timeout, or the consumer is closed. */
@@ -42,7 +46,9 @@ public final class DeliveryException extends RuntimeException {
       String message,
       @Nullable Position resumePosition,
       @Nullable Throwable cause) {
-    super(code + ": group=" + group + ": " + message, cause);
+    super(
+        code + ": " + (message.startsWith("group=") ? "" : "group=" + group + ": ") + message,
+        cause);
     this.code = code;
     this.resumePosition = resumePosition;
   }
@@ -53,12 +59,12 @@ public final class DeliveryException extends RuntimeException {
 
   /** Returns whether the same call may succeed later. */
   public boolean isRetryable() {
-    return code == Code.UNAVAILABLE;
+    return code == Code.UNAVAILABLE || code == Code.RESTORE_PENDING;
   }
 
   /**
    * Returns where a new subscription can start. After {@link Code#POSITION_PRUNED} it skips the
-   * pruned effects.
+   * pruned effects, and after {@link Code#COMMITS_LOST} it continues in the new history.
    */
   public Optional<Position> getResumePosition() {
     return Optional.ofNullable(resumePosition);

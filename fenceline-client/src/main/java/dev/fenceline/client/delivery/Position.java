@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Position {
   private static final Pattern TEXT =
-      Pattern.compile("([0-9]{1,5}):([0-9]{1,18})(?::([0-9]{1,18}):([0-9a-f]{64}))?");
+      Pattern.compile("([0-9]{1,5}):([0-9]{1,18})(?::([0-9]{1,18}):([0-9a-f]{64}|))?");
 
   private final int group;
   private final long sequence;
@@ -28,10 +28,15 @@ public final class Position {
   private final String receiptHash;
   private final ByteString proof;
 
+  /** An empty {@code receiptHash} makes a position that cannot detect another history. */
+  public Position(int group, long sequence, long epoch, String receiptHash) {
+    this(group, sequence, epoch, receiptHash, ByteString.EMPTY);
+  }
+
   private Position(int group, long sequence, long epoch, String receiptHash, ByteString proof) {
-    if (group < 0 || sequence < 0) {
+    if (group < 0 || sequence < 0 || epoch < 0) {
       throw new IllegalArgumentException(
-          "group=%d or sequence=%d is negative".formatted(group, sequence));
+          "group=%d, sequence=%d or epoch=%d is negative".formatted(group, sequence, epoch));
     }
     this.group = group;
     this.sequence = sequence;
@@ -42,12 +47,7 @@ public final class Position {
 
   /** Returns the position before the first block of {@code group}. */
   public static Position createStart(int group) {
-    return createUnverified(group, 0);
-  }
-
-  /** Returns a position without a receipt hash, which cannot detect another history. */
-  public static Position createUnverified(int group, long sequence) {
-    return new Position(group, sequence, 0, "", ByteString.EMPTY);
+    return new Position(group, 0, 0, "");
   }
 
   /** Parses {@code group:sequence:epoch:hash}, or {@code group:sequence} without a hash. */
@@ -60,9 +60,8 @@ public final class Position {
     int group = Integer.parseInt(matcher.group(1));
     long sequence = Long.parseLong(matcher.group(2));
     return matcher.group(3) == null
-        ? createUnverified(group, sequence)
-        : new Position(
-            group, sequence, Long.parseLong(matcher.group(3)), matcher.group(4), ByteString.EMPTY);
+        ? new Position(group, sequence, 0, "")
+        : new Position(group, sequence, Long.parseLong(matcher.group(3)), matcher.group(4));
   }
 
   /** Returns the position after the block of a serialized receipt. */
@@ -103,7 +102,7 @@ public final class Position {
     return sequence;
   }
 
-  /** Returns the block's epoch, or 0 if the position has no receipt hash. */
+  /** Returns the block's epoch, which tells the histories before and after a restore apart. */
   public long getEpoch() {
     return epoch;
   }
@@ -122,6 +121,11 @@ public final class Position {
     return proof.isEmpty() ? Optional.empty() : Optional.of(proof.toByteArray());
   }
 
+  /** Compares two positions of one group. A restored history is after the one that it replaces. */
+  public boolean isAfter(Position other) {
+    return epoch != other.epoch ? epoch > other.epoch : sequence > other.sequence;
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Position position
@@ -138,6 +142,9 @@ public final class Position {
 
   @Override
   public String toString() {
-    return group + ":" + sequence + (receiptHash.isEmpty() ? "" : ":" + epoch + ":" + receiptHash);
+    return group
+        + ":"
+        + sequence
+        + (epoch == 0 && receiptHash.isEmpty() ? "" : ":" + epoch + ":" + receiptHash);
   }
 }

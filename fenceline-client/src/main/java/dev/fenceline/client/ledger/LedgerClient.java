@@ -2,13 +2,22 @@ package dev.fenceline.client.ledger;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.client.ClientOptions;
+import dev.fenceline.client.ClusterOperations;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.delivery.DeliveredEffect;
+import dev.fenceline.client.stream.AppliedCursor;
 import dev.fenceline.protocol.Fragments;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.evidence.Fork;
+import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.CommandAnswer;
 import dev.fenceline.protocol.wire.CommandQuery;
+import dev.fenceline.protocol.wire.CommandState;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.LedgerClockQuery;
@@ -20,6 +29,7 @@ import dev.fenceline.protocol.wire.LedgerRequest;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.LedgerStatusQuery;
 import dev.fenceline.protocol.wire.Outage;
+import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
 import dev.fenceline.transport.NettyNode;
@@ -30,6 +40,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Access to the lease-and-ledger service. It is thread-safe. Futures complete on its network
@@ -47,14 +58,30 @@ public final class LedgerClient implements AutoCloseable {
 
   private final NettyNode node;
   private final LedgerChannel channel;
+  private final ClusterDirectory directory;
   private final ClusterConfig config;
   private final Duration timeout;
   private final Map<Integer, Principal> shards = new HashMap<>();
   private final Map<Principal, CompletableFuture<ClockSample>> clockSamples =
       new ConcurrentHashMap<>();
 
+  // Guarded by this.
+  private @Nullable ClusterOperations replicas;
+  private @Nullable FencelineClient ownedClient;
+
   /** {@code timeout} applies to each request. */
   public LedgerClient(ClusterDirectory directory, Principal principal, Duration timeout) {
+    this(directory, principal, timeout, null);
+  }
+
+  /** Without {@code replicas}, the first {@link #readCommandState} opens a client for them. */
+  public LedgerClient(
+      ClusterDirectory directory,
+      Principal principal,
+      Duration timeout,
+      @Nullable ClusterOperations replicas) {
+    this.directory = directory;
+    this.replicas = replicas;
     this.config = directory.getConfig();
     this.timeout = timeout;
     for (Principal consumer : config.getPrincipals(Principal.Role.CONSUMER)) {
@@ -94,7 +121,10 @@ public final class LedgerClient implements AutoCloseable {
         .thenApply(LedgerReply::getResource);
   }
 
-  /** Tells whether a committed decision's commands on {@code resource} ran or were refused. */
+  /**
+   * Tells whether a committed decision's commands on {@code resource} ran or were refused. The
+   * resource's group says whether they exist, and its failure is a {@link FencelineException}.
+   */
   public CompletableFuture<CommandAnswer> readCommandState(
       String resource, DecisionKey decision, long commitTimestamp) {
     CommandQuery.Builder query =
@@ -102,8 +132,19 @@ public final class LedgerClient implements AutoCloseable {
             .setResource(resource)
             .setDecision(decision)
             .setCommitTimestamp(commitTimestamp);
-    return sendRequest(config.getGroup(resource), LedgerRequest.newBuilder().setCommand(query))
-        .thenApply(LedgerReply::getCommand);
+    int group = config.getGroup(resource);
+    return getReplicas()
+        .runQuery(group, Query.newBuilder().setAppliedEffects(decision).build())
+        .thenCompose(
+            result ->
+                result.answer().getAppliedEffects().getAppliedList().stream()
+                        .anyMatch(applied -> hasCommand(applied, resource, commitTimestamp))
+                    ? sendRequest(group, LedgerRequest.newBuilder().setCommand(query))
+                        .thenApply(LedgerReply::getCommand)
+                    : CompletableFuture.completedFuture(
+                        CommandAnswer.newBuilder()
+                            .setState(CommandState.COMMAND_NOT_FOUND)
+                            .build()));
   }
 
   /** As the operator, makes the service refuse a resource's commands, or accept them again. */
@@ -156,6 +197,36 @@ public final class LedgerClient implements AutoCloseable {
   public void close() {
     node.execute(channel::failRequests);
     node.close();
+    synchronized (this) {
+      if (ownedClient != null) {
+        ownedClient.close();
+      }
+    }
+  }
+
+  private synchronized ClusterOperations getReplicas() {
+    if (replicas == null) {
+      ownedClient =
+          FencelineClient.open(
+              directory.getRoot(),
+              node.getEnvironment().keyring().getPrincipal(),
+              ClientOptions.DEFAULTS.withTimeout(timeout));
+      replicas = ownedClient.getOperations();
+    }
+    return replicas;
+  }
+
+  private static boolean hasCommand(Applied applied, String resource, long commitTimestamp) {
+    if (applied.getCommitTimestamp() != commitTimestamp) {
+      throw new IllegalArgumentException(
+          "commitTimestamp=%d, but the decision committed at %d"
+              .formatted(commitTimestamp, applied.getCommitTimestamp()));
+    }
+    return AppliedCursor.decodeBranch(applied).effects().stream()
+        .map(DeliveredEffect::effect)
+        .anyMatch(
+            effect ->
+                effect instanceof Effect.ExternalCommand && effect.resource().equals(resource));
   }
 
   /** Repeats the query until it has all fragments of an oversized first entry. */

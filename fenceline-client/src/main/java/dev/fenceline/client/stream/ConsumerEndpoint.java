@@ -82,12 +82,12 @@ public final class ConsumerEndpoint implements EffectConsumer {
 
   @Override
   public Subscription subscribe(Position position, DeliveryHandler handler) {
-    return startSubscription(position, handler, false);
+    return startSubscription(position, handler, StreamMode.RESUME);
   }
 
   @Override
   public Subscription subscribeForReplay(Position position, DeliveryHandler handler) {
-    return startSubscription(position, handler, true);
+    return startSubscription(position, handler, StreamMode.REPLAY);
   }
 
   @Override
@@ -98,7 +98,7 @@ public final class ConsumerEndpoint implements EffectConsumer {
     }
     GroupSubscription subscription = findSubscription(position.getGroup());
     if (subscription != null) {
-      subscription.acknowledgeSequence(position.getSequence());
+      subscription.acknowledgePosition(position);
     }
   }
 
@@ -121,7 +121,7 @@ public final class ConsumerEndpoint implements EffectConsumer {
   }
 
   private synchronized Subscription startSubscription(
-      Position position, DeliveryHandler handler, boolean allowsReplay) {
+      Position position, DeliveryHandler handler, StreamMode mode) {
     int group = position.getGroup();
     checkUsable(group);
     if (findSubscription(group) != null) {
@@ -129,9 +129,9 @@ public final class ConsumerEndpoint implements EffectConsumer {
     }
     var subscription =
         new GroupSubscription(
-            environment.scheduler(), getHandlerExecutor.apply(group), position, handler);
+            environment, streams, mode, getHandlerExecutor.apply(group), position, handler);
     subscriptions.put(group, subscription);
-    environment.scheduler().execute(() -> subscription.openStream(streams, allowsReplay));
+    environment.scheduler().execute(() -> subscription.openStream(position));
     return subscription;
   }
 

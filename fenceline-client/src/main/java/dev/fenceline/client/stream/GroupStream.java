@@ -7,6 +7,7 @@ import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.evidence.EvidenceVerifier;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.Frame;
@@ -59,11 +60,14 @@ public final class GroupStream {
   private long nextHeadPollMs;
   private boolean isProbeArmed;
 
+  /** Until this time, the last complete poll shows that the group has not been restored. */
+  private long headExpiryMs = Long.MIN_VALUE;
+
   GroupStream(
       StreamContext context,
       int group,
       Position start,
-      boolean allowsReplay,
+      StreamMode mode,
       StreamListener listener,
       LongSupplier pollIntervalMs) {
     this.pollIntervalMs = pollIntervalMs;
@@ -71,7 +75,7 @@ public final class GroupStream {
     this.group = group;
     this.position = StreamPosition.fromPosition(start);
     Principal principal = context.environment().keyring().getPrincipal();
-    this.positionCheck = new PositionCheck(principal, start, allowsReplay);
+    this.positionCheck = new PositionCheck(principal, start, mode);
     this.refusalCheck = new RefusalCheck(principal);
     this.listener = listener;
     this.pages = new PageVerifier(context.verifier(), group);
@@ -88,7 +92,7 @@ public final class GroupStream {
 
   /** Returns the highest sequence that a replica has proven. */
   public long getHeadSequence() {
-    return Math.max(heads.getHeadSequence(), position.sequence());
+    return Math.max(getHead().getSequence(), position.sequence());
   }
 
   /** Stops or resumes requesting pages. A page that is already requested is still delivered. */
@@ -106,6 +110,12 @@ public final class GroupStream {
     acknowledger.setDurableSequence(sequence);
   }
 
+  void acknowledgePosition(Position saved) {
+    if (!isLost(saved.getEpoch(), saved.getSequence())) {
+      acknowledge(saved.getSequence());
+    }
+  }
+
   /** Polls the heads now; {@link StreamListener#onHead} follows once 5 replicas have answered. */
   public void pollHeads() {
     nextHeadPollMs = context.getTimeMs() + HEAD_POLL_INTERVAL_MS;
@@ -114,7 +124,7 @@ public final class GroupStream {
   }
 
   public void close() {
-    if (!isClosed && positionCheck.isConfirmed()) {
+    if (!isClosed && mayAcknowledge()) {
       acknowledger.sendNow(source.getLeaderIndex());
     }
     isClosed = true;
@@ -140,12 +150,11 @@ public final class GroupStream {
     }
     if (!isPaused
         && !positionCheck.isAcknowledgementPending()
-        && source.checkStarvation(position.sequence(), heads.getHeadSequence())) {
+        && source.checkStarvation(position.sequence(), getHead().getSequence())) {
       changeSource("it is behind the proven head");
     }
     requestPage();
-    // A position from another history would let the group prune blocks that were never delivered.
-    if (positionCheck.isConfirmed()) {
+    if (mayAcknowledge()) {
       acknowledger.sendIfDue(source.getLeaderIndex());
     }
   }
@@ -205,6 +214,19 @@ public final class GroupStream {
     source.onSourceFailed();
   }
 
+  private Receipt getHead() {
+    return context.getHead(group);
+  }
+
+  private boolean isLost(long epoch, long sequence) {
+    return Restores.findLoss(getHead(), epoch, sequence) != null;
+  }
+
+  /** A position from another history would let the group prune blocks that were never delivered. */
+  private boolean mayAcknowledge() {
+    return positionCheck.isConfirmed() && context.getTimeMs() < headExpiryMs;
+  }
+
   private void discardUnprovenData() {
     pages.clear();
     fragments.reset();
@@ -215,7 +237,8 @@ public final class GroupStream {
         || isPaused
         || requestedSequence != 0
         || requestTimer != null
-        || positionCheck.isAcknowledgementPending()) {
+        || positionCheck.isAcknowledgementPending()
+        || positionCheck.isSuspended(getHead())) {
       return;
     }
     if (!source.getConnection().isConnected()) {
@@ -232,13 +255,14 @@ public final class GroupStream {
     if (source.getConnection().send(request)) {
       requestedSequence = sequence;
       requestTimeMs = context.getTimeMs();
-      requestHeadSequence = heads.getHeadSequence();
+      requestHeadSequence = getHead().getSequence();
     }
   }
 
   private void onPage(StreamPage page) {
     if (page.hasRefusal()) {
-      refusalCheck.checkRefusal(source.getSourceIndex(), page, positionCheck.getPosition());
+      refusalCheck.checkRefusal(
+          source.getSourceIndex(), page, positionCheck.getPosition(), getHead());
       changeSource("it refuses with " + page.getRefusal().getCode());
       return;
     }
@@ -285,7 +309,7 @@ public final class GroupStream {
           .forkDetector()
           .observeEvidence(EvidenceVerifier.createEvidence(previous, ancestors, proof));
     }
-    if (isClosed) {
+    if (isClosed || !checkHistory(last)) {
       return;
     }
     StreamPosition next = new StreamPosition(last.getSequence(), proof);
@@ -307,6 +331,22 @@ public final class GroupStream {
     }
   }
 
+  /** Returns whether the blocks up to the proven receipt {@code last} can be delivered now. */
+  private boolean checkHistory(Receipt last) {
+    context.observeReceipt(last);
+    if (positionCheck.isSuspended(getHead())) {
+      // Only a poll can tell whether the group has resumed since.
+      pollHeads();
+      return false;
+    }
+    positionCheck.checkRestores(getHead());
+    if (isLost(last.getEpoch(), last.getSequence())) {
+      changeSource("it sent blocks that a restore has discarded");
+      return false;
+    }
+    return true;
+  }
+
   /** Extends the proof backward over the blocks, so that each can be compared with a head. */
   private void observeBlocks(List<StreamBlock> blocks, CommitProof proof) {
     int lastIndex = blocks.size() - 1;
@@ -323,7 +363,11 @@ public final class GroupStream {
   private final class HeadListener implements HeadTracker.Listener {
     @Override
     public void onActiveStatus(int replicaIndex, ReplicaStatus status, Position head) {
+      if (positionCheck.isSuspended(getHead()) || isLost(head.getEpoch(), head.getSequence())) {
+        return;
+      }
       boolean wasPending = positionCheck.isAcknowledgementPending();
+      positionCheck.checkRestores(getHead());
       positionCheck.checkStatus(replicaIndex, status, head);
       if (wasPending) {
         requestPage();
@@ -332,8 +376,12 @@ public final class GroupStream {
 
     @Override
     public void onPollCompleted() {
+      if (positionCheck.isSuspended(getHead())) {
+        throw positionCheck.createSuspensionFailure(getHead());
+      }
+      headExpiryMs = context.getTimeMs() + 2 * HEAD_POLL_INTERVAL_MS;
       if (!isClosed) {
-        listener.onHead(heads.getHeadSequence());
+        listener.onHead(getHead().getSequence());
       }
     }
   }

@@ -7,6 +7,7 @@ import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.DeliveryHandler;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.Subscription;
+import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,15 +33,18 @@ final class GroupSubscription implements Subscription, StreamListener {
   private record QueuedDelivery(Delivery delivery, long byteCount) {}
 
   private final Scheduler scheduler;
+  private final StreamConsumer streams;
+  private final StreamMode mode;
   private final Executor executor;
   private final DeliveryHandler handler;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private volatile Position position;
 
-  /** The last sequence that the handler has been given. */
-  private volatile long offeredSequence;
+  /** The last position that the handler has been given. */
+  private volatile Position offeredPosition;
 
-  /** Used only on the scheduler's thread. */
+  // Used only on the scheduler's thread.
+  private final RepeatFilter repeatFilter;
   private @Nullable GroupStream stream;
 
   // Guarded by this.
@@ -50,34 +54,42 @@ final class GroupSubscription implements Subscription, StreamListener {
   private @Nullable DeliveryException failure;
 
   GroupSubscription(
-      Scheduler scheduler, Executor executor, Position position, DeliveryHandler handler) {
-    this.scheduler = scheduler;
+      Environment environment,
+      StreamConsumer streams,
+      StreamMode mode,
+      Executor executor,
+      Position position,
+      DeliveryHandler handler) {
+    this.scheduler = environment.scheduler();
+    this.streams = streams;
+    this.mode = mode;
+    this.repeatFilter = new RepeatFilter(environment.keyring(), position);
     this.executor = executor;
     this.position = position;
-    this.offeredSequence = position.getSequence();
+    this.offeredPosition = position;
     this.handler = handler;
   }
 
   /** Runs on the scheduler's thread. */
-  void openStream(StreamConsumer consumer, boolean allowsReplay) {
+  void openStream(Position start) {
     try {
-      stream = consumer.openStream(position, allowsReplay, this);
+      stream = streams.openStream(start, mode, this);
       updateStream();
     } catch (IllegalArgumentException exception) {
       failWithCause(DeliveryException.Code.HISTORY_MISMATCH, exception);
     }
   }
 
-  void acknowledgeSequence(long sequence) {
-    if (sequence > offeredSequence) {
+  void acknowledgePosition(Position saved) {
+    if (saved.isAfter(offeredPosition)) {
       throw new IllegalArgumentException(
-          "sequence=%d of group=%d is not delivered; the last delivery ends at sequence=%d"
-              .formatted(sequence, position.getGroup(), offeredSequence));
+          "position %s is not delivered; the last delivery ends at %s"
+              .formatted(saved, offeredPosition));
     }
     scheduler.execute(
         () -> {
           if (stream != null) {
-            stream.acknowledge(sequence);
+            stream.acknowledgePosition(saved);
           }
         });
   }
@@ -108,12 +120,24 @@ final class GroupSubscription implements Subscription, StreamListener {
 
   @Override
   public void onFailure(DeliveryException streamFailure) {
-    endSubscription(streamFailure);
+    if (streamFailure.getCode() == DeliveryException.Code.COMMITS_LOST && !isTerminated()) {
+      repeatFilter.startRebase();
+      openStream(streamFailure.getResumePosition().orElseThrow());
+    } else {
+      endSubscription(streamFailure);
+    }
   }
 
   @Override
   public void onBlocks(List<StreamBlock> blocks, StreamPosition end) {
-    List<QueuedDelivery> deliveries = splitBlocks(blocks, end.toPosition(position.getGroup()));
+    List<VerifiedBlock> marked;
+    try {
+      marked = repeatFilter.markBlocks(blocks, end.toPosition(position.getGroup()));
+    } catch (DeliveryException divergence) {
+      endSubscription(divergence);
+      return;
+    }
+    List<QueuedDelivery> deliveries = splitBlocks(marked, repeatFilter.getPosition());
     synchronized (this) {
       if (isEnded) {
         return;
@@ -124,13 +148,13 @@ final class GroupSubscription implements Subscription, StreamListener {
     startNextStep();
   }
 
-  private static List<QueuedDelivery> splitBlocks(List<StreamBlock> blocks, Position end) {
+  private static List<QueuedDelivery> splitBlocks(List<VerifiedBlock> blocks, Position end) {
     List<QueuedDelivery> deliveries = new ArrayList<>();
     List<DeliveredBlock> pending = new ArrayList<>();
     long byteCount = 0;
     for (int index = 0; index < blocks.size(); index++) {
-      byteCount += blocks.get(index).results().stream().mapToLong(ByteString::size).sum();
-      DeliveredBlock block = new VerifiedBlock(blocks.get(index));
+      VerifiedBlock block = blocks.get(index);
+      byteCount += block.block().results().stream().mapToLong(ByteString::size).sum();
       pending.add(block);
       boolean isLast = index == blocks.size() - 1;
       if (isLast || byteCount >= DELIVERY_BYTES) {
@@ -195,7 +219,7 @@ final class GroupSubscription implements Subscription, StreamListener {
     }
     try {
       if (next != null) {
-        offeredSequence = next.delivery().position().getSequence();
+        offeredPosition = next.delivery().position();
         handler.handleDelivery(next.delivery());
         position = next.delivery().position();
       }

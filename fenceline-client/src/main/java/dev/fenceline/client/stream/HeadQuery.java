@@ -3,6 +3,7 @@ package dev.fenceline.client.stream;
 import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import java.time.Duration;
 import java.util.Map;
@@ -68,14 +69,20 @@ final class HeadQuery implements HeadTracker.Listener {
       failQuery(DeliveryException.Code.GROUP_DISTRUSTED, "the group has forked");
     }
     executedSequences.putIfAbsent(replicaIndex, status.getExecutedSequence());
-    if (head.getSequence() > highestHead.getSequence()) {
+    if (head.isAfter(highestHead)) {
       highestHead = head;
     }
     long coveredCount =
         executedSequences.values().stream()
             .filter(sequence -> sequence <= highestHead.getSequence())
             .count();
-    if (coveredCount >= Quorums.QUORUM) {
+    if (coveredCount < Quorums.QUORUM) {
+      return;
+    }
+    if (context.getHead(group).getIsSuspended()) {
+      // Later blocks will reinstate effects that were delivered before the restore.
+      failQuery(DeliveryException.Code.RESTORE_PENDING, Restores.describeSuspension(group));
+    } else {
       result.complete(highestHead);
     }
   }

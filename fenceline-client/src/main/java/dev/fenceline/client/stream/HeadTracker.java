@@ -28,7 +28,6 @@ final class HeadTracker {
   private final Listener listener;
 
   private long requestId;
-  private long headSequence;
   private int nextReplicaIndex;
 
   /** Bit masks of replica indexes, for the current poll. */
@@ -40,11 +39,6 @@ final class HeadTracker {
     this.context = context;
     this.group = group;
     this.listener = listener;
-  }
-
-  /** Returns the highest sequence that any replica has proven. */
-  long getHeadSequence() {
-    return headSequence;
   }
 
   /** Asks 5 connected replicas in rotation, or all of them if the last poll was incomplete. */
@@ -104,7 +98,7 @@ final class HeadTracker {
     if (receipt.getGroup() != group) {
       return null;
     }
-    headSequence = Math.max(headSequence, receipt.getSequence());
+    context.observeReceipt(receipt);
     context.forkDetector().observeProof(status.getHead(), receipt);
     return Position.parseReceipt(status.getHead().getReceipts(0).toByteArray());
   }

@@ -1,7 +1,7 @@
 package dev.fenceline.client.stream;
 
 /** A stream page that its source must have altered. */
-final class InvalidPageException extends Exception {
+public final class InvalidPageException extends Exception {
   private static final long serialVersionUID = 1;
 
   InvalidPageException(String message) {

@@ -1,10 +1,12 @@
 package dev.fenceline.client.stream;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.MerkleTree;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.StreamPage;
@@ -12,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Checks one source's pages, and holds their blocks until a proof covers them. */
-final class PageVerifier {
+public final class PageVerifier {
   /** An estimate of a held block's memory beyond its serialized size. */
   private static final int OBJECT_OVERHEAD_BYTES = 64;
 
@@ -21,7 +23,7 @@ final class PageVerifier {
   private final List<StreamBlock> unprovenBlocks = new ArrayList<>();
   private long unprovenByteCount;
 
-  PageVerifier(CertificateVerifier verifier, int group) {
+  public PageVerifier(CertificateVerifier verifier, int group) {
     this.verifier = verifier;
     this.group = group;
   }
@@ -30,7 +32,8 @@ final class PageVerifier {
    * Adds the next page after {@code provenSequence} and the held blocks. Returns the blocks that
    * its proof covers, or none if it has no proof.
    */
-  List<StreamBlock> addPage(StreamPage page, long provenSequence) throws InvalidPageException {
+  public List<StreamBlock> addPage(StreamPage page, long provenSequence)
+      throws InvalidPageException {
     if (page.getBlocksCount() == 0) {
       throw new InvalidPageException("the page has no block");
     }
@@ -58,7 +61,7 @@ final class PageVerifier {
     unprovenByteCount = 0;
   }
 
-  int getUnprovenBlockCount() {
+  public int getUnprovenBlockCount() {
     return unprovenBlocks.size();
   }
 
@@ -86,6 +89,13 @@ final class PageVerifier {
     if (receipt.getResultCount() != block.getResultsCount()
         || !new MerkleTree(block.getResultsList()).getRoot().equals(receipt.getResultsRoot())) {
       throw new InvalidPageException("the results do not match the root at sequence=" + sequence);
+    }
+    try {
+      for (ByteString result : block.getResultsList()) {
+        Restores.checkResult(receipt, StreamBlock.getKind(result));
+      }
+    } catch (InvalidCertificateException exception) {
+      throw new InvalidPageException("sequence=" + sequence + ": " + exception.getMessage());
     }
     unprovenBlocks.add(new StreamBlock(receipt, block.getReceipt(), block.getResultsList()));
     unprovenByteCount +=

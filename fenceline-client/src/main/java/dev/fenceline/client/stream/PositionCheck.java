@@ -6,9 +6,11 @@ import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.ConsumerPosition;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.protocol.wire.Restore;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -21,6 +23,7 @@ import java.util.TreeMap;
  */
 final class PositionCheck {
   private final Principal principal;
+  private final StreamMode mode;
   private Position position;
   private boolean isConfirmed;
 
@@ -35,11 +38,13 @@ final class PositionCheck {
   /** Each replica's latest report of the sequence that this consumer has acknowledged. */
   private final Map<Integer, Long> acknowledgedSequences = new TreeMap<>();
 
-  PositionCheck(Principal principal, Position position, boolean allowsReplay) {
+  PositionCheck(Principal principal, Position position, StreamMode mode) {
+    this.mode = mode;
     this.principal = principal;
     this.position = position;
     this.polledSequence = position.getSequence();
-    this.isAcknowledgementPending = !allowsReplay && principal.role() == Principal.Role.CONSUMER;
+    this.isAcknowledgementPending =
+        mode == StreamMode.RESUME && principal.role() == Principal.Role.CONSUMER;
   }
 
   Position getPosition() {
@@ -65,6 +70,39 @@ final class PositionCheck {
   /** Returns to a position that {@link #advancePosition} has left. */
   void rewindPosition(Position previous) {
     position = previous;
+  }
+
+  /** Returns whether the stream must not follow a group whose newest receipt is {@code head}. */
+  boolean isSuspended(Receipt head) {
+    return head.getIsSuspended() && mode != StreamMode.BLOCKS;
+  }
+
+  DeliveryException createSuspensionFailure(Receipt head) {
+    return createFailure(
+        Code.RESTORE_PENDING,
+        "%s; it has kept the blocks through sequence=%d, and this consumer is at sequence=%d"
+            .formatted(
+                Restores.describeSuspension(position.getGroup()),
+                Restores.getLastRestore(head).getKeptSequence(),
+                position.getSequence()));
+  }
+
+  /** Checks that no restore in {@code head} has discarded the position. */
+  void checkRestores(Receipt head) {
+    Restore loss = Restores.findLoss(head, position.getEpoch(), position.getSequence());
+    if (loss != null && (mode != StreamMode.BLOCKS || position.getReceiptHash().isPresent())) {
+      throw new DeliveryException(
+          Code.COMMITS_LOST,
+          position.getGroup(),
+          "a restore to sequence=%d has discarded position %s"
+              .formatted(loss.getKeptSequence(), position),
+          new Position(
+              position.getGroup(),
+              loss.getKeptSequence(),
+              loss.getRestartEpoch(),
+              Digests.formatHex(loss.getKeptReceiptHash())),
+          null);
+    }
   }
 
   void onPollStarted() {

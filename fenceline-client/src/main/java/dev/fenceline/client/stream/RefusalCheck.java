@@ -5,7 +5,9 @@ import dev.fenceline.client.delivery.DeliveryException.Code;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.StreamPage;
 import java.util.Collections;
 import java.util.List;
@@ -28,7 +30,7 @@ final class RefusalCheck {
   }
 
   /** Throws {@link DeliveryException}, whose message has no text from a replica. */
-  void checkRefusal(int replicaIndex, StreamPage page, Position position) {
+  void checkRefusal(int replicaIndex, StreamPage page, Position position, Receipt head) {
     ErrorCode code = page.getRefusal().getCode();
     refusals.put(replicaIndex, page);
     List<Long> prunedSequences =
@@ -56,7 +58,7 @@ final class RefusalCheck {
           group,
           "the position has sequence=%d, but the blocks through sequence=%d are pruned"
               .formatted(position.getSequence(), prunedSequence),
-          Position.createUnverified(group, prunedSequence),
+          new Position(group, prunedSequence, Restores.getRestartEpoch(head), ""),
           null);
     }
   }

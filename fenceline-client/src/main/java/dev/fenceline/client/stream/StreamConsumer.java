@@ -63,7 +63,10 @@ public final class StreamConsumer implements Endpoint {
     this.maxUnprovenBytes = maxUnprovenBytes;
     this.context =
         new StreamContext(
-            environment, verifier, new ForkDetector(verifier, this::handleFork, RECEIPT_WINDOW, 0));
+            environment,
+            verifier,
+            new ForkDetector(verifier, this::handleFork, RECEIPT_WINDOW, 0),
+            new TreeMap<>());
   }
 
   /**
@@ -73,16 +76,14 @@ public final class StreamConsumer implements Endpoint {
    * @throws IllegalArgumentException if the group is unknown, or the position's proof is invalid
    */
   public GroupStream subscribe(int group, StreamPosition position, StreamListener listener) {
-    return openStream(position.toPosition(group), true, listener);
+    return openStream(position.toPosition(group), StreamMode.BLOCKS, listener);
   }
 
-  /** Unless {@code allowsReplay}, the stream fails if this consumer acknowledged a later block. */
-  GroupStream openStream(Position position, boolean allowsReplay, StreamListener listener) {
+  GroupStream openStream(Position position, StreamMode mode, StreamListener listener) {
     int group = position.getGroup();
     checkGroup(group);
     GroupStream stream =
-        new GroupStream(
-            context, group, position, allowsReplay, listener, this::computePollIntervalMs);
+        new GroupStream(context, group, position, mode, listener, this::computePollIntervalMs);
     CommitProof proof = stream.getPosition().proof();
     if (proof != null) {
       observePosition(proof);

@@ -32,7 +32,7 @@ public record StreamPosition(long sequence, @Nullable CommitProof proof) {
   /** Throws {@link IllegalArgumentException} if the proof is for another block. */
   Position toPosition(int group) {
     if (proof == null) {
-      return Position.createUnverified(group, sequence);
+      return new Position(group, sequence, 0, "");
     }
     Position position = Position.parseProof(proof.toByteArray());
     if (position.getGroup() != group || position.getSequence() != sequence) {

@@ -1,13 +1,21 @@
 package dev.fenceline.client.stream;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.client.delivery.DeliveredBlock;
 import dev.fenceline.client.delivery.DeliveredBranch;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.wire.BlockResults;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The public view of a {@link StreamBlock}. */
-public record VerifiedBlock(StreamBlock block) implements DeliveredBlock {
+/**
+ * The public view of a {@link StreamBlock}.
+ *
+ * @param lostPosition the position to keep, if it is in a lost history that extends past this block
+ */
+public record VerifiedBlock(
+    StreamBlock block, int repeatedResultCount, @Nullable Position lostPosition)
+    implements DeliveredBlock {
   @Override
   public long getSequence() {
     return block.receipt().getSequence();
@@ -15,13 +23,16 @@ public record VerifiedBlock(StreamBlock block) implements DeliveredBlock {
 
   @Override
   public Position getPosition() {
-    return Position.parseReceipt(block.receiptBytes().toByteArray());
+    return lostPosition != null
+        ? lostPosition
+        : Position.parseReceipt(block.receiptBytes().toByteArray());
   }
 
   @Override
   public List<DeliveredBranch> listBranches() {
-    return block.listApplied().stream()
-        .map(AppliedCursor::decodeBranch)
+    List<ByteString> results = block.results().subList(repeatedResultCount, block.results().size());
+    return StreamBlock.selectApplied(results).stream()
+        .map(result -> AppliedCursor.decodeBranch(StreamBlock.parseResult(result).getApplied()))
         .filter(branch -> !branch.effects().isEmpty())
         .toList();
   }
@@ -37,6 +48,6 @@ public record VerifiedBlock(StreamBlock block) implements DeliveredBlock {
 
   @Override
   public int getRepeatedResultCount() {
-    return 0;
+    return repeatedResultCount;
   }
 }

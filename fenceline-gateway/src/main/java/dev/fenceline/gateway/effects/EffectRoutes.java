@@ -99,8 +99,9 @@ public final class EffectRoutes implements AutoCloseable {
     String detail = String.valueOf(failure.getMessage()).substring(code.length() + 2);
     return switch (failure.getCode()) {
       case POSITION_PRUNED -> Problem.fromCode("DATE_OUT_OF_RETENTION", detail);
-      case POSITION_BEYOND_HEAD, HISTORY_MISMATCH -> new Problem(409, code, detail);
-      case PERMISSION_DENIED, GROUP_DISTRUSTED, UNAVAILABLE -> Problem.fromCode(code, detail);
+      case POSITION_BEYOND_HEAD, HISTORY_MISMATCH, COMMITS_LOST -> new Problem(409, code, detail);
+      case PERMISSION_DENIED, GROUP_DISTRUSTED, UNAVAILABLE, RESTORE_PENDING ->
+          Problem.fromCode(code, detail);
       case HANDLER_FAILED, POSITION_ACKNOWLEDGED, INTERNAL -> Problem.fromFailure(failure);
     };
   }

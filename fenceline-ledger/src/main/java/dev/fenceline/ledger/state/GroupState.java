@@ -97,7 +97,7 @@ public final class GroupState {
       return Position.parseProof(status.getProof().toByteArray());
     }
     return status.getPosition().isEmpty()
-        ? Position.createUnverified(group, status.getSequence())
+        ? new Position(group, status.getSequence(), 0, "")
         : Position.parseText(status.getPosition());
   }
 

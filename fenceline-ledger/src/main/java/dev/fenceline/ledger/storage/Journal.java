@@ -186,7 +186,12 @@ public final class Journal implements Closeable {
       if (firstSequence > fromSequence) {
         long maxSize =
             segment.getKey().equals(segments.lastKey()) ? getLastSegmentSize() : Long.MAX_VALUE;
-        selected.add(new JournalView.Segment(segment.getValue(), maxSize, firstSequence - 1));
+        selected.add(
+            new JournalView.Segment(
+                segment.getValue(),
+                maxSize,
+                Segments.getFirstSequence(segment.getKey()),
+                firstSequence - 1));
       }
       firstSequence = Math.min(firstSequence, Segments.getFirstSequence(segment.getKey()));
     }

@@ -1,8 +1,11 @@
 package dev.fenceline.ledger.storage;
 
+import com.google.protobuf.ByteString;
+import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.protocol.Fragments;
 import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
@@ -11,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The durable entries of a journal at one point. It follows the group's current history: of the
@@ -22,7 +26,7 @@ public record JournalView(List<Segment> segments, long firstRetainedSequence) {
    *
    * @param maxSequence later generations replace the blocks after it
    */
-  public record Segment(Path file, long maxSize, long maxSequence) {}
+  public record Segment(Path file, long maxSize, long firstSequence, long maxSequence) {}
 
   private static final int PAGE_BYTES = 512 << 10;
 
@@ -46,10 +50,13 @@ public record JournalView(List<Segment> segments, long firstRetainedSequence) {
     long byteCount = 0;
     for (Segment segment : segments) {
       try (FileChannel channel = FileChannel.open(segment.file())) {
+        long previousSequence = segment.firstSequence() - 1;
         for (long offset = 0, size = Math.min(segment.maxSize(), channel.size()); offset < size; ) {
           JournalRecord record = JournalRecord.readPrefix(channel, offset);
           offset = record.getEndOffset();
           long sequence = Math.min(record.sequence(), segment.maxSequence());
+          boolean hasKeptBlocks = previousSequence < segment.maxSequence();
+          previousSequence = record.sequence();
           if (sequence < query.getFromSequence()
               || record.deliveredAtMicros() < query.getFromTimeUs()) {
             continue;
@@ -60,10 +67,10 @@ public record JournalView(List<Segment> segments, long firstRetainedSequence) {
             return page.setHasMore(true);
           }
           LedgerEntry entry = record.readEntry(channel, !query.getOmitResults());
-          entry =
-              selectFields(
-                  sequence < record.sequence() ? removeReplacedBlocks(entry, sequence) : entry,
-                  query);
+          if (sequence < record.sequence()) {
+            entry = removeReplacedBlocks(entry, segment, hasKeptBlocks);
+          }
+          entry = selectFields(entry, query);
           if (mayEndPage && entry.getSerializedSize() > Limits.MAX_FRAGMENT_BYTES) {
             return page.setHasMore(true);
           }
@@ -98,7 +105,9 @@ public record JournalView(List<Segment> segments, long firstRetainedSequence) {
         || entry.hasRecovery();
   }
 
-  private static LedgerEntry removeReplacedBlocks(LedgerEntry entry, long maxSequence) {
+  private LedgerEntry removeReplacedBlocks(
+      LedgerEntry entry, Segment segment, boolean hasKeptBlocks) throws IOException {
+    long maxSequence = segment.maxSequence();
     int keptCount =
         Math.clamp(
             entry.getBlocksCount() - (entry.getSequence() - maxSequence),
@@ -112,6 +121,31 @@ public record JournalView(List<Segment> segments, long firstRetainedSequence) {
         .clearResults()
         .clearBlocks()
         .addAllBlocks(entry.getBlocksList().subList(0, keptCount))
+        .addAllResults(hasKeptBlocks ? listKeptResults(entry, segment) : List.of())
         .build();
+  }
+
+  /** Format 1 has no block boundaries, so the first reinstated result marks the restore's cut. */
+  private List<ByteString> listKeptResults(LedgerEntry entry, Segment segment) throws IOException {
+    if (entry.getResultsCount() == 0) {
+      return List.of();
+    }
+    var later =
+        new JournalView(segments.subList(segments.indexOf(segment) + 1, segments.size()), 0);
+    Optional<Applied> firstReinstated =
+        later.readEntries(LedgerRecordQuery.getDefaultInstance()).getEntriesList().stream()
+            .flatMap(laterEntry -> laterEntry.getResultsList().stream())
+            .findFirst()
+            .map(result -> StreamBlock.parseResult(result).getApplied());
+    return entry.getResultsList().stream()
+        .takeWhile(
+            result -> {
+              Applied applied = StreamBlock.parseResult(result).getApplied();
+              return firstReinstated
+                  .filter(first -> first.getBranchId().equals(applied.getBranchId()))
+                  .filter(first -> first.getVersionsList().equals(applied.getVersionsList()))
+                  .isEmpty();
+            })
+        .toList();
   }
 }

@@ -1,0 +1,72 @@
+package dev.fenceline.client.stream;
+
+import dev.fenceline.client.delivery.DeliveryException;
+import dev.fenceline.client.delivery.Position;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.restore.Rebase;
+import dev.fenceline.protocol.wire.Receipt;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Marks the results of a restored group that a subscription had before the restore. */
+final class RepeatFilter {
+  private final Keyring keyring;
+
+  /** The position after the blocks so far. It stays in the lost history during a rebase. */
+  private Position position;
+
+  private @Nullable Rebase rebase;
+
+  RepeatFilter(Keyring keyring, Position position) {
+    this.keyring = keyring;
+    this.position = position;
+  }
+
+  /** Declares that the next block follows the last one that a restore has kept. */
+  void startRebase() {
+    rebase = new Rebase(keyring, position.getEpoch(), position.getSequence());
+  }
+
+  /**
+   * Takes the next blocks, which end at {@code end}.
+   *
+   * @throws DeliveryException if the group has not reinstated everything before the position
+   */
+  List<VerifiedBlock> markBlocks(List<StreamBlock> blocks, Position end) {
+    List<VerifiedBlock> marked = blocks.stream().map(this::markBlock).toList();
+    if (rebase == null) {
+      position = end;
+    }
+    return marked;
+  }
+
+  Position getPosition() {
+    return position;
+  }
+
+  private VerifiedBlock markBlock(StreamBlock block) {
+    Receipt receipt = block.receipt();
+    try {
+      int index = rebase == null ? 0 : rebase.findFirstNewResult(receipt, block.results());
+      if (index == Rebase.NO_NEW_RESULT) {
+        return new VerifiedBlock(block, block.results().size(), position);
+      }
+      rebase = null;
+      return new VerifiedBlock(block, index, null);
+    } catch (Rebase.DivergenceException exception) {
+      Position resumePosition =
+          new Position(
+              receipt.getGroup(),
+              receipt.getSequence() - 1,
+              receipt.getEpoch(),
+              Digests.formatHex(receipt.getParentReceiptHash()));
+      throw new DeliveryException(
+          DeliveryException.Code.COMMITS_LOST,
+          receipt.getGroup(),
+          exception.getMessage() + ", then resume from position " + resumePosition,
+          resumePosition,
+          exception);
+    }
+  }
+}
