@@ -94,8 +94,8 @@ final class Resource extends RowCache.Entry {
   }
 
   @Override
-  protected boolean tryEvict() {
-    if (contention != null || (calendar != null && calendar.getCachedPageCount() > 0)) {
+  protected boolean tryEvict(boolean isIdle) {
+    if (!isIdle || contention != null || (calendar != null && calendar.getCachedPageCount() > 0)) {
       return false;
     }
     table.forgetResource(this);

@@ -54,6 +54,7 @@ final class ResourceRedoLog {
       rowSequences.add(row.getKey());
       for (RedoBlock block : row.getValue().getBlocksList()) {
         replayBlock(block, outbox.getBlock(block.getSequence()), prunedSequence);
+        cache.evictEntries();
       }
     }
   }

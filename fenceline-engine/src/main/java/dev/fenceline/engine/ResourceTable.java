@@ -28,7 +28,11 @@ import org.jspecify.annotations.Nullable;
 final class ResourceTable {
   private static final int PROBE_LENGTH = 4;
   private static final int SLOTS_PER_RESOURCE = 4;
-  private static final int RESOURCE_BYTES = 1024;
+
+  /** The memory of a cached resource with the longest name, and of a version in a history chunk. */
+  static final int RESOURCE_BYTES = 1024;
+
+  private static final int VERSION_BYTES = 8;
 
   private final Authorizer authorizer;
   private final StateReader reader;
@@ -158,6 +162,7 @@ final class ResourceTable {
   /** Gives the resource its next version, and returns it. */
   long incrementVersion(Resource resource) {
     markDirty(resource);
+    cache.getOpenGeneration().retainBytes(VERSION_BYTES);
     return ++resource.version;
   }
 
@@ -168,6 +173,7 @@ final class ResourceTable {
   /** Adds every dirty resource, lease page and history chunk to the checkpoint. */
   void flushResources(Checkpoint checkpoint) {
     dirtyResources.forEach(resource -> checkpoint.addChange(resource.captureRow()));
+    checkpoint.addRetainedBytes((long) dirtyResources.size() * RESOURCE_BYTES);
     dirtyResources.clear();
     cache.flushChanges(checkpoint);
     historyRows.captureChanges(checkpoint);
@@ -214,6 +220,7 @@ final class ResourceTable {
   private void markDirty(Resource resource) {
     if (!cache.isDirty(resource)) {
       cache.markDirty(resource);
+      cache.addChangedBytes(RESOURCE_BYTES);
       dirtyResources.add(resource);
     }
   }

@@ -12,11 +12,12 @@ import java.util.Arrays;
  *
  * <p>Pages partition the lease ends, and only the last page can be empty. A page's key is its
  * highest end, so one forward scan of the store finds the page for a time, and no directory is
- * stored. A changed page stays cached until it is stored, so that scan never meets a stale row.
+ * stored. A changed page stays in the directory until it is stored, so that scan never meets a
+ * stale row.
  */
 public final class Calendar extends PageDirectory {
   private final byte[] resourceName;
-  private final StateReader reader;
+  final StateReader reader;
   private final RowCache cache;
   private final OccupancyCache occupancy;
 
@@ -108,6 +109,7 @@ public final class Calendar extends PageDirectory {
       cache.resizeEntry(page, page.getByteCount());
     }
     LeaseArrays.insertLease(content, leaseIndex, start, end, text, offset, length);
+    cache.addChangedBytes(LeaseArrays.sumLeaseBytes(content, leaseIndex, leaseIndex + 1));
     insertionCount++;
     occupancyKey = occupancy.addLease(occupancyKey, start, end);
   }
@@ -156,13 +158,23 @@ public final class Calendar extends PageDirectory {
     occupancyKey = occupancy.selectKey(occupancyKey, halfWidth * 2);
   }
 
-  /** Returns the index of the page that covers {@code end}, loading it if necessary. */
+  /**
+   * Returns the index of the page that covers {@code end}, loading it if necessary. A load may
+   * evict pages, and so changes their indexes.
+   */
   private int findPage(long end) {
     int index =
         isCovering(cursorPageIndex, end) ? cursorPageIndex : findCachedPage(end, getFinger(end));
     if (isCovering(index, end)) {
       LeaseArrays.markReferenced(contents[index]);
-    } else {
+      return index;
+    }
+    cache.evictDuringRequest();
+    index = searchPages(end);
+    if (index < pageCount && LeasePage.isAbsent(contents[index])) {
+      contents[index] = pages[index].restoreContent(cache, reader);
+    }
+    if (!isCovering(index, end)) {
       loadPage(index, end);
     }
     return index;
@@ -171,6 +183,7 @@ public final class Calendar extends PageDirectory {
   private boolean isCovering(int pageIndex, long end) {
     return pageIndex < pageCount
         && end <= highestEnds[pageIndex]
+        && !LeasePage.isAbsent(contents[pageIndex])
         && end >= LeaseArrays.getLowestEnd(contents[pageIndex]);
   }
 

@@ -1,51 +1,21 @@
 package dev.fenceline.engine.calendar;
 
-import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.RowCache;
+import dev.fenceline.engine.state.StateReader;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The cache entry of one row of a calendar. */
 final class LeasePage extends RowCache.Entry {
-  private static final int OVERHEAD_BYTES = 112;
+  private static final int OVERHEAD_BYTES = 128;
 
-  /**
-   * The page's row in one flush. It reads the live content, and gets a copy only if the page
-   * changes between the flush and the write. That copy is short-lived, and the live array never
-   * moves.
-   */
-  private final class RowWrite implements Consumer<Checkpoint.Writer> {
-    /** Null once the row is written. */
-    private byte @Nullable [] source = content;
-
-    private boolean isDeletion;
-
-    synchronized void detachSource() {
-      source = source == null ? null : source.clone();
-    }
-
-    @Override
-    public void accept(Checkpoint.Writer writer) {
-      if (isDeletion) {
-        writer.delete(calendar.createPageKey(highestEnd));
-      } else {
-        writer.put(calendar.createPageKey(highestEnd), takeRow());
-      }
-    }
-
-    private synchronized byte[] takeRow() {
-      byte[] row =
-          LeaseArrays.encodeRow(Objects.requireNonNull(source, "the row is already written"));
-      source = null;
-      return row;
-    }
-  }
+  /** Stands for content that is not in memory. It covers no time, and is never changed. */
+  static final byte[] ABSENT_CONTENT = LeaseArrays.createPage(Long.MAX_VALUE, 0);
 
   final long highestEnd;
   private final Calendar calendar;
   private byte[] content;
-  private @Nullable RowWrite lastWrite;
+  private @Nullable PageWrite lastWrite;
 
   LeasePage(Calendar calendar, long highestEnd, byte[] content) {
     this.calendar = calendar;
@@ -61,33 +31,69 @@ final class LeasePage extends RowCache.Entry {
   void startChange(RowCache cache) {
     if (!cache.isDirty(this)) {
       if (!cache.isStored(this)) {
-        Objects.requireNonNull(lastWrite).detachSource();
+        Objects.requireNonNull(lastWrite).detachSource(cache);
       }
-      lastWrite = new RowWrite();
+      lastWrite = new PageWrite(calendar, highestEnd, cache);
       cache.markDirty(this);
       cache.addChange(lastWrite);
+      cache.addChangedBytes(
+          OVERHEAD_BYTES
+              + LeaseArrays.sumLeaseBytes(content, 0, LeaseArrays.getLeaseCount(content)));
     }
+    Objects.requireNonNull(lastWrite).setSource(content);
   }
 
   /** Requires {@link #startChange}. */
   void replaceContent(byte[] replacement) {
     content = replacement;
-    Objects.requireNonNull(lastWrite).source = replacement;
+    Objects.requireNonNull(lastWrite).setSource(replacement);
   }
 
   /** Requires {@link #startChange}. */
   void markDeleted() {
-    Objects.requireNonNull(lastWrite).isDeletion = true;
+    Objects.requireNonNull(lastWrite).markDeletion();
+  }
+
+  /** Reads the content of a spilled page into the cache, and returns it. */
+  byte[] restoreContent(RowCache cache, StateReader reader) {
+    byte[] row =
+        cache.isStored(this)
+            ? reader.get(calendar.createPageKey(highestEnd))
+            : Objects.requireNonNull(lastWrite).readSpilledRow();
+    content = LeaseArrays.decodeRow(Objects.requireNonNull(row, "lease page"));
+    cache.resizeEntry(this, getByteCount());
+    return content;
   }
 
   @Override
-  protected boolean tryEvict() {
-    if (LeaseArrays.clearReferenced(content)) {
+  protected boolean tryEvict(boolean isIdle) {
+    if (!isAbsent(content) && LeaseArrays.clearReferenced(content)) {
       return false;
     }
-    if (lastWrite == null || !lastWrite.isDeletion) {
+    if (!isDeleted()) {
       calendar.forgetPage(this);
     }
     return true;
+  }
+
+  @Override
+  protected void spillContent(RowCache cache) {
+    if (!isAbsent(content) && !LeaseArrays.clearReferenced(content)) {
+      Objects.requireNonNull(lastWrite).spillRow(content);
+      content = ABSENT_CONTENT;
+      cache.resizeEntry(this, getByteCount());
+      if (!isDeleted()) {
+        calendar.contents[calendar.searchPages(highestEnd)] = content;
+      }
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  static boolean isAbsent(byte[] content) {
+    return content == ABSENT_CONTENT;
+  }
+
+  private boolean isDeleted() {
+    return lastWrite != null && lastWrite.isDeletion();
   }
 }

@@ -14,9 +14,6 @@ public final class LeaseSearch {
   private final int[] pageIndexes = new int[CAPACITY];
   private final int[] leaseIndexes = new int[CAPACITY];
 
-  /** Stands for the page of a calendar that has none cached. It proves no window free. */
-  private final byte[] missingPage = LeaseArrays.createPage(Long.MAX_VALUE, 0);
-
   /** Keeps the compiler from removing the prefetching reads. */
   @SuppressWarnings("unused")
   private long checksum;
@@ -48,7 +45,7 @@ public final class LeaseSearch {
   public boolean isKnownFree(int index, long end) {
     byte[] content = contents[index];
     long start = starts[index];
-    if (start + 1 < LeaseArrays.getLowestEnd(content)) {
+    if (LeasePage.isAbsent(content) || start + 1 < LeaseArrays.getLowestEnd(content)) {
       return false;
     }
     LeaseArrays.markReferenced(content);
@@ -108,7 +105,8 @@ public final class LeaseSearch {
       Calendar calendar = calendars[index];
       int pageIndex = calendar.findCachedPage(starts[index] + 1, pageIndexes[index]);
       pageIndexes[index] = pageIndex;
-      contents[index] = pageIndex < calendar.pageCount ? calendar.contents[pageIndex] : missingPage;
+      contents[index] =
+          pageIndex < calendar.pageCount ? calendar.contents[pageIndex] : LeasePage.ABSENT_CONTENT;
     }
   }
 

@@ -19,6 +19,8 @@ public final class Checkpoint {
   private final long sequence;
   private final List<Consumer<Writer>> changes = new ArrayList<>();
 
+  private long retainedByteCount;
+
   public Checkpoint(long sequence) {
     this.sequence = sequence;
   }
@@ -30,6 +32,15 @@ public final class Checkpoint {
   /** Adds changes. {@code change} may run on another thread, so it reads only immutable data. */
   public void addChange(Consumer<Writer> change) {
     changes.add(change);
+  }
+
+  /** Returns the memory that the replica cannot free until this checkpoint is stored. */
+  public long getRetainedByteCount() {
+    return retainedByteCount;
+  }
+
+  public void addRetainedBytes(long byteCount) {
+    retainedByteCount += byteCount;
   }
 
   public void writeTo(Writer writer) {

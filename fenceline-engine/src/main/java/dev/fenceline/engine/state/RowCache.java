@@ -4,11 +4,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The accounting of a write-back cache of decoded rows, with second-chance eviction. The changes
- * between two flushes form a generation. An entry stays until the store has the generation of its
- * last change, so the content of the cache never affects a result.
+ * between two flushes form a generation. Until the store has the generation of its last change, an
+ * entry stays in memory or in the spill file of that generation, so the content of the cache never
+ * affects a result. See journal/replica-memory.md.
  */
 public final class RowCache {
   /** One decoded row. */
@@ -25,25 +27,89 @@ public final class RowCache {
       return isReferenced;
     }
 
-    /** Removes this entry from its owner, or returns false if it is in use. */
-    protected abstract boolean tryEvict();
+    /**
+     * Removes this stored entry from its owner, or returns false if it is in use.
+     *
+     * @param isIdle false during a request, which may hold entries that it has not marked
+     */
+    protected abstract boolean tryEvict(boolean isIdle);
+
+    /** Moves the content of this entry, which is not stored, to a spill file if it can. */
+    protected void spillContent(RowCache cache) {}
   }
 
-  private static final int EVICTION_STEPS_PER_GROWTH = 8;
+  /** What the changes between two flushes need until the store has them. */
+  public final class Generation {
+    private long sequence;
+    private long retainedByteCount;
+    private @Nullable SpillFile spillFile;
+
+    private Generation() {}
+
+    public SpillFile getSpillFile(StateReader store) {
+      if (spillFile == null) {
+        spillFile = store.createSpillFile();
+      }
+      return spillFile;
+    }
+
+    /** Counts memory outside any entry against the capacity, until this generation is stored. */
+    public void retainBytes(int count) {
+      retainedByteCount += count;
+      addBytes(count);
+    }
+  }
+
+  private static final int MIN_EVICTION_STEPS = 8;
+
+  /** Even the smallest cache has room for the changes of a usual commit. */
+  private static final int MIN_CHANGED_BYTES = 64 << 10;
+
+  /** Every entry is larger than twice this, so two rounds of eviction outpace the growth. */
+  private static final int GROWN_BYTES_PER_EVICTION_STEP = 48;
 
   private final long capacityBytes;
   private final ArrayDeque<Entry> evictionQueue = new ArrayDeque<>();
 
-  /** The checkpoint of each flushed generation that the store does not have yet. */
-  private final ArrayDeque<Long> unstoredSequences = new ArrayDeque<>();
+  /** The flushed generations that the store does not have yet. */
+  private final ArrayDeque<Generation> unstoredGenerations = new ArrayDeque<>();
 
+  private Generation openGeneration = new Generation();
   private List<Consumer<Checkpoint.Writer>> changes = new ArrayList<>();
   private int generation = 1;
   private long byteCount;
-  private int growthCount;
+  private long changedByteCount;
+
+  /** The growth since the last eviction, and since the last one between requests. */
+  private long grownBytes;
+
+  private long grownBytesSinceIdle;
 
   public RowCache(long capacityBytes) {
     this.capacityBytes = capacityBytes;
+  }
+
+  /** Returns the size above which changed entries are spilled. Below it, only stored ones leave. */
+  public static long computeSpillThreshold(long capacityBytes) {
+    return Math.max(capacityBytes, capacityBytes + Math.max(capacityBytes / 16, MIN_CHANGED_BYTES));
+  }
+
+  public boolean isSpilling() {
+    return byteCount > computeSpillThreshold(capacityBytes);
+  }
+
+  public Generation getOpenGeneration() {
+    return openGeneration;
+  }
+
+  /** Returns the size of the rows that changed since the last flush, alike on all replicas. */
+  public long getChangedByteCount() {
+    return changedByteCount;
+  }
+
+  /** {@code count} must depend on the replicated state alone. */
+  public void addChangedBytes(int count) {
+    changedByteCount += count;
   }
 
   public long getByteCount() {
@@ -65,10 +131,7 @@ public final class RowCache {
   }
 
   public void resizeEntry(Entry entry, int entryByteCount) {
-    if (entryByteCount > entry.byteCount) {
-      growthCount++;
-    }
-    byteCount += entryByteCount - entry.byteCount;
+    addBytes(entryByteCount - entry.byteCount);
     entry.byteCount = entryByteCount;
   }
 
@@ -79,7 +142,7 @@ public final class RowCache {
 
   /** Returns whether the store has every change of the entry. */
   public boolean isStored(Entry entry) {
-    return entry.changedGeneration < generation - unstoredSequences.size();
+    return entry.changedGeneration < generation - unstoredGenerations.size();
   }
 
   public void markDirty(Entry entry) {
@@ -98,24 +161,20 @@ public final class RowCache {
    * caller must not hold an entry that {@link Entry#tryEvict} would give up.
    */
   public void evictEntries() {
-    int stepCount = Math.min((growthCount + 1) * EVICTION_STEPS_PER_GROWTH, evictionQueue.size());
-    growthCount = 0;
-    for (; stepCount > 0 && byteCount > capacityBytes; stepCount--) {
-      Entry entry = evictionQueue.remove();
-      if (isStored(entry) && !entry.isReferenced && entry.tryEvict()) {
-        byteCount -= entry.byteCount;
-      } else {
-        entry.isReferenced = false;
-        evictionQueue.add(entry);
-      }
-    }
+    runEviction(grownBytesSinceIdle, true);
+    grownBytesSinceIdle = 0;
   }
 
   /** Evicts only if the cache has grown, so that a caller that always hits does no work. */
   public void evictAfterGrowth() {
-    if (growthCount > 0) {
+    if (grownBytesSinceIdle > 0) {
       evictEntries();
     }
+  }
+
+  /** Like {@link #evictEntries}, for a caller in the middle of a request. */
+  public void evictDuringRequest() {
+    runEviction(grownBytes, false);
   }
 
   /** Ends the generation, in constant time. */
@@ -124,10 +183,44 @@ public final class RowCache {
     checkpoint.addChange(writer -> flushed.forEach(change -> change.accept(writer)));
     changes = new ArrayList<>();
     generation++;
-    unstoredSequences.add(checkpoint.getSequence());
+    changedByteCount = 0;
+    openGeneration.sequence = checkpoint.getSequence();
+    unstoredGenerations.add(openGeneration);
+    openGeneration = new Generation();
   }
 
   public void onCheckpointStored(long sequence) {
-    unstoredSequences.removeIf(unstored -> unstored <= sequence);
+    while (!unstoredGenerations.isEmpty() && unstoredGenerations.getFirst().sequence <= sequence) {
+      Generation stored = unstoredGenerations.removeFirst();
+      byteCount -= stored.retainedByteCount;
+      if (stored.spillFile != null) {
+        stored.spillFile.close();
+      }
+    }
+  }
+
+  private void addBytes(int count) {
+    byteCount += count;
+    grownBytes += Math.max(count, 0);
+    grownBytesSinceIdle += Math.max(count, 0);
+  }
+
+  private void runEviction(long growthBytes, boolean isIdle) {
+    long stepCount =
+        Math.min(
+            MIN_EVICTION_STEPS + growthBytes / GROWN_BYTES_PER_EVICTION_STEP, evictionQueue.size());
+    grownBytes = 0;
+    for (; stepCount > 0 && byteCount > capacityBytes; stepCount--) {
+      Entry entry = evictionQueue.remove();
+      if (isStored(entry) && !entry.isReferenced && entry.tryEvict(isIdle)) {
+        byteCount -= entry.byteCount;
+      } else {
+        if (!isStored(entry) && isSpilling()) {
+          entry.spillContent(this);
+        }
+        entry.isReferenced = false;
+        evictionQueue.add(entry);
+      }
+    }
   }
 }

@@ -24,6 +24,10 @@ public interface StateReader {
   /** Visits the rows in {@code [fromKey, toKey)} in ascending order. */
   void scan(byte[] fromKey, byte[] toKey, RowVisitor visitor);
 
+  default SpillFile createSpillFile() {
+    return new MemorySpillFile();
+  }
+
   /** Returns the key of a block's row in the outbox or proof space. */
   static byte[] createSequenceKey(byte space, long sequence) {
     return ByteBuffer.allocate(9).put(space).putLong(sequence).array();

@@ -36,7 +36,8 @@ record ReplicaStorage(DataDirectory directory, FileLog log, RocksStateStore stor
             config.getSetting(Setting.STATE_FLUSH_INTERVAL_MS),
             config.getSetting(Setting.MIN_FREE_DISK_BYTES),
             (replica.index() + 1.0) / Quorums.GROUP_SIZE,
-            (int) config.getSetting(Setting.STATE_THREAD_NICE));
+            (int) config.getSetting(Setting.STATE_THREAD_NICE),
+            Runtime.getRuntime().maxMemory());
     return new ReplicaStorage(
         directory,
         FileLog.open(directory, logOptions, environment.scheduler()::execute, onFailure),

@@ -97,7 +97,10 @@ public final class StorageFixture implements Executor {
 
   public RocksStateStore openStore(DataDirectory data, long flushIntervalMs) throws IOException {
     return RocksStateStore.open(
-        data, new RocksStateStore.Options(1 << 20, flushIntervalMs, 0, 1, 0), this, failures::add);
+        data,
+        new RocksStateStore.Options(1 << 20, flushIntervalMs, 0, 1, 0, 1 << 30),
+        this,
+        failures::add);
   }
 
   public void syncLog(FileLog log) {

@@ -11,16 +11,31 @@ import org.rocksdb.WriteBatch;
  * next changes, because the page faults of a new one cost more than the writes.
  */
 final class BatchWriter implements Checkpoint.Writer, AutoCloseable {
+  private static final int STAGED_BATCH_BYTES = 2 << 20;
+
   private final Database database;
   private final WriteBatch batch = new WriteBatch();
 
-  BatchWriter(Database database) {
+  private final StagedBatches staged;
+  private final long maxBatchBytes;
+  private long putByteCount;
+
+  /** Changes beyond {@code maxBatchBytes} go through {@link StagedBatches}. */
+  BatchWriter(Database database, long maxBatchBytes) {
     this.database = database;
+    this.staged = new StagedBatches(database);
+    this.maxBatchBytes = maxBatchBytes;
   }
 
   @Override
   public void put(byte[] key, byte[] value) {
     try {
+      if (putByteCount >= maxBatchBytes
+          || (putByteCount >= STAGED_BATCH_BYTES && !staged.isEmpty())) {
+        staged.addBatch(batch);
+        clearBatch();
+      }
+      putByteCount += key.length + value.length;
       batch.put(database.selectFamily(key), key, value);
     } catch (RocksDBException exception) {
       throw database.reportFailure("write", exception);
@@ -56,8 +71,22 @@ final class BatchWriter implements Checkpoint.Writer, AutoCloseable {
   }
 
   void applyChanges() {
-    database.writeBatch(batch);
+    if (staged.isEmpty()) {
+      database.writeBatch(batch);
+    } else {
+      try {
+        staged.addBatch(batch);
+        staged.applyBatches();
+      } catch (RocksDBException exception) {
+        throw database.reportFailure("write", exception);
+      }
+    }
+    clearBatch();
+  }
+
+  private void clearBatch() {
     batch.clear();
+    putByteCount = 0;
   }
 
   @Override

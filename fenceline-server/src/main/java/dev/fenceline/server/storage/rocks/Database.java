@@ -31,7 +31,8 @@ final class Database {
   /** The empty key belongs to no key space. Its value is the checkpoint's sequence. */
   static final byte[] SEQUENCE_KEY = {};
 
-  static final long FLUSH_THRESHOLD_BYTES = 64 << 20;
+  static final long FLUSH_THRESHOLD_BYTES = 48 << 20;
+  static final long MAX_MEMTABLE_BYTES = 64 << 20;
 
   /** Approximate memtable bytes per row, beyond its key and value. */
   private static final int ROW_OVERHEAD_BYTES = 32;
@@ -44,6 +45,9 @@ final class Database {
   private final ReadOptions latestRows = new ReadOptions();
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private volatile boolean isObsolete;
+  private long memtableBytes;
+
+  /** The bytes written since the last {@link #flushRows}. */
   private long unflushedBytes;
 
   Database(Path path, RocksOptions options, boolean isNew) throws RocksDBException {
@@ -106,10 +110,16 @@ final class Database {
     }
   }
 
+  /** Flushes first if the memtables would exceed their limit. */
   void writeBatch(WriteBatch batch) {
+    if (memtableBytes > 0 && memtableBytes + batch.getDataSize() > MAX_MEMTABLE_BYTES) {
+      flushMemtables();
+    }
     try {
       rocks.write(writeOptions, batch);
-      unflushedBytes += batch.getDataSize() + (long) batch.count() * ROW_OVERHEAD_BYTES;
+      long byteCount = batch.getDataSize() + (long) batch.count() * ROW_OVERHEAD_BYTES;
+      unflushedBytes += byteCount;
+      memtableBytes += byteCount;
     } catch (RocksDBException exception) {
       throw reportFailure("write", exception);
     }
@@ -121,9 +131,14 @@ final class Database {
 
   /** Makes every written row durable, atomically across the column families. */
   void flushRows() {
+    flushMemtables();
+    unflushedBytes = 0;
+  }
+
+  private void flushMemtables() {
     try (FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
       rocks.flush(options, families);
-      unflushedBytes = 0;
+      memtableBytes = 0;
     } catch (RocksDBException exception) {
       throw reportFailure("flush", exception);
     }

@@ -12,7 +12,7 @@ final class RocksReplacement implements StateStore.Replacement {
 
   RocksReplacement(Database database) {
     this.database = database;
-    writer = new BatchWriter(database);
+    writer = new BatchWriter(database, Long.MAX_VALUE);
   }
 
   @Override
@@ -21,9 +21,6 @@ final class RocksReplacement implements StateStore.Replacement {
     openWriter.put(key, value);
     if (openWriter.getByteCount() >= BATCH_BYTES) {
       openWriter.applyChanges();
-      if (database.getUnflushedBytes() >= Database.FLUSH_THRESHOLD_BYTES) {
-        database.flushRows();
-      }
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.fenceline.server.storage.rocks;
 
 import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.engine.state.SpillFile;
 import dev.fenceline.server.storage.DataDirectory;
 import dev.fenceline.server.storage.StateStore;
 import dev.fenceline.server.storage.StorageException;
@@ -19,6 +20,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -28,8 +30,14 @@ import org.rocksdb.RocksDBException;
  * time, which bounds the blocks that a restart executes again.
  */
 public final class RocksStateStore implements StateStore, AutoCloseable {
-  /** At this count {@link #storeCheckpoint} blocks, which bounds the memory of queued changes. */
-  private static final int MAX_PENDING_CHECKPOINTS = 8;
+  /** {@link #storeCheckpoint} blocks while the queued checkpoints have this many permits. */
+  private static final int CHECKPOINT_PERMIT_COUNT = 8;
+
+  /** The heap's size, divided by these, limits the queued checkpoints and one write batch. */
+  public static final int HEAP_PER_PENDING_BYTE = 16;
+
+  public static final int HEAP_PER_BATCH_BYTE = 32;
+  public static final long MAX_MEMTABLE_BYTES = Database.MAX_MEMTABLE_BYTES;
 
   private static final long FREE_SPACE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -41,13 +49,15 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
    * @param firstFlushShare the share of the usual time or size after which the first flush is due.
    *     Replicas with different shares flush at different times, so a quorum is never delayed.
    * @param niceIncrement how far the priority of the store's and RocksDB's threads is lowered
+   * @param heapBytes the size of the heap, with which the buffers for checkpoints grow
    */
   public record Options(
       long cacheBytes,
       long flushIntervalMs,
       long minFreeDiskBytes,
       double firstFlushShare,
-      int niceIncrement) {}
+      int niceIncrement,
+      long heapBytes) {}
 
   private final Options options;
   private final RocksOptions rocksOptions;
@@ -58,7 +68,8 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   private final StorageThread backgroundThread;
   private final Set<RocksView> openViews = ConcurrentHashMap.newKeySet();
   private final List<RocksReplacement> replacements = new CopyOnWriteArrayList<>();
-  private final Semaphore checkpointPermits = new Semaphore(MAX_PENDING_CHECKPOINTS);
+  private final Semaphore checkpointPermits = new Semaphore(CHECKPOINT_PERMIT_COUNT);
+  private final AtomicInteger pendingCheckpointCount = new AtomicInteger();
   private volatile Database database;
   private volatile BatchWriter checkpointWriter;
   private volatile long durableSequence;
@@ -78,7 +89,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     rocksOptions = new RocksOptions(options.cacheBytes);
     directory = new StateDirectory(data.getStatePath(), rocksOptions);
     database = openInBackground(directory, options.niceIncrement);
-    checkpointWriter = new BatchWriter(database);
+    checkpointWriter = createCheckpointWriter();
     durableSequence = database.readSequence();
     writtenSequence = durableSequence;
     Consumer<Throwable> onCheckpointFailure =
@@ -145,8 +156,20 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   }
 
   @Override
+  public SpillFile createSpillFile() {
+    return new DiskSpillFile(directory.getPath());
+  }
+
+  @Override
   public void storeCheckpoint(Checkpoint checkpoint, Consumer<View> onStored) {
-    checkpointPermits.acquireUninterruptibly();
+    long permitBytes = options.heapBytes / HEAP_PER_PENDING_BYTE / CHECKPOINT_PERMIT_COUNT;
+    int permitCount =
+        Math.clamp(
+            Math.ceilDiv(checkpoint.getRetainedByteCount(), permitBytes),
+            1,
+            CHECKPOINT_PERMIT_COUNT);
+    checkpointPermits.acquireUninterruptibly(permitCount);
+    pendingCheckpointCount.incrementAndGet();
     checkpointThread.execute(
         () -> {
           checkpoint.writeTo(checkpointWriter);
@@ -154,7 +177,8 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
           checkpointWriter.applyChanges();
           View view = new RocksView(database, backgroundThread, openViews);
           scheduler.execute(() -> onStored.accept(view));
-          checkpointPermits.release();
+          pendingCheckpointCount.decrementAndGet();
+          checkpointPermits.release(permitCount);
           writtenSequence = checkpoint.getSequence();
           flushIfDue();
         });
@@ -200,7 +224,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     backgroundThread.execute(database::discardDatabase);
     database = installed;
     checkpointWriter.close();
-    checkpointWriter = new BatchWriter(installed);
+    checkpointWriter = createCheckpointWriter();
     writtenSequence = sequence;
     durableSequence = sequence;
   }
@@ -226,7 +250,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
 
   /** Any thread may call it. */
   public int getPendingCheckpointCount() {
-    return Math.max(0, MAX_PENDING_CHECKPOINTS - checkpointPermits.availablePermits());
+    return pendingCheckpointCount.get();
   }
 
   @Override
@@ -248,6 +272,10 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     checkpointWriter.close();
     database.releaseReference();
     rocksOptions.close();
+  }
+
+  private BatchWriter createCheckpointWriter() {
+    return new BatchWriter(database, options.heapBytes / HEAP_PER_BATCH_BYTE);
   }
 
   private void flushIfDue() {

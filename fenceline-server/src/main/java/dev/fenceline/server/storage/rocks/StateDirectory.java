@@ -95,6 +95,7 @@ final class StateDirectory {
     Database database = new Database(databasePath, options, false);
     try {
       database.checkFiles();
+      StagedBatches.recoverDatabase(database);
     } catch (RocksDBException exception) {
       database.releaseReference();
       throw exception;

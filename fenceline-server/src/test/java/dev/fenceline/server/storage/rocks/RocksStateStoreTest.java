@@ -177,7 +177,8 @@ class RocksStateStoreTest {
 
   @Test
   void reportsANearlyFullDisk() throws IOException {
-    RocksStateStore.Options options = new RocksStateStore.Options(1 << 20, 0, Long.MAX_VALUE, 1, 0);
+    RocksStateStore.Options options =
+        new RocksStateStore.Options(1 << 20, 0, Long.MAX_VALUE, 1, 0, 1 << 30);
     try (RocksStateStore store = RocksStateStore.open(data, options, fixture, _ -> {})) {
       assertThat(store.isNearlyFull()).isTrue();
     }

@@ -1,0 +1,75 @@
+package dev.fenceline.server.storage.rocks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.server.storage.DataDirectory;
+import dev.fenceline.server.storage.StorageFixture;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.rocksdb.RocksDBException;
+
+class StagedBatchesTest {
+  private static final int ROW_BYTES = 1 << 20;
+
+  @TempDir Path path;
+
+  private final StorageFixture fixture = new StorageFixture();
+
+  /**
+   * The memtables are flushed whenever they reach 64 MiB, and closing loses the rest. That flush
+   * comes halfway through the application of 40 rows, and during the staging of 70.
+   */
+  @ParameterizedTest
+  @CsvSource({"40, false, 40", "70, true, 0"})
+  void keepsALargeCheckpointAtomicAcrossACrash(
+      int rowCount, boolean isInterrupted, int expectedRowCount) throws IOException {
+    Checkpoint checkpoint = new Checkpoint(7);
+    checkpoint.addChange(
+        writer -> {
+          for (int index = 0; index < rowCount; index++) {
+            writer.put(createKey(index), new byte[ROW_BYTES]);
+          }
+        });
+    try (DataDirectory data = StorageFixture.formatDirectory(path)) {
+      fixture.openStore(data, Long.MAX_VALUE).close();
+      writeAndCrash(data, checkpoint, isInterrupted);
+      try (RocksStateStore store = fixture.openStore(data, Long.MAX_VALUE)) {
+        assertThat(
+                IntStream.range(0, rowCount).filter(index -> store.get(createKey(index)) != null))
+            .hasSize(expectedRowCount);
+        assertThat(store.getDurableSequence()).isEqualTo(isInterrupted ? 0 : 7);
+        assertThat(
+                store.get(StateReader.createSequenceKey(StateReader.PROOF_SPACE, Long.MIN_VALUE)))
+            .isNull();
+      }
+    }
+  }
+
+  private static void writeAndCrash(
+      DataDirectory data, Checkpoint checkpoint, boolean isInterrupted) throws IOException {
+    try (RocksOptions options = new RocksOptions(1 << 20)) {
+      Database database = new StateDirectory(data.getStatePath(), options).openDatabase();
+      try (BatchWriter writer = new BatchWriter(database, 4 * ROW_BYTES)) {
+        checkpoint.writeTo(writer);
+        assertThat(writer.getByteCount()).isLessThan(4 * ROW_BYTES);
+        if (!isInterrupted) {
+          writer.putSequence(checkpoint.getSequence());
+          writer.applyChanges();
+        }
+      }
+      database.releaseReference();
+    } catch (RocksDBException exception) {
+      throw new IOException(exception);
+    }
+  }
+
+  private static byte[] createKey(int index) {
+    return StateReader.createSequenceKey(index % 2 == 0 ? 1 : StateReader.OUTBOX_SPACE, index);
+  }
+}
