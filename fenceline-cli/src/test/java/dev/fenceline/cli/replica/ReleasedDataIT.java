@@ -1,0 +1,124 @@
+package dev.fenceline.cli.replica;
+
+import static dev.fenceline.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.fenceline.cli.CommandResult;
+import dev.fenceline.cli.cluster.FreePorts;
+import dev.fenceline.cli.cluster.LocalCluster;
+import dev.fenceline.client.ClientOptions;
+import dev.fenceline.client.Compensation;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.ClusterLayout;
+import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.server.storage.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Opens what release 0.1.0 stored. src/test/releases/write-data-set shows how it was written. */
+class ReleasedDataIT {
+  private static final Path ARCHIVE = Path.of("src/test/releases/0.1.0.tar.xz");
+  private static final Pattern PORT = Pattern.compile("(?<=port\":)[0-9]+");
+  private static final String BERTH = "T01/quay-1/saved-berth";
+  private static final String ACCOUNT = "T01/quay-2/saved-account";
+  private static final DecisionId SAVED_DECISION =
+      new DecisionId("T01/quay-1", 1_799_366_400L, "saved-call");
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path root;
+
+  private ClusterDirectory directory;
+
+  @BeforeEach
+  void unpackDataSet() throws IOException, InterruptedException {
+    Process tar =
+        new ProcessBuilder("tar", "-xf", ARCHIVE.toString(), "-C", root.toString()).start();
+    assertThat(tar.waitFor()).isZero();
+    Path clusterRoot = root.resolve("cluster");
+    int portOffset =
+        FreePorts.findRange(new ClusterLayout.Size(2, 1, 2, 1).getLocalPortCount())
+            - ClusterDirectory.open(clusterRoot)
+                .getConfig()
+                .getMember(Principal.ofReplica(0, 0))
+                .port();
+    Path file = ClusterDirectory.getClusterFile(clusterRoot);
+    Files.writeString(
+        file,
+        PORT.matcher(Files.readString(file))
+            .replaceAll(port -> Integer.toString(Integer.parseInt(port.group()) + portOffset)));
+    directory = ClusterDirectory.open(clusterRoot);
+  }
+
+  @Test
+  void continuesAClusterThatWasKilledUnderLoad() throws Exception {
+    try (LocalCluster cluster = new LocalCluster(directory)) {
+      List<Principal> replicas = directory.getConfig().getPrincipals(Principal.Role.REPLICA);
+      cluster.start(replicas.stream().filter(replica -> replica.group() == 1).toList());
+      assertThat(countReservations(cluster)).isPositive();
+      cluster.startWithoutGateway();
+      await().atMost(CommitLoad.TIMEOUT).until(() -> countReservations(cluster) == 0);
+      runOnCluster("check", "--history", root.resolve("history.jsonl")).getOutput();
+
+      Principal wiped = Principal.ofReplica(0, 4);
+      cluster.killMember(wiped);
+      DurableFiles.deleteRecursively(directory.getDataDirectory(wiped));
+      try (FencelineClient client = openClient()) {
+        assertThat(client.readResource(BERTH).join().leases()).hasSize(1);
+        assertThat(client.readResource(ACCOUNT).join().balance()).isEqualTo(250);
+        assertThat(client.compensate(SAVED_DECISION).join().status())
+            .isEqualTo(Compensation.Status.REVERSED);
+      }
+
+      // Each replica replays blocks of both rules versions, and one downloads them.
+      cluster.kill(replicas);
+      cluster.start(replicas);
+      try (FencelineClient client = openClient()) {
+        assertThat(client.readResource(BERTH).join().leases()).isEmpty();
+        assertThat(client.readResource(ACCOUNT).join().balance()).isZero();
+      }
+      runOnCluster("audit", "--history", root.resolve("history.jsonl")).getOutput();
+    }
+  }
+
+  @Test
+  void verifiesACertificateAndAnEvidenceFile() {
+    runOnCluster("certificate", "verify", root.resolve("certificate.json")).getOutput();
+
+    CommandResult audit =
+        runOnCluster("audit", "--offline", "--evidence", root.resolve("evidence.json"));
+    assertThat(audit.exitCode()).isEqualTo(1);
+    assertThat(audit.output()).contains("fork in group=0");
+  }
+
+  private FencelineClient openClient() {
+    return FencelineClient.open(
+        directory.getRoot(),
+        Principal.ofCoordinator(0),
+        ClientOptions.DEFAULTS.withTimeout(CommitLoad.TIMEOUT));
+  }
+
+  private CommandResult runOnCluster(Object... arguments) {
+    return runCommand(
+        Stream.concat(Stream.of(arguments), Stream.of("--directory", directory.getRoot()))
+            .toArray());
+  }
+
+  private static int countReservations(LocalCluster cluster) {
+    return cluster.getStatus().stream()
+        .flatMap(report -> report.status().stream())
+        .mapToInt(ReplicaStatus::getReservationCount)
+        .sum();
+  }
+}
