@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs one block at a time on a second thread, while the scheduler's thread receives and votes. The
  * two never use the state machine together: the scheduler's thread first calls {@link
- * #awaitOutput}, or defers its task with {@link #runWhenIdle}. See journal/execution-thread.md.
+ * #awaitOutput}, or defers its task with {@link #runWhenIdle}. {@link OwnedStateMachine} asserts
+ * this. See journal/execution-thread.md.
  */
 final class BackgroundExecution {
   /** Work that the first of two threads does, while the second waits for it. */
@@ -53,19 +54,20 @@ final class BackgroundExecution {
     minRequestCount = newMinRequestCount;
   }
 
-  /** Returns false, and does nothing, if there is no executor or the block is small. */
-  boolean startExecution(int requestCount, Supplier<StateMachine.BlockOutput> work) {
-    if (executor == null || requestCount < minRequestCount) {
-      return false;
-    }
+  boolean isEnabledFor(int requestCount) {
+    return executor != null && requestCount >= minRequestCount;
+  }
+
+  /** Requires an executor. */
+  void startExecution(Supplier<StateMachine.BlockOutput> work) {
     Execution task = new Execution(work);
     execution = task;
-    executor.execute(
-        () -> {
-          task.getOutput();
-          scheduler.execute(this::finishExecution);
-        });
-    return true;
+    Objects.requireNonNull(executor)
+        .execute(
+            () -> {
+              task.getOutput();
+              scheduler.execute(this::finishExecution);
+            });
   }
 
   boolean isRunning() {

@@ -62,7 +62,7 @@ final class ExecutionChain {
 
   private final Map<ByteString, CommittedBatch> recentBatches = new HashMap<>();
   private final BackgroundExecution background;
-  private StateMachine engine;
+  private OwnedStateMachine engine;
 
   /** The block that {@code background} has, until its output is in {@code tentativeBlocks}. */
   private @Nullable StartedBlock startedBlock;
@@ -90,7 +90,7 @@ final class ExecutionChain {
     this.store = store;
     this.onCheckpointStored = onCheckpointStored;
     this.hashSeed = environment.random().nextLong();
-    this.engine = new Engine(config, group, verifier, store, hashSeed);
+    this.engine = createEngine();
     this.committedSequence = engine.getLastReceipt().getSequence();
     this.storedSequence = committedSequence;
   }
@@ -117,6 +117,7 @@ final class ExecutionChain {
   void awaitExecution() {
     StateMachine.BlockOutput output = background.awaitOutput();
     if (output != null) {
+      engine.reclaimOwnership();
       addTentativeBlock(Objects.requireNonNull(startedBlock), output);
       startedBlock = null;
     }
@@ -147,7 +148,9 @@ final class ExecutionChain {
     for (ParsedBatch batch : content.batches()) {
       requestCount += batch.requests().size();
     }
-    if (background.startExecution(requestCount, () -> runEngine(started.source, started.batches))) {
+    if (background.isEnabledFor(requestCount)) {
+      background.startExecution(
+          engine.transferOwnership(createInput(started.source, started.batches)));
       startedBlock = started;
     }
     return startedBlock != null;
@@ -224,6 +227,7 @@ final class ExecutionChain {
 
   /** Discards the executed blocks above {@code sequence}. */
   void rollBackTo(long sequence) {
+    engine.checkOwnership();
     if (sequence < committedSequence) {
       throw new IllegalStateException(
           "rollback to sequence=%d is below committedSequence=%d"
@@ -233,7 +237,7 @@ final class ExecutionChain {
         tentativeBlocks.stream().limit(sequence - committedSequence).toList();
     tentativeBlocks.clear();
     store.awaitCheckpoints();
-    engine = new Engine(config, group, verifier, store, hashSeed);
+    engine = createEngine();
     committedSinceCheckpoint.forEach(this::executeAgain);
     for (TentativeBlock block : retained) {
       tentativeBlocks.add(
@@ -243,11 +247,12 @@ final class ExecutionChain {
 
   /** Continues from the snapshot that has replaced the store's state. */
   void loadSnapshot() {
+    engine.checkOwnership();
     tentativeBlocks.clear();
     committedSinceCheckpoint.clear();
     recentBlocks.clear();
     recentBatches.clear();
-    engine = new Engine(config, group, verifier, store, hashSeed);
+    engine = createEngine();
     committedSequence = engine.getLastReceipt().getSequence();
     storedSequence = committedSequence;
   }
@@ -287,17 +292,25 @@ final class ExecutionChain {
   }
 
   private StateMachine.BlockOutput runEngine(BlockSource source, List<ParsedBatch> batches) {
+    return engine.executeBlock(createInput(source, batches));
+  }
+
+  private OwnedStateMachine createEngine() {
+    return new OwnedStateMachine(new Engine(config, group, verifier, store, hashSeed));
+  }
+
+  private static StateMachine.BlockInput createInput(
+      BlockSource source, List<ParsedBatch> batches) {
     Block block = source.block();
-    return engine.executeBlock(
-        new StateMachine.BlockInput(
-            block.getSequence(),
-            block.getEpoch(),
-            block.getTimeMs(),
-            source.hash(),
-            batches,
-            source.parts(),
-            source.config(),
-            source.rules()));
+    return new StateMachine.BlockInput(
+        block.getSequence(),
+        block.getEpoch(),
+        block.getTimeMs(),
+        source.hash(),
+        batches,
+        source.parts(),
+        source.config(),
+        source.rules());
   }
 
   private void storeCheckpoint(Checkpoint checkpoint, @Nullable CommitProof proof) {

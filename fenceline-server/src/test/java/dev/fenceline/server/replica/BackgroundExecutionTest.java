@@ -29,12 +29,12 @@ final class BackgroundExecutionTest {
 
   @Test
   void declinesSmallBlocksAndAllBlocksWithoutAnExecutor() {
-    assertThat(background.startExecution(MIN_REQUEST_COUNT, this::executeBlock)).isFalse();
+    assertThat(background.isEnabledFor(MIN_REQUEST_COUNT)).isFalse();
     enableExecutor();
-    assertThat(background.startExecution(MIN_REQUEST_COUNT - 1, this::executeBlock)).isFalse();
+    assertThat(background.isEnabledFor(MIN_REQUEST_COUNT - 1)).isFalse();
+    assertThat(background.isEnabledFor(MIN_REQUEST_COUNT)).isTrue();
     assertThat(background.isRunning()).isFalse();
     assertThat(background.awaitOutput()).isNull();
-    assertThat(thread).isNull();
   }
 
   @Test
@@ -91,7 +91,7 @@ final class BackgroundExecutionTest {
 
   private void startExecution() {
     enableExecutor();
-    assertThat(background.startExecution(MIN_REQUEST_COUNT, this::executeBlock)).isTrue();
+    background.startExecution(this::executeBlock);
   }
 
   private StateMachine.BlockOutput executeBlock() {

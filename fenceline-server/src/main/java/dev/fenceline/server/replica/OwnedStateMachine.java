@@ -1,0 +1,168 @@
+package dev.fenceline.server.replica;
+
+import dev.fenceline.engine.StateMachine;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.ConsumerPosition;
+import dev.fenceline.protocol.wire.GroupConfig;
+import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.Receipt;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asserts at each entry point that the caller owns the state machine, which is not thread-safe. The
+ * owner is the thread that created this object, except from {@link #transferOwnership} until {@link
+ * #reclaimOwnership}. A violation throws {@link IllegalStateException}, whether or not the threads
+ * overlap in time.
+ */
+final class OwnedStateMachine implements StateMachine {
+  private final StateMachine delegate;
+  private final Thread ownerThread = Thread.currentThread();
+
+  /** The block whose execution owns the state machine. Only {@code ownerThread} accesses it. */
+  private @Nullable BlockInput backgroundBlock;
+
+  OwnedStateMachine(StateMachine delegate) {
+    this.delegate = delegate;
+  }
+
+  /** Returns the execution of {@code block}, which any one thread may run. */
+  Supplier<BlockOutput> transferOwnership(BlockInput block) {
+    checkOwnership();
+    backgroundBlock = block;
+    return () -> delegate.executeBlock(block);
+  }
+
+  /** The caller must have received the output of the execution. */
+  void reclaimOwnership() {
+    checkThread();
+    backgroundBlock = null;
+  }
+
+  void checkOwnership() {
+    checkThread();
+    if (backgroundBlock != null) {
+      throw new IllegalStateException(
+          "the state machine is owned by the background execution of sequence="
+              + backgroundBlock.sequence());
+    }
+  }
+
+  private void checkThread() {
+    if (!Thread.currentThread().equals(ownerThread)) {
+      throw new IllegalStateException(
+          "thread=%s called the state machine, which is owned by thread=%s"
+              .formatted(Thread.currentThread().getName(), ownerThread.getName()));
+    }
+  }
+
+  private StateMachine getDelegate() {
+    checkOwnership();
+    return delegate;
+  }
+
+  /** A barrier reads the state after the call that returned it. */
+  @SuppressWarnings("ReferenceEquality")
+  private Barrier guardBarrier(Barrier barrier) {
+    if (barrier == Barrier.CLEARED) {
+      return barrier;
+    }
+    return () -> {
+      checkOwnership();
+      return barrier.isCleared();
+    };
+  }
+
+  @Override
+  public Speculation[] speculateParts(Principal coordinator, List<byte[]> parts)
+      throws RefusalException {
+    Speculation[] speculations = getDelegate().speculateParts(coordinator, parts);
+    for (int index = 0; index < speculations.length; index++) {
+      Speculation speculation = speculations[index];
+      if (!speculation.barrier().equals(Barrier.CLEARED)) {
+        speculations[index] =
+            new Speculation(speculation.failure(), guardBarrier(speculation.barrier()));
+      }
+    }
+    return speculations;
+  }
+
+  @Override
+  public Barrier createLaunchBarrier(Principal coordinator, List<byte[]> parts)
+      throws RefusalException {
+    return guardBarrier(getDelegate().createLaunchBarrier(coordinator, parts));
+  }
+
+  @Override
+  public Barrier createBarrier(Principal reader, Query query) throws RefusalException {
+    return guardBarrier(getDelegate().createBarrier(reader, query));
+  }
+
+  @Override
+  public BlockOutput executeBlock(BlockInput block) {
+    return getDelegate().executeBlock(block);
+  }
+
+  @Override
+  public void onCheckpointStored(long sequence) {
+    getDelegate().onCheckpointStored(sequence);
+  }
+
+  @Override
+  public Receipt getLastReceipt() {
+    return getDelegate().getLastReceipt();
+  }
+
+  @Override
+  public Answer answerQuery(Principal reader, Query query) {
+    return getDelegate().answerQuery(reader, query);
+  }
+
+  @Override
+  public long getGroupClockMs(long wallClockMs) {
+    return getDelegate().getGroupClockMs(wallClockMs);
+  }
+
+  @Override
+  public @Nullable GroupConfig getGroupConfig() {
+    return getDelegate().getGroupConfig();
+  }
+
+  @Override
+  public int getReservationCount() {
+    return getDelegate().getReservationCount();
+  }
+
+  @Override
+  public boolean isClockAdvanceDue(long wallClockMs) {
+    return getDelegate().isClockAdvanceDue(wallClockMs);
+  }
+
+  @Override
+  public List<Reservation> listReservations(long wallClockMs, long minimumAgeMs, int limit) {
+    return getDelegate().listReservations(wallClockMs, minimumAgeMs, limit);
+  }
+
+  @Override
+  public List<Integer> listAwaitedWatermarks() {
+    return getDelegate().listAwaitedWatermarks();
+  }
+
+  @Override
+  public List<ConsumerPosition> listConsumerPositions() {
+    return getDelegate().listConsumerPositions();
+  }
+
+  @Override
+  public long getPrunedSequence() {
+    return getDelegate().getPrunedSequence();
+  }
+
+  @Override
+  public long getPruningPausedAtSequence() {
+    return getDelegate().getPruningPausedAtSequence();
+  }
+}
