@@ -7,6 +7,7 @@ import dev.fenceline.server.process.ReplicaProcess;
 import dev.fenceline.testkit.byzantine.Behavior;
 import dev.fenceline.testkit.byzantine.FaultyBehavior;
 import dev.fenceline.testkit.byzantine.FaultyReplica;
+import dev.fenceline.testkit.byzantine.MessageArchive;
 import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -68,7 +69,8 @@ final class FaultyReplicaCommand implements Callable<Integer> {
         directory,
         replica,
         (environment, log, store, observer) -> {
-          FaultyReplica faulty = new FaultyReplica(environment, log, store, observer, behavior);
+          FaultyReplica faulty =
+              new FaultyReplica(environment, log, store, observer, behavior, new MessageArchive());
           return new ReplicaProcess.Node(faulty.getPrimary(), faulty, faulty::start);
         });
     return ExitCode.OK;

@@ -2,6 +2,7 @@ package dev.fenceline.cli;
 
 import dev.fenceline.testkit.simulation.SeedRunner;
 import dev.fenceline.testkit.simulation.Simulation;
+import dev.fenceline.testkit.simulation.SwarmProfile;
 import dev.fenceline.testkit.simulation.invariant.ViolationException;
 import java.io.PrintWriter;
 import java.util.Locale;
@@ -9,6 +10,8 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -32,6 +35,13 @@ final class SimulateCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "The number of consecutive seeds (default: ${DEFAULT-VALUE}).")
   long seedCount = 1;
+
+  @Option(
+      names = "--profile",
+      paramLabel = "NAME",
+      description =
+          "Run and count only the seeds of one profile: general, durability, catch_up or contention.")
+  @Nullable SwarmProfile profile;
 
   @Option(
       names = "--threads",
@@ -72,9 +82,17 @@ final class SimulateCommand implements Callable<Integer> {
     return seedCount == 1 ? runOneSeed() : runManySeeds();
   }
 
+  private LongStream selectSeeds() {
+    return LongStream.iterate(firstSeed, seed -> seed + 1)
+        .filter(seed -> profile == null || SwarmProfile.ofSeed(seed) == profile)
+        .limit(seedCount);
+  }
+
   private int runOneSeed() {
     PrintWriter output = spec.commandLine().getOut();
-    Simulation.Report report = Simulation.runSeed(firstSeed, isTracing ? output::println : null);
+    Simulation.Report report =
+        Simulation.runSeed(
+            selectSeeds().findFirst().orElseThrow(), isTracing ? output::println : null);
     printCounts(report.counts());
     ViolationException violation = report.violation();
     if (violation != null && violation.getCause() != null) {
@@ -87,8 +105,7 @@ final class SimulateCommand implements Callable<Integer> {
   private int runManySeeds() throws InterruptedException, ExecutionException {
     long startNanos = System.nanoTime();
     SeedRunner.Summary summary =
-        new SeedRunner(firstSeed, seedCount, maxFailureCount, this::printProgress)
-            .runSeeds(threadCount);
+        new SeedRunner(selectSeeds(), maxFailureCount, this::printProgress).runSeeds(threadCount);
     printCounts(summary.counts());
     spec.commandLine()
         .getOut()

@@ -50,8 +50,38 @@ public enum Behavior {
   FLOOD,
   /** Repeats old frames. */
   REPLAY,
+  /** Withholds commit proofs from some peers, or gives them older proofs and certificates. */
+  OLD_CERTIFICATES,
+  /** Proves a later epoch to some peers with expired suspects. */
+  OLD_SUSPECTS,
+  /** As a new leader, extends the lowest block that any 5 reports, however old, allow. */
+  OLD_REPORTS,
+  /** Sends block pages and snapshot messages that nobody requested. */
+  UNSOLICITED_CATCH_UP,
   /** Alters random fields of its frames. */
   CORRUPT,
   /** Runs two copies with one key, each connected to a changing part of the cluster. */
-  TWINS
+  TWINS;
+
+  /**
+   * Returns whether it makes false consensus statements, which stay usable after it has stopped.
+   */
+  public boolean isIrrevocable() {
+    return switch (this) {
+      case EQUIVOCATE,
+          HIDE_CERTIFICATES,
+          FORGE_CERTIFICATES,
+          FALSE_REPLIES,
+          FALSE_SNAPSHOTS,
+          FLOOD,
+          REPLAY,
+          CORRUPT,
+          OLD_CERTIFICATES,
+          OLD_SUSPECTS,
+          OLD_REPORTS,
+          TWINS ->
+          true;
+      default -> false;
+    };
+  }
 }

@@ -3,7 +3,6 @@ package dev.fenceline.testkit.byzantine;
 import com.google.protobuf.ByteString;
 import dev.fenceline.consensus.ConsensusEncoding;
 import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
@@ -12,10 +11,7 @@ import dev.fenceline.protocol.wire.BlockId;
 import dev.fenceline.protocol.wire.BlockVote;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.Frame;
-import dev.fenceline.protocol.wire.PrepareCertificate;
 import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -28,14 +24,11 @@ final class Equivocation implements ByzantineBehavior {
   private static final int MAX_REMEMBERED_BLOCKS = 64;
   private static final long MAX_LATE_RIVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-  private record Rival(
-      ByteString original, ByteString block, BlockId id, Map<Integer, ByteString> votes) {}
-
   private final Environment environment;
   private final Principal self;
   private final PeerSubset misledPeers;
   private final LinkedHashMap<ByteString, Block> blocksByHash = new LinkedHashMap<>();
-  private @Nullable Rival rival;
+  private @Nullable RivalBlock rival;
 
   Equivocation(Environment environment) {
     this.environment = environment;
@@ -49,11 +42,11 @@ final class Equivocation implements ByzantineBehavior {
       return frame;
     }
     ByteString original = frame.getConsensus().getProposal().getData().getBlock();
-    if (rival == null || !rival.original().equals(original)) {
+    if (rival == null || !rival.original.equals(original)) {
       rival = createRival(original);
     }
     Frame.Builder builder = frame.toBuilder();
-    builder.getConsensusBuilder().getProposalBuilder().getDataBuilder().setBlock(rival.block());
+    builder.getConsensusBuilder().getProposalBuilder().getDataBuilder().setBlock(rival.bytes);
     Frame altered = builder.build();
     boolean isMisled = misledPeers.containsPeer(connection.getPeer());
     // The other version follows, perhaps after the follower has restarted.
@@ -65,7 +58,7 @@ final class Equivocation implements ByzantineBehavior {
     return isMisled ? altered : frame;
   }
 
-  private Rival createRival(ByteString original) {
+  private RivalBlock createRival(ByteString original) {
     RandomGenerator random = environment.random();
     Block block = Forgeries.parseTrusted(Block.parser(), original);
     rememberBlock(original);
@@ -78,9 +71,9 @@ final class Equivocation implements ByzantineBehavior {
     if (random.nextBoolean()) {
       altered.clearPayload();
     }
-    ByteString bytes = altered.build().toByteString();
-    BlockId id = rememberBlock(bytes);
-    return new Rival(original, bytes, id, new TreeMap<>(Map.of(self.index(), signVote(id))));
+    RivalBlock created = new RivalBlock(environment.keyring(), original, altered.build());
+    rememberBlock(created.bytes);
+    return created;
   }
 
   @Override
@@ -89,9 +82,12 @@ final class Equivocation implements ByzantineBehavior {
     if (message.hasProposal()) {
       voteBlindly(connection, message.getProposal().getData().getBlock());
     }
-    if (rival != null) {
-      for (BlockVote vote : message.getPrepareVotesList()) {
-        addRivalVote(rival, connection.getPeer(), vote.getSignature());
+    Frame certificate = rival == null ? null : rival.addVotes(connection.getPeer(), message);
+    if (certificate != null) {
+      for (Connection peer : Forgeries.listGroupPeers(environment)) {
+        if (misledPeers.containsPeer(peer.getPeer())) {
+          peer.send(certificate);
+        }
       }
     }
     return frame;
@@ -108,30 +104,6 @@ final class Equivocation implements ByzantineBehavior {
             .build());
   }
 
-  private void addRivalVote(Rival target, Principal voter, ByteString signature) {
-    ByteString statement = ConsensusEncoding.encodePrepareVote(self.group(), target.id());
-    if (!environment.keyring().verify(voter, Keyring.Domain.PREPARE, statement, signature)
-        || target.votes().put(voter.index(), signature) != null
-        || target.votes().size() != Quorums.QUORUM) {
-      return;
-    }
-    ConsensusMessage.Builder message =
-        ConsensusMessage.newBuilder().setEpoch(target.id().getEpoch());
-    PrepareCertificate.Builder certificate =
-        message.getPrepareCertificateBuilder().setBlock(target.id());
-    target
-        .votes()
-        .forEach(
-            (index, vote) ->
-                certificate.addSignaturesBuilder().setReplicaIndex(index).setSignature(vote));
-    Frame frame = Frame.newBuilder().setConsensus(message).build();
-    for (Connection peer : Forgeries.listGroupPeers(environment)) {
-      if (misledPeers.containsPeer(peer.getPeer())) {
-        peer.send(frame);
-      }
-    }
-  }
-
   private ByteString signVote(BlockId id) {
     return environment
         .keyring()
@@ -140,17 +112,11 @@ final class Equivocation implements ByzantineBehavior {
 
   private BlockId rememberBlock(ByteString bytes) {
     Block block = Forgeries.parseOrDefault(Block.getDefaultInstance(), bytes);
-    ByteString hash =
-        ConsensusEncoding.computeBlockHash(
-            block.getParentHash(), ConsensusEncoding.computeBlockDigest(bytes));
-    blocksByHash.put(hash, block);
+    BlockId id = RivalBlock.computeId(block, bytes);
+    blocksByHash.put(id.getHash(), block);
     if (blocksByHash.size() > MAX_REMEMBERED_BLOCKS) {
       blocksByHash.pollFirstEntry();
     }
-    return BlockId.newBuilder()
-        .setEpoch(block.getEpoch())
-        .setSequence(block.getSequence())
-        .setHash(hash)
-        .build();
+    return id;
   }
 }

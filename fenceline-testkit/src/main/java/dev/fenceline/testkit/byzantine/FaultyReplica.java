@@ -27,20 +27,27 @@ public final class FaultyReplica implements Endpoint {
 
   private final Environment environment;
   private final FaultyBehavior behavior;
+  private final MessageArchive archive;
   private final List<Interceptor> interceptors = new ArrayList<>();
   private final RelayTerminator relayTerminator;
   private final Replica primary;
   private final @Nullable Replica twin;
 
-  /** A twin keeps its log and state in memory, so each process starts it without any votes. */
+  /**
+   * A twin keeps its log and state in memory, so each process starts it without any votes.
+   *
+   * @param archive may be shared with the group's other faulty replicas and with earlier processes
+   */
   public FaultyReplica(
       Environment environment,
       WriteAheadLog log,
       StateStore store,
       ReplicaObserver observer,
-      FaultyBehavior behavior) {
+      FaultyBehavior behavior,
+      MessageArchive archive) {
     this.environment = environment;
     this.behavior = behavior;
+    this.archive = archive;
     relayTerminator =
         new RelayTerminator(
             environment.keyring().getPrincipal().index(),
@@ -91,7 +98,9 @@ public final class FaultyReplica implements Endpoint {
 
   private Replica createReplica(
       WriteAheadLog log, StateStore store, ReplicaObserver observer, ByzantineBehavior router) {
-    List<ByzantineBehavior> behaviors = new ArrayList<>(List.of(router));
+    List<ByzantineBehavior> behaviors =
+        new ArrayList<>(
+            List.of(router, archive.createRecorder(environment.keyring().getPrincipal())));
     behavior.behaviors().stream().sorted().map(this::createBehavior).forEach(behaviors::add);
     Interceptor interceptor = new Interceptor(environment, behaviors);
     interceptors.add(interceptor);
@@ -126,6 +135,10 @@ public final class FaultyReplica implements Endpoint {
       case SELECTIVE -> new DeliveryBehaviors.SelectiveSilence(environment);
       case FLOOD -> new Flood(environment, behavior.floodVotesPerSecond());
       case REPLAY -> new DeliveryBehaviors.Replay(environment);
+      case OLD_CERTIFICATES -> new ArchiveBehaviors.OldCertificates(environment, archive);
+      case OLD_SUSPECTS -> new ArchiveBehaviors.OldSuspects(environment, archive);
+      case OLD_REPORTS -> new ArchiveBehaviors.OldReports(environment, archive);
+      case UNSOLICITED_CATCH_UP -> new UnsolicitedCatchUp(environment, archive);
       case CORRUPT -> new DeliveryBehaviors.Corruption(environment);
       case TWINS, DELAY_REQUESTS, DELAY_DIRECT_REQUESTS -> new ByzantineBehavior() {};
     };

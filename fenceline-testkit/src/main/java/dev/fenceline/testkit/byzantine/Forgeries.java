@@ -16,6 +16,7 @@ import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ReplicaSignature;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -76,6 +77,19 @@ final class Forgeries {
               .build());
     }
     return signatures;
+  }
+
+  /** Returns the first 5 of {@code signatures}, which are sorted by replica index. */
+  static List<ReplicaSignature> listQuorum(Map<Integer, ByteString> signatures) {
+    return signatures.entrySet().stream()
+        .limit(Quorums.QUORUM)
+        .map(
+            entry ->
+                ReplicaSignature.newBuilder()
+                    .setReplicaIndex(entry.getKey())
+                    .setSignature(entry.getValue())
+                    .build())
+        .toList();
   }
 
   /** Returns a proof of {@code receipt} that only {@code keyring} has signed. */

@@ -23,7 +23,7 @@ import java.util.random.RandomGenerator;
 final class LeaderChangeBehaviors {
   private LeaderChangeBehaviors() {}
 
-  private static EpochReport signReport(
+  static EpochReport signReport(
       Keyring keyring, long epoch, long certifiedEpoch, long certifiedSequence) {
     EpochReport.Builder report =
         EpochReport.newBuilder()

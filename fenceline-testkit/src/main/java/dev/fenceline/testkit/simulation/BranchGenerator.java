@@ -22,20 +22,30 @@ final class BranchGenerator {
   private final RandomSampler sampler;
   private final CommittedState state;
   private final int groupCount;
+  private final List<String> resourceKinds;
   private final int resourcesPerKind;
   private final int windowCount;
   private final int expectationPercent;
   private final int largeBranchPercent;
+
+  private final int maxCredit;
+
   private int effectCount;
 
-  BranchGenerator(RandomSampler sampler, CommittedState state, int groupCount) {
+  BranchGenerator(
+      RandomSampler sampler, CommittedState state, int groupCount, boolean isContended) {
     this.sampler = sampler;
     this.state = state;
     this.groupCount = groupCount;
-    resourcesPerKind = sampler.selectOne(1, 1, 2, 4);
+    resourceKinds =
+        isContended && sampler.drawPercent(70)
+            ? List.of("account")
+            : List.of("berth", "berth", "account", "account", "crane");
+    resourcesPerKind = isContended ? 1 : sampler.selectOne(1, 1, 2, 4);
     windowCount = sampler.selectOne(3, 10, 40);
-    expectationPercent = sampler.selectOne(0, 3, 15);
+    expectationPercent = isContended ? sampler.selectOne(0, 0, 3) : sampler.selectOne(0, 3, 15);
     largeBranchPercent = sampler.drawPercent(5) ? 20 : 0;
+    maxCredit = isContended ? sampler.selectOne(4, 8) : 8;
   }
 
   String drawZone() {
@@ -43,7 +53,7 @@ final class BranchGenerator {
   }
 
   String drawResource() {
-    return drawResource(sampler.selectOne("berth", "berth", "account", "account", "crane"));
+    return drawResource(sampler.selectItem(resourceKinds));
   }
 
   private String drawResource(String kind) {
@@ -103,7 +113,8 @@ final class BranchGenerator {
   }
 
   private Effect drawLedgerLine(String resource) {
-    long amount = sampler.drawPercent(1) ? Long.MAX_VALUE - 5 : sampler.drawIndex(19) - 10;
+    long amount =
+        sampler.drawPercent(1) ? Long.MAX_VALUE - 5 : sampler.drawIndex(11 + maxCredit) - 10;
     long minimum = amount > 0 || sampler.drawPercent(20) ? Effect.PostLedgerLine.NO_MINIMUM : -10;
     return new Effect.PostLedgerLine(resource, amount, minimum, "line-" + effectCount++);
   }

@@ -1,6 +1,9 @@
 package dev.fenceline.testkit.simulation;
 
-/** A temporary fault. Liars are part of the {@link ClusterPlan} and never stop. */
+/**
+ * A kind of fault. All but {@link #COMPROMISE} end. The initial liars are in the {@link
+ * ClusterPlan}.
+ */
 enum Fault {
   KILL,
   POWER_LOSS,
@@ -21,11 +24,36 @@ enum Fault {
   /** Of all members of a group at once. */
   GROUP_CLOCK_JUMP,
   SLOW_DISK,
+  /** No log sync finishes on 1 to 7 members of a group, whose processes keep running. */
+  STORAGE_STALL,
   NEARLY_FULL_DISK,
   FULL_DISK,
   CORRUPT_LOG,
   WIPED_DISK,
   ROLLED_BACK_DISK,
+  /**
+   * An honest replica becomes a liar. It stays one, since it may have signed for any later epoch.
+   */
+  COMPROMISE,
+  /** An honest replica lies without a false consensus statement, and then is honest again. */
+  TEMPORARY_COMPROMISE,
   HANDOVER,
-  CLIENT_CRASH
+  CLIENT_CRASH;
+
+  /** What a fault takes from a replica, in the order in which cascading failures escalate. */
+  enum Severity {
+    DELAY,
+    CRASH,
+    DATA_LOSS,
+    BYZANTINE
+  }
+
+  Severity getSeverity() {
+    return switch (this) {
+      case KILL, POWER_LOSS, GROUP_POWER_LOSS, FULL_DISK -> Severity.CRASH;
+      case CORRUPT_LOG, WIPED_DISK, ROLLED_BACK_DISK -> Severity.DATA_LOSS;
+      case COMPROMISE, TEMPORARY_COMPROMISE -> Severity.BYZANTINE;
+      default -> Severity.DELAY;
+    };
+  }
 }

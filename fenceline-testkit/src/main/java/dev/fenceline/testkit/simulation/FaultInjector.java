@@ -2,10 +2,13 @@ package dev.fenceline.testkit.simulation;
 
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.server.storage.MemoryStateStore;
+import dev.fenceline.testkit.byzantine.Behavior;
+import dev.fenceline.testkit.byzantine.FaultyBehavior;
 import dev.fenceline.testkit.simulation.world.SimulatedLog;
 import dev.fenceline.testkit.simulation.world.SimulatedNetwork;
 import dev.fenceline.testkit.simulation.world.SimulatedProcess;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,14 +16,19 @@ import org.jspecify.annotations.Nullable;
 final class FaultInjector {
   private static final long HOUR_MS = 3_600_000;
 
+  /** The faults that also apply to a replica that is down. */
+  private static final Set<Fault> OFFLINE_FAULTS = Set.of(Fault.CORRUPT_LOG, Fault.WIPED_DISK);
+
   private final SimulatedCluster cluster;
   private final SimulatedNetwork network;
   private final RandomSampler sampler;
+  private final SwarmProfile profile;
   private final List<Principal> principals;
 
-  FaultInjector(SimulatedCluster cluster, RandomSampler sampler) {
+  FaultInjector(SimulatedCluster cluster, RandomSampler sampler, SwarmProfile profile) {
     this.cluster = cluster;
     this.sampler = sampler;
+    this.profile = profile;
     network = cluster.getNetwork();
     principals = List.copyOf(cluster.getConfig().members().keySet());
   }
@@ -31,7 +39,7 @@ final class FaultInjector {
    * @param client the coordinator to prefer for {@link Fault#CLIENT_CRASH}
    */
   @Nullable Runnable injectFault(Fault fault, ReplicaNode victim, @Nullable Principal client) {
-    if (!victim.isRunning()) {
+    if (!victim.isRunning() && !OFFLINE_FAULTS.contains(fault)) {
       return null;
     }
     List<Principal> target = List.of(victim.getPrincipal());
@@ -52,19 +60,22 @@ final class FaultInjector {
       case CLOCK_JUMP -> jumpClocks(List.of(victim));
       case GROUP_CLOCK_JUMP -> jumpClocks(members);
       case SLOW_DISK -> slowDisks(sampler.selectItems(members, sampler.selectOne(1, 3, 7)));
+      case STORAGE_STALL -> stallDisks(victim, members);
       case NEARLY_FULL_DISK ->
           markNearlyFull(sampler.selectItems(members, sampler.selectOne(1, 3, 7)));
       case FULL_DISK -> fillDisk(victim);
-      case CORRUPT_LOG -> mayForgetVotes(victim) ? corruptLog(victim) : null;
+      case CORRUPT_LOG -> mayBecomeFaulty(victim) ? corruptLog(victim) : null;
       case WIPED_DISK ->
-          mayForgetVotes(victim) ? stopNodes(List.of(victim), ReplicaNode::wipeDisk) : null;
+          mayBecomeFaulty(victim) ? stopNodes(List.of(victim), ReplicaNode::wipeDisk) : null;
       case ROLLED_BACK_DISK -> rollBackDiskLater(victim);
+      case COMPROMISE -> compromiseReplica(victim, false);
+      case TEMPORARY_COMPROMISE -> compromiseReplica(victim, true);
       case HANDOVER -> startHandover(cluster.getLeader(victim.getPrincipal().group()));
       case CLIENT_CRASH -> crashClient(client);
     };
   }
 
-  private boolean mayForgetVotes(ReplicaNode victim) {
+  private boolean mayBecomeFaulty(ReplicaNode victim) {
     return cluster.listReplicas(victim.getPrincipal().group()).stream()
             .filter(member -> member.isFaulty() || member.equals(victim))
             .count()
@@ -148,6 +159,29 @@ final class FaultInjector {
     return () -> nodes.forEach(node -> node.addSyncDelay(-nanos));
   }
 
+  /** Stalls the disk of the victim, of all others, or of a random set of members. */
+  private Runnable stallDisks(ReplicaNode victim, List<ReplicaNode> members) {
+    List<ReplicaNode> nodes =
+        switch (sampler.drawIndex(4)) {
+          case 0 -> List.of(victim);
+          case 1 -> sampler.selectItems(members, sampler.selectOne(2, 3, 5, 7));
+          default -> members.stream().filter(member -> !member.equals(victim)).toList();
+        };
+    List<Runnable> repairs = nodes.stream().map(node -> node.getLog().stallSyncs()).toList();
+    return () -> repairs.forEach(Runnable::run);
+  }
+
+  private @Nullable Runnable compromiseReplica(ReplicaNode victim, boolean isTemporary) {
+    Set<Behavior> behaviors = profile.drawBehaviors(sampler);
+    behaviors.removeIf(behavior -> isTemporary && behavior.isIrrevocable());
+    if (behaviors.isEmpty() || victim.isLiar() || !mayBecomeFaulty(victim)) {
+      return null;
+    }
+    cluster.getTrace().recordEvent(() -> "  with " + behaviors);
+    victim.restartWithBehavior(FaultyBehavior.of(behaviors.toArray(Behavior[]::new)));
+    return isTemporary ? () -> victim.restartWithBehavior(null) : () -> {};
+  }
+
   private static Runnable markNearlyFull(List<ReplicaNode> nodes) {
     List<MemoryStateStore> stores =
         nodes.stream().filter(Node::isRunning).map(ReplicaNode::getStore).toList();
@@ -175,7 +209,7 @@ final class FaultInjector {
   private Runnable rollBackDiskLater(ReplicaNode victim) {
     ReplicaNode.DiskImage image = victim.copyDisk();
     return () -> {
-      if (victim.isRunning() && mayForgetVotes(victim)) {
+      if (victim.isRunning() && mayBecomeFaulty(victim)) {
         cluster
             .getTrace()
             .recordEvent(() -> "the disk of " + victim.getPrincipal() + " is rolled back");

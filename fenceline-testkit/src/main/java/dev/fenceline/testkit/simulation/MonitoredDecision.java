@@ -53,16 +53,18 @@ public final class MonitoredDecision {
         .cluster
         .getTrace()
         .recordEvent(() -> coordinator.getPrincipal() + " chooses " + decision.getId().name());
-    monitor.recordChoice(
-        new ClientMonitor.Choice(
-            decision.getId().toKey(),
-            coordinator.getPrincipal().index(),
-            coordinator.getClientId(),
-            List.copyOf(branches),
-            launchStart,
-            monitor.recordStart()));
+    Runnable recordEnd =
+        monitor.recordChoice(
+            new ClientMonitor.Choice(
+                decision.getId().toKey(),
+                coordinator.getPrincipal().index(),
+                coordinator.getClientId(),
+                List.copyOf(branches),
+                launchStart,
+                monitor.recordStart()));
     return coordinator.checkResult(
-        decision.commit(decision.getBranchIds(), timeout), coordinator::checkOutcome);
+        decision.commit(decision.getBranchIds(), timeout).whenComplete((_, _) -> recordEnd.run()),
+        coordinator::checkOutcome);
   }
 
   public CompletableFuture<Outcome> abort() {

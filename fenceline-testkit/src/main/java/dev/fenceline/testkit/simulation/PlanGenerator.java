@@ -17,15 +17,22 @@ import java.util.TreeSet;
 /** Draws a seed's cluster. Each seed enables only some features, so that rare mixes occur. */
 final class PlanGenerator {
   private final RandomSampler sampler;
+  private final SwarmProfile profile;
   private final Map<Setting, Long> settings = new EnumMap<>(Setting.class);
 
-  private PlanGenerator(RandomSampler sampler) {
+  private PlanGenerator(RandomSampler sampler, SwarmProfile profile) {
+    this.profile = profile;
     this.sampler = sampler;
   }
 
-  static ClusterPlan drawPlan(RandomSampler sampler) {
-    PlanGenerator generator = new PlanGenerator(sampler);
-    int groupCount = sampler.selectOne(1, 1, 2, 2, 2, 3);
+  static ClusterPlan drawPlan(RandomSampler sampler, SwarmProfile profile) {
+    PlanGenerator generator = new PlanGenerator(sampler, profile);
+    int groupCount =
+        switch (profile) {
+          case GENERAL -> sampler.selectOne(1, 1, 2, 2, 2, 3);
+          case DURABILITY, CATCH_UP -> 1;
+          case CONTENTION -> sampler.selectOne(2, 2, 3);
+        };
     generator.drawSettings();
     NetworkProfile network =
         new NetworkProfile(
@@ -42,7 +49,7 @@ final class PlanGenerator {
         sampler.selectOne(200_000, 2_000_000, 8_000_000),
         generator.drawLiars(groupCount),
         sampler.drawPercent(25)
-            ? sampler.selectSubset(FaultyCoordinator.Behavior.class, 3)
+            ? sampler.selectSubset(List.of(FaultyCoordinator.Behavior.values()), 3)
             : Set.of());
   }
 
@@ -116,11 +123,6 @@ final class PlanGenerator {
   }
 
   private FaultyBehavior drawBehavior() {
-    Set<Behavior> behaviors = sampler.selectSubset(Behavior.class, 3);
-    if (sampler.drawPercent(30)) {
-      behaviors.add(
-          sampler.selectOne(Behavior.TWINS, Behavior.EQUIVOCATE, Behavior.HIDE_CERTIFICATES));
-    }
-    return FaultyBehavior.of(behaviors.toArray(Behavior[]::new));
+    return FaultyBehavior.of(profile.drawBehaviors(sampler).toArray(Behavior[]::new));
   }
 }

@@ -48,9 +48,14 @@ final class RandomSampler {
     return shuffled.subList(0, Math.min(count, shuffled.size()));
   }
 
-  /** Selects 1 to {@code maximumCount} constants. */
-  <E extends Enum<E>> Set<E> selectSubset(Class<E> type, int maximumCount) {
+  /** Selects 1 to {@code maximumCount} of {@code constants}. */
+  <E extends Enum<E>> Set<E> selectSubset(List<E> constants, int maximumCount) {
+    return EnumSet.copyOf(selectItems(constants, 1 + random.nextInt(maximumCount)));
+  }
+
+  /** Selects more than half of {@code constants}. */
+  <E extends Enum<E>> Set<E> selectMajority(List<E> constants) {
     return EnumSet.copyOf(
-        selectItems(List.of(type.getEnumConstants()), 1 + random.nextInt(maximumCount)));
+        selectItems(constants, 1 + random.nextInt(constants.size() / 2, constants.size())));
   }
 }

@@ -6,15 +6,18 @@ import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.ReplicaState;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.server.replica.Replica;
 import dev.fenceline.server.replica.ReplicaObserver;
 import dev.fenceline.server.storage.MemoryStateStore;
 import dev.fenceline.server.storage.StateStore;
+import dev.fenceline.testkit.byzantine.Behavior;
 import dev.fenceline.testkit.byzantine.FaultyBehavior;
 import dev.fenceline.testkit.byzantine.FaultyReplica;
 import dev.fenceline.testkit.simulation.invariant.MonitoredStateStore;
 import dev.fenceline.testkit.simulation.world.SimulatedLog;
+import dev.fenceline.testkit.simulation.world.SimulatedThread;
 import dev.fenceline.testkit.simulation.world.Trace;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -25,21 +28,24 @@ public final class ReplicaNode extends Node {
   /** A copy of a replica's durable files. */
   public record DiskImage(SimulatedLog log, @Nullable MemoryStateStore store) {}
 
-  /** Half of the processes execute blocks in the background, which takes up to this time. */
-  private static final long MAX_EXECUTION_NANOS = 3_000_000;
+  /** Half of the processes have a worker and an execution thread, as on a multicore host. */
+  private static final long MAX_EXECUTION_NANOS = 4_000_000;
 
   private final SplittableRandom random;
   private SimulatedLog log;
   private @Nullable MemoryStateStore store;
   private @Nullable Replica replica;
+  private @Nullable FaultyBehavior behavior;
   private long extraSyncNanos;
+  private long highestEpoch;
 
-  /** After a rollback of the disk, the epoch after which the replica has forgotten no vote. */
+  /** While a rollback of the disk counts as a fault, the highest epoch before it; otherwise -1. */
   private long rolledBackEpoch = -1;
 
   ReplicaNode(SimulatedCluster cluster, Principal principal) {
     super(cluster, principal);
     random = cluster.splitRandom();
+    behavior = cluster.getPlan().liars().get(principal);
     log = new SimulatedLog(this::drawSyncNanos);
   }
 
@@ -59,22 +65,29 @@ public final class ReplicaNode extends Node {
             store,
             (sequence, rows, isSnapshot) ->
                 cluster.getMonitor().observeState(getPrincipal(), sequence, rows, isSnapshot));
-    FaultyBehavior behavior = cluster.getPlan().liars().get(getPrincipal());
     if (behavior == null) {
       replica = new Replica(environment, log, monitoredStore, new Observer());
-      if (random.nextBoolean()) {
-        replica.enableBackgroundExecution(
-            task -> environment.scheduler().schedule(random.nextLong(MAX_EXECUTION_NANOS), task),
-            1 + random.nextInt(2));
-      }
+      Endpoint endpoint = random.nextBoolean() ? enableThreads(replica) : replica;
       replica.start();
-      return replica;
+      return endpoint;
     }
     FaultyReplica faulty =
-        new FaultyReplica(environment, log, monitoredStore, new Observer(), behavior);
+        new FaultyReplica(
+            environment,
+            log,
+            monitoredStore,
+            new Observer(),
+            behavior,
+            cluster.getArchive(getPrincipal().group()));
     replica = faulty.getPrimary();
     faulty.start();
     return faulty;
+  }
+
+  private Endpoint enableThreads(Replica honestReplica) {
+    honestReplica.enableBackgroundExecution(
+        new SimulatedThread(getProcess(), random, MAX_EXECUTION_NANOS), 1 + random.nextInt(2));
+    return new WorkerEndpoint(honestReplica, getProcess(), random);
   }
 
   private void stopAfterWriteFailure() {
@@ -82,8 +95,18 @@ public final class ReplicaNode extends Node {
     log.loseUnsyncedRecords(random);
   }
 
+  /** Restarts the replica on its disk, as a liar or, with null, as an honest replica. */
+  public void restartWithBehavior(@Nullable FaultyBehavior newBehavior) {
+    kill();
+    behavior = newBehavior;
+    if (newBehavior != null && newBehavior.behaviors().stream().anyMatch(Behavior::isIrrevocable)) {
+      cluster.getMonitor().getVotes().addLiar(getPrincipal());
+    }
+    start();
+  }
+
   public boolean isLiar() {
-    return cluster.getPlan().liars().containsKey(getPrincipal());
+    return behavior != null;
   }
 
   /** Returns whether the replica counts among its group's 2 faulty members. */
@@ -135,7 +158,7 @@ public final class ReplicaNode extends Node {
 
   /** Stops the replica and restores an older disk, with nothing that tells the replica so. */
   public void rollBackDisk(DiskImage image) {
-    rolledBackEpoch = Math.max(rolledBackEpoch, getStatus().getEpoch());
+    rolledBackEpoch = highestEpoch;
     cutPower();
     log = image.log();
     store = image.store();
@@ -150,9 +173,25 @@ public final class ReplicaNode extends Node {
       cluster
           .getTrace()
           .recordEvent(() -> getPrincipal() + " commits " + Trace.formatBlock(receipt, block));
-      if (receipt.getEpoch() > rolledBackEpoch) {
+      if (rolledBackEpoch >= 0) {
+        getProcess().execute(() -> endRollbackFault(receipt));
+      }
+    }
+
+    private void endRollbackFault(Receipt committed) {
+      if (committed.getEpoch() >= rolledBackEpoch
+          && getStatus().getState() == ReplicaState.ACTIVE
+          && cluster.getMonitor().getVotes().isRollbackSuperseded(getPrincipal(), committed)) {
         rolledBackEpoch = -1;
       }
+    }
+
+    @Override
+    public void onEnteringEpoch(long epoch, String cause) {
+      highestEpoch = Math.max(highestEpoch, epoch);
+      cluster
+          .getTrace()
+          .recordEvent(() -> getPrincipal() + " enters epoch=" + epoch + ": " + cause);
     }
 
     @Override

@@ -5,21 +5,23 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.PrimitiveIterator;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
-/** Runs a range of seeds on several threads, and sums their reports. */
+/** Runs seeds on several threads, and sums their reports. */
 public final class SeedRunner {
-  /** The totals of a range. {@code failures} are in seed order. */
+  /** The totals of a run. {@code failures} are in seed order. */
   public record Summary(
       long seedCount, List<Simulation.Report> failures, Map<String, Long> counts) {}
 
-  private final long firstSeed;
-  private final long seedCount;
+  private final PrimitiveIterator.OfLong seeds;
   private final int maxFailureCount;
   private final Consumer<Simulation.Report> listener;
   private final List<Simulation.Report> failures = new ArrayList<>();
@@ -30,10 +32,8 @@ public final class SeedRunner {
    * Starts no more seeds after {@code maxFailureCount} failures. {@code listener} runs under a
    * lock.
    */
-  public SeedRunner(
-      long firstSeed, long seedCount, int maxFailureCount, Consumer<Simulation.Report> listener) {
-    this.firstSeed = firstSeed;
-    this.seedCount = seedCount;
+  public SeedRunner(LongStream seeds, int maxFailureCount, Consumer<Simulation.Report> listener) {
+    this.seeds = seeds.iterator();
     this.maxFailureCount = maxFailureCount;
     this.listener = listener;
   }
@@ -51,13 +51,17 @@ public final class SeedRunner {
   }
 
   private void runWorker() {
-    for (long index = takeIndex(); index >= 0; index = takeIndex()) {
-      addReport(Simulation.runSeed(firstSeed + index, null));
+    for (Long seed = takeSeed(); seed != null; seed = takeSeed()) {
+      addReport(Simulation.runSeed(seed, null));
     }
   }
 
-  private synchronized long takeIndex() {
-    return startedCount < seedCount && failures.size() < maxFailureCount ? startedCount++ : -1;
+  private synchronized @Nullable Long takeSeed() {
+    if (!seeds.hasNext() || failures.size() >= maxFailureCount) {
+      return null;
+    }
+    startedCount++;
+    return seeds.next();
   }
 
   private synchronized void addReport(Simulation.Report report) {

@@ -7,6 +7,7 @@ import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.ReplicaState;
 import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.testkit.byzantine.MessageArchive;
 import dev.fenceline.testkit.simulation.invariant.Monitor;
 import dev.fenceline.testkit.simulation.invariant.Violations;
 import dev.fenceline.testkit.simulation.world.EventQueue;
@@ -16,6 +17,7 @@ import dev.fenceline.testkit.simulation.world.Trace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +44,7 @@ public final class SimulatedCluster {
   private final SignatureRegistry signatures;
   private final Map<Principal, ReplicaNode> replicas = new LinkedHashMap<>();
   private final List<ClientNode> coordinators = new ArrayList<>();
+  private final Map<Integer, MessageArchive> archives = new HashMap<>();
   private final ClientNode operator;
   private final ConsumerNode consumer;
   private final Map<Principal, Evidence> alarms = new LinkedHashMap<>();
@@ -102,6 +105,11 @@ public final class SimulatedCluster {
   /** Returns any principal's keyring, for tests that script a faulty principal. */
   public Keyring createKeyring(Principal principal) {
     return signatures.createKeyring(principal);
+  }
+
+  /** Returns the archive that the group's liars share. */
+  MessageArchive getArchive(int group) {
+    return archives.computeIfAbsent(group, _ -> new MessageArchive());
   }
 
   SplittableRandom splitRandom() {

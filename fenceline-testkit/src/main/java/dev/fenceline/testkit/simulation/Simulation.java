@@ -34,17 +34,22 @@ public final class Simulation {
 
   private final SimulatedCluster cluster;
   private final RandomSampler sampler;
+  private final SwarmProfile profile;
   private final Workload workload;
   private final FaultSchedule faults;
 
   private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
     SplittableRandom random = new SplittableRandom(seed);
     sampler = new RandomSampler(random.split());
-    ClusterPlan plan = PlanGenerator.drawPlan(sampler);
+    profile = SwarmProfile.ofSeed(seed);
+    ClusterPlan plan = PlanGenerator.drawPlan(sampler, profile);
     cluster = new SimulatedCluster(plan, random.nextLong(), traceOutput);
-    cluster.getTrace().recordEvent(plan::toString);
-    workload = new Workload(cluster, new RandomSampler(random.split()));
-    faults = new FaultSchedule(cluster, new RandomSampler(random.split()));
+    cluster.getTrace().recordEvent(() -> profile + " " + plan);
+    workload = new Workload(cluster, new RandomSampler(random.split()), profile);
+    faults = new FaultSchedule(cluster, new RandomSampler(random.split()), profile);
+    if (profile == SwarmProfile.CATCH_UP || sampler.drawPercent(30)) {
+      cluster.getNetwork().addFilter(new ReadProber(cluster, new RandomSampler(random.split())));
+    }
   }
 
   /** Runs one seed on the calling thread. {@code traceOutput} receives a line for each event. */
@@ -65,10 +70,14 @@ public final class Simulation {
 
   private void runPhases() {
     // A long run outlasts the warm-up timeouts, and reaches pruning and long catch-ups.
-    boolean isLong = sampler.drawPercent(cluster.getPlan().hasShortRetention() ? 15 : 3);
-    long durationNanos = TimeUnit.SECONDS.toNanos(isLong ? 16 : sampler.selectOne(1, 2, 3));
+    boolean isContended = profile == SwarmProfile.CONTENTION;
+    boolean isLong =
+        !isContended && sampler.drawPercent(cluster.getPlan().hasShortRetention() ? 15 : 3);
+    long durationNanos =
+        TimeUnit.SECONDS.toNanos(isLong ? 16 : isContended ? 1 : sampler.selectOne(1, 2, 3));
     workload.scheduleOperations(
-        isLong ? sampler.selectOne(40, 200) : sampler.selectOne(15, 25, 40), durationNanos);
+        isLong ? sampler.selectOne(40, 200) : isContended ? 40 : sampler.selectOne(15, 25, 40),
+        durationNanos);
     faults.scheduleFaults(durationNanos);
     cluster.runFor(Duration.ofNanos(durationNanos));
     faults.repairFaults();
@@ -90,6 +99,10 @@ public final class Simulation {
     counts.put("epochs_with_commits", state.getEpochCount());
     counts.put("pruned_checkpoints", (long) cluster.getMonitor().getPrunedCheckpointCount());
     counts.put("reads", (long) workload.getCompletedReadCount());
+    counts.put("replica_reads", cluster.getMonitor().getReplicaReadCount());
+    counts.put("repeated_calls", (long) workload.getRepeatedCallCount());
+    counts.put("groups_with_changed_faulty_set", faults.countGroupsWithChangedFaultySet());
+    addCount(counts, "profile", profile, 1);
     counts.put("snapshots_installed", (long) cluster.getMonitor().getSnapshotCount());
     state.listOutcomes().forEach(outcome -> addCount(counts, "outcome", outcome.getKind(), 1));
     state.getReleaseCounts().forEach((reason, count) -> addCount(counts, "release", reason, count));

@@ -28,6 +28,7 @@ final class Workload {
     final DecisionId id;
     final List<Branch> branches;
     int clientId = -1;
+    int callCount;
 
     Goal(ClientNode coordinator, DecisionId id, List<Branch> branches) {
       this.coordinator = coordinator;
@@ -43,16 +44,25 @@ final class Workload {
   private final List<DecisionId> decisions = new ArrayList<>();
   private final double maxThinkMs;
   private final int followUpPercent;
+
+  /** This many first calls for a decision get a timeout of about one attempt. */
+  private final int shortCallCount;
+
+  private final int newBurstPercent;
   private int remainingFollowUpCount;
   private int completedReadCount;
+  private int repeatedCallCount;
 
-  Workload(SimulatedCluster cluster, RandomSampler sampler) {
+  Workload(SimulatedCluster cluster, RandomSampler sampler, SwarmProfile profile) {
     this.cluster = cluster;
     this.sampler = sampler;
+    boolean isContended = profile == SwarmProfile.CONTENTION;
     generator =
         new BranchGenerator(
-            sampler, cluster.getMonitor().getState(), cluster.getPlan().groupCount());
-    maxThinkMs = sampler.selectOne(5, 100, 1_000);
+            sampler, cluster.getMonitor().getState(), cluster.getPlan().groupCount(), isContended);
+    maxThinkMs = isContended ? 5 : sampler.selectOne(5, 100, 1_000);
+    shortCallCount = isContended ? sampler.selectOne(1, 3) : sampler.selectOne(0, 0, 0, 2);
+    newBurstPercent = isContended ? 5 : 30;
     followUpPercent = sampler.selectOne(20, 60);
     for (int index = 0; index < cluster.getPlan().coordinatorCount(); index++) {
       ClientOptions.FallbackPolicy policy =
@@ -69,13 +79,19 @@ final class Workload {
     return completedReadCount;
   }
 
+  int getRepeatedCallCount() {
+    return repeatedCallCount;
+  }
+
   /** Schedules operations in bursts, so that they overlap. */
   void scheduleOperations(int operationCount, long durationNanos) {
     remainingFollowUpCount = operationCount / 2;
     long burstStartNanos = 0;
     for (int index = 0; index < operationCount; index++) {
       burstStartNanos =
-          sampler.drawPercent(30) ? sampler.drawUniformNanos(durationNanos) : burstStartNanos;
+          sampler.drawPercent(newBurstPercent)
+              ? sampler.drawUniformNanos(durationNanos)
+              : burstStartNanos;
       cluster
           .getQueue()
           .schedule(
@@ -198,9 +214,14 @@ final class Workload {
 
   private void commitGoal(Goal goal, MonitoredDecision launched) {
     SimulatedProcess process = goal.coordinator.getProcess();
+    repeatedCallCount += goal.callCount > 0 ? 1 : 0;
+    long timeoutNanos =
+        goal.callCount++ < shortCallCount
+            ? sampler.drawNanos(10, 200)
+            : sampler.drawNanos(100, 10_000);
     var _ =
         launched
-            .commit(Duration.ofNanos(sampler.drawNanos(100, 10_000)))
+            .commit(Duration.ofNanos(timeoutNanos))
             .whenComplete(
                 (outcome, failure) ->
                     process.execute(() -> continueGoal(goal, launched, outcome, failure)));
@@ -219,8 +240,12 @@ final class Workload {
     if (isFinal || goal.coordinator.isFaulty()) {
       pendingGoals.remove(goal);
       launched.getDecision().close();
-    } else if (outcome != null) {
-      commitGoal(goal, launched);
+    } else if (outcome != null && sampler.drawPercent(70)) {
+      goal.coordinator
+          .getProcess()
+          .schedule(
+              sampler.drawPercent(25) ? 0 : sampler.drawNanos(5, 200),
+              () -> commitGoal(goal, launched));
     } else {
       launched.getDecision().close();
       restartGoalLater(goal);

@@ -29,7 +29,7 @@ final class SimulationTest {
 
   @Test
   void passesFixedSeedsThatReachEveryFaultAndOutcome() throws Exception {
-    SeedRunner.Summary summary = new SeedRunner(0, 300, 10, _ -> {}).runSeeds(2);
+    SeedRunner.Summary summary = new SeedRunner(LongStream.range(0, 300), 10, _ -> {}).runSeeds(2);
     assertThat(summary.failures()).isEmpty();
     List<String> expected =
         new ArrayList<>(
@@ -41,6 +41,9 @@ final class SimulationTest {
                 "release.contended",
                 "release.expired",
                 "reads",
+                "replica_reads",
+                "repeated_calls",
+                "groups_with_changed_faulty_set",
                 "snapshots_installed",
                 "pruned_checkpoints"));
     Arrays.stream(Fault.values())

@@ -1,5 +1,6 @@
 package dev.fenceline.testkit.simulation.invariant;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.HistoryPage;
 import dev.fenceline.client.Outcome;
@@ -39,28 +40,49 @@ public final class ClientMonitor {
       Start launch,
       Start choice) {}
 
+  /**
+   * A choice, and the range of its coordinator's attempts for the decision that it may have made.
+   */
+  private static final class Call {
+    final Choice choice;
+    final int firstAttemptIndex;
+    int lastAttemptIndex = Integer.MAX_VALUE;
+
+    Call(Choice choice, int firstAttemptIndex) {
+      this.choice = choice;
+      this.firstAttemptIndex = firstAttemptIndex;
+    }
+  }
+
   /** A result that a client received: a commit's certificate, or a read that showed a version. */
   private record Return(int index, int client, Decided decided, boolean isCertificate) {}
 
   private final CommittedState state;
   private final Violations violations;
-  private final Map<DecisionKey, List<Choice>> choices = new HashMap<>();
+  private final RequestMonitor requests;
+  private final Map<DecisionKey, List<Call>> calls = new HashMap<>();
   private final Set<Integer> faultyCoordinators = new HashSet<>();
   private final Map<String, List<Return>> returnsByResource = new HashMap<>();
   private final Map<DecisionKey, Integer> firstReturnIndexes = new HashMap<>();
   private int returnCount;
 
-  ClientMonitor(CommittedState state, Violations violations) {
+  ClientMonitor(CommittedState state, Violations violations, RequestMonitor requests) {
     this.state = state;
     this.violations = violations;
+    this.requests = requests;
   }
 
   public Start recordStart() {
     return new Start(returnCount, state.getBlockCount());
   }
 
-  public void recordChoice(Choice choice) {
-    choices.computeIfAbsent(choice.decision(), _ -> new ArrayList<>()).add(choice);
+  /** Records the start of a commit call, and returns the action that records its end. */
+  public Runnable recordChoice(Choice choice) {
+    List<ByteString> attemptIds = requests.getAttemptIds(choice.decision(), choice.coordinator());
+    Call call = new Call(choice, attemptIds.size());
+    calls.computeIfAbsent(choice.decision(), _ -> new ArrayList<>()).add(call);
+    // The call's last attempt may be in a batch that the client has not sent yet.
+    return () -> call.lastAttemptIndex = attemptIds.size();
   }
 
   /** Exempts a coordinator that bypasses the client library from the checks of its choices. */
@@ -205,7 +227,7 @@ public final class ClientMonitor {
     return returnsByResource.computeIfAbsent(resource, _ -> new ArrayList<>());
   }
 
-  /** Checks that some commit call explains each outcome. Every winner must be applied. */
+  /** Checks each outcome against the call that made its attempt. Every winner must be applied. */
   void checkChoices() {
     for (Decided decided : state.getDecisions().values()) {
       if (decided.coordinator() < 0
@@ -213,11 +235,9 @@ public final class ClientMonitor {
           || decided.decision().getIsCompensation()) {
         continue;
       }
+      List<Choice> choices = listDecidingChoices(decided);
       List<Choice> explanations =
-          choices.getOrDefault(decided.decision(), List.of()).stream()
-              .filter(choice -> choice.coordinator() == decided.coordinator())
-              .filter(choice -> explainsOutcome(choice, decided))
-              .toList();
+          choices.stream().filter(choice -> explainsOutcome(choice, decided)).toList();
       if (violations.check(
           !explanations.isEmpty(),
           Invariant.CHOICE,
@@ -225,7 +245,7 @@ public final class ClientMonitor {
           decided.decision(),
           decided.outcome().getKind(),
           decided.effects(),
-          choices.get(decided.decision()))) {
+          choices.stream().map(Choice::ranking).toList())) {
         violations.check(
             explanations.stream().anyMatch(choice -> followsEarlierCommits(choice, decided)),
             Invariant.REAL_TIME_ORDER,
@@ -233,6 +253,21 @@ public final class ClientMonitor {
             decided.decision());
       }
     }
+  }
+
+  private List<Choice> listDecidingChoices(Decided decided) {
+    int attemptIndex =
+        requests
+            .getAttemptIds(decided.decision(), decided.coordinator())
+            .indexOf(decided.outcome().getAttemptId());
+    return calls.getOrDefault(decided.decision(), List.of()).stream()
+        .filter(
+            call ->
+                call.choice.coordinator() == decided.coordinator()
+                    && call.firstAttemptIndex <= attemptIndex
+                    && attemptIndex <= call.lastAttemptIndex)
+        .map(call -> call.choice)
+        .toList();
   }
 
   private boolean explainsOutcome(Choice choice, Decided decided) {

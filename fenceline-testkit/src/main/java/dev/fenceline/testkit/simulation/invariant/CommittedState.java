@@ -57,6 +57,10 @@ public final class CommittedState {
   private final Violations violations;
   private final RequestMonitor requests;
   private final List<List<BlockResults>> chains = new ArrayList<>();
+
+  /** By receipt: the number of blocks, of all groups, that committed before that block. */
+  private final Map<ByteString, Long> blockIndexes = new HashMap<>();
+
   private final Map<DecisionKey, Decided> decisions = new LinkedHashMap<>();
   private final Map<String, ResourceHistory> resources = new TreeMap<>();
   private final Map<VoteKey, Vote> votes = new HashMap<>();
@@ -109,6 +113,24 @@ public final class CommittedState {
     return List.copyOf(getResource(resource).getLatest().leases().values());
   }
 
+  public List<String> listResources(int group) {
+    return resources.keySet().stream().filter(name -> config.getGroup(name) == group).toList();
+  }
+
+  /** Returns the version of {@code resource} after the committed blocks up to {@code sequence}. */
+  long getVersionAt(String resource, long sequence) {
+    List<BlockResults> chain = chains.get(config.getGroup(resource));
+    int count = (int) Math.min(sequence, chain.size());
+    long blockIndex =
+        count == 0
+            ? -1
+            : Objects.requireNonNull(blockIndexes.get(chain.get(count - 1).getReceipt()));
+    return getResource(resource).getVersions().stream()
+            .filter(version -> version.blockIndex() <= blockIndex)
+            .count()
+        - 1;
+  }
+
   Map<DecisionKey, Decided> getDecisions() {
     return decisions;
   }
@@ -145,6 +167,7 @@ public final class CommittedState {
         sequence,
         chain.size());
     chain.add(block);
+    blockIndexes.put(block.getReceipt(), blockCount);
     epochs.add(List.of((long) receipt.getGroup(), receipt.getEpoch()));
     for (ByteString bytes : block.getResultsList()) {
       Result result = Result.parseFrom(bytes);

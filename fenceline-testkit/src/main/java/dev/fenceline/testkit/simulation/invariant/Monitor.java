@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /** The invariants of one run. The simulated cluster reports every relevant event here. */
 public final class Monitor {
@@ -32,12 +34,13 @@ public final class Monitor {
   private final Map<CheckpointId, List<byte[]>> checkpointRows = new HashMap<>();
   private int snapshotCount;
   private int prunedCheckpointCount;
+  private long replicaReadCount;
 
   public Monitor(
       ClusterConfig config, Set<Principal> liars, Function<Principal, SimulatedLog> logs) {
     requests = new RequestMonitor(config);
     state = new CommittedState(config, violations, requests);
-    clients = new ClientMonitor(state, violations);
+    clients = new ClientMonitor(state, violations, requests);
     votes = new VoteMonitor(violations, liars, logs);
   }
 
@@ -68,6 +71,40 @@ public final class Monitor {
   /** Returns how many stored checkpoints lacked the results of the first block. */
   public int getPrunedCheckpointCount() {
     return prunedCheckpointCount;
+  }
+
+  public long getReplicaReadCount() {
+    return replicaReadCount;
+  }
+
+  /**
+   * Returns the check of the version that one replica answers to a read that arrives now. The
+   * answer must include each block whose certificate can contain an earlier commit vote of that
+   * replica.
+   */
+  public LongConsumer startReplicaRead(Principal replica, String resource) {
+    LongSupplier certifiedSequence = votes.trackCommitVotes(replica);
+    return version -> {
+      replicaReadCount++;
+      long sequence = certifiedSequence.getAsLong();
+      long minimumVersion = state.getVersionAt(resource, sequence);
+      violations.check(
+          version >= minimumVersion,
+          Invariant.REAL_TIME_ORDER,
+          "%s answered version=%d of %s after its commit vote for sequence=%d, which has version=%d",
+          replica,
+          version,
+          resource,
+          sequence,
+          minimumVersion);
+      violations.check(
+          version <= state.getLatestVersion(resource),
+          Invariant.VISIBILITY,
+          "%s answered the uncommitted version=%d of %s",
+          replica,
+          version,
+          resource);
+    };
   }
 
   public void observeStatement(SignatureRegistry.Statement statement) {

@@ -27,8 +27,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Records the attempts, aborts and parts that coordinators put on the network. */
 final class RequestMonitor implements SimulatedNetwork.FrameFilter {
+  private record Caller(DecisionKey decision, int coordinator) {}
+
   private final ClusterConfig config;
   private final Map<ByteString, ParsedAttempt> attempts = new HashMap<>();
+  private final Map<Caller, List<ByteString>> attemptIds = new HashMap<>();
   private final Map<ByteString, ByteString> parts = new HashMap<>();
   private final Set<DecisionKey> abortedDecisions = new HashSet<>();
   private Frame lastFrame = Frame.getDefaultInstance();
@@ -86,7 +89,10 @@ final class RequestMonitor implements SimulatedNetwork.FrameFilter {
     for (ParsedBatch.ParsedRequest request : batch.requests()) {
       ParsedAttempt attempt = request.attempt();
       if (attempt != null) {
-        attempts.putIfAbsent(attempt.id(), attempt);
+        if (attempts.putIfAbsent(attempt.id(), attempt) == null) {
+          getAttemptIds(attempt.attempt().getDecision(), attempt.attempt().getCoordinator())
+              .add(attempt.id());
+        }
       } else if (request.request().hasAbort()) {
         abortedDecisions.add(request.request().getAbort().getDecision());
       }
@@ -95,6 +101,11 @@ final class RequestMonitor implements SimulatedNetwork.FrameFilter {
 
   @Nullable ParsedAttempt findAttempt(ByteString attemptId) {
     return attempts.get(attemptId);
+  }
+
+  /** Returns a live list of a coordinator's attempts for a decision, in the order of sending. */
+  List<ByteString> getAttemptIds(DecisionKey decision, int coordinator) {
+    return attemptIds.computeIfAbsent(new Caller(decision, coordinator), _ -> new ArrayList<>());
   }
 
   boolean isAbortRequested(DecisionKey decision) {

@@ -12,12 +12,16 @@ import dev.fenceline.testkit.simulation.world.SimulatedLog;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,27 +43,70 @@ public final class VoteMonitor {
   private static final class Signer {
     final NavigableMap<Slot, ByteString> prepareVotes = new TreeMap<>();
     final NavigableMap<Slot, ByteString> commitVotes = new TreeMap<>();
-    long reportedEpoch;
+    long signedEpoch;
+
+    /** The highest vote before the last rollback of the disk. */
+    Slot forgottenSlot = new Slot(0, 0);
+
+    boolean hasContradictedForgottenVote;
   }
 
   private record Position(int group, long sequence) {}
+
+  private record SignedReceipt(Position position, ByteString bytes, BitSet signerIndexes) {}
 
   private final Violations violations;
   private final Set<Principal> liars;
   private final Function<Principal, SimulatedLog> logs;
   private final Map<Principal, Signer> signers = new HashMap<>();
-  private final Map<ByteString, BitSet> receiptSigners = new HashMap<>();
+  private final Map<ByteString, SignedReceipt> receipts = new LinkedHashMap<>();
   private final Map<Position, ByteString> certifiableReceipts = new HashMap<>();
 
   VoteMonitor(Violations violations, Set<Principal> liars, Function<Principal, SimulatedLog> logs) {
     this.violations = violations;
-    this.liars = liars;
+    this.liars = new HashSet<>(liars);
     this.logs = logs;
   }
 
   /** Excuses a replica from its earlier votes, after a disk rollback that it may not detect. */
   public void forgetVotes(Principal replica) {
-    signers.remove(replica);
+    Signer signer = getSigner(replica);
+    Stream.concat(signer.prepareVotes.keySet().stream(), signer.commitVotes.keySet().stream())
+        .max(Slot::compareTo)
+        .ifPresent(slot -> signer.forgottenSlot = slot);
+  }
+
+  /**
+   * Returns whether a replica whose disk was rolled back no longer counts as faulty once it has
+   * committed {@code receipt}. A signature that contradicts a forgotten vote stays usable forever.
+   */
+  public boolean isRollbackSuperseded(Principal replica, Receipt receipt) {
+    Signer signer = getSigner(replica);
+    return !signer.hasContradictedForgottenVote
+        && new Slot(receipt.getEpoch(), receipt.getSequence()).compareTo(signer.forgottenSlot) > 0;
+  }
+
+  /** From now on, {@code replica} can add its signature to any receipt, however old. */
+  public void addLiar(Principal replica) {
+    liars.add(replica);
+    receipts.values().forEach(this::checkReceipt);
+  }
+
+  /**
+   * Returns the highest certifiable sequence among the commit votes that {@code replica} has signed
+   * by now.
+   */
+  LongSupplier trackCommitVotes(Principal replica) {
+    Signer signer = getSigner(replica);
+    List<ByteString> signed =
+        List.copyOf(signer.commitVotes.tailMap(signer.forgottenSlot, false).values());
+    return () ->
+        signed.reversed().stream()
+            .map(receipt -> Objects.requireNonNull(receipts.get(receipt)))
+            .filter(this::isCertifiable)
+            .mapToLong(receipt -> receipt.position().sequence())
+            .findFirst()
+            .orElse(0);
   }
 
   void observeStatement(SignatureRegistry.Statement statement)
@@ -145,15 +192,36 @@ public final class VoteMonitor {
         getSigner(replica).commitVotes,
         new Slot(receipt.getEpoch(), receipt.getSequence()),
         message);
-    BitSet indexes = receiptSigners.computeIfAbsent(message, _ -> new BitSet());
-    indexes.set(replica.index());
-    // The liars can add their own signatures at any later time. The threshold is deliberately not
-    // Quorums.QUORUM, which is part of the code under test.
-    if (indexes.cardinality()
-            + liars.stream().filter(liar -> liar.isReplicaOf(replica.group())).count()
-        == 5) {
-      observeCertifiableReceipt(replica.group(), receipt.getSequence(), message);
+    SignedReceipt signed =
+        receipts.computeIfAbsent(
+            message,
+            _ ->
+                new SignedReceipt(
+                    new Position(replica.group(), receipt.getSequence()), message, new BitSet()));
+    signed.signerIndexes().set(replica.index());
+    checkReceipt(signed);
+  }
+
+  private void checkReceipt(SignedReceipt receipt) {
+    if (isCertifiable(receipt)) {
+      observeCertifiableReceipt(
+          receipt.position().group(), receipt.position().sequence(), receipt.bytes());
     }
+  }
+
+  /**
+   * The liars can add their own signatures at any later time. The threshold is deliberately not
+   * Quorums.QUORUM, which is part of the code under test.
+   */
+  private boolean isCertifiable(SignedReceipt receipt) {
+    BitSet indexes = receipt.signerIndexes();
+    return indexes.cardinality()
+            + liars.stream()
+                .filter(
+                    liar ->
+                        liar.isReplicaOf(receipt.position().group()) && !indexes.get(liar.index()))
+                .count()
+        >= 5;
   }
 
   /**
@@ -180,22 +248,35 @@ public final class VoteMonitor {
 
   private void checkVote(
       Principal replica, String phase, Map<Slot, ByteString> votes, Slot slot, ByteString value) {
+    Signer signer = getSigner(replica);
     violations.check(
-        votes.put(slot, value) == null,
+        votes.put(slot, value) == null || excuseContradiction(signer, slot),
         Invariant.VOTE_DISCIPLINE,
         "%s signed two %s votes at %s",
         replica,
         phase,
         slot);
-    long reportedEpoch = getSigner(replica).reportedEpoch;
+    checkEpoch(replica, phase + " vote", slot.epoch());
+  }
+
+  private static boolean excuseContradiction(Signer signer, Slot contradictedVote) {
+    boolean isForgotten = contradictedVote.compareTo(signer.forgottenSlot) <= 0;
+    signer.hasContradictedForgottenVote |= isForgotten;
+    return isForgotten;
+  }
+
+  /** No disk fault excuses a return to an earlier epoch, since a liar can keep any report. */
+  private void checkEpoch(Principal replica, String statementKind, long epoch) {
+    Signer signer = getSigner(replica);
     violations.check(
-        slot.epoch() >= reportedEpoch,
+        epoch >= signer.signedEpoch,
         Invariant.VOTE_DISCIPLINE,
-        "%s signed a %s vote at %s after its report for epoch=%d",
+        "%s signed a %s in epoch=%d after a vote or report in epoch=%d",
         replica,
-        phase,
-        slot,
-        reportedEpoch);
+        statementKind,
+        epoch,
+        signer.signedEpoch);
+    signer.signedEpoch = Math.max(signer.signedEpoch, epoch);
   }
 
   private void observeReport(Principal replica, ByteString message) {
@@ -203,10 +284,10 @@ public final class VoteMonitor {
     long epoch = fields.getLong();
     Slot reported = new Slot(fields.getLong(), fields.getLong());
     Signer signer = getSigner(replica);
-    signer.reportedEpoch = Math.max(signer.reportedEpoch, epoch);
+    checkEpoch(replica, "report", epoch);
     Slot voted = signer.commitVotes.lowerKey(new Slot(epoch, 0));
     violations.check(
-        voted == null || voted.compareTo(reported) <= 0,
+        voted == null || voted.compareTo(reported) <= 0 || excuseContradiction(signer, voted),
         Invariant.VOTE_DISCIPLINE,
         "%s reported %s for epoch=%d after a commit vote at %s",
         replica,

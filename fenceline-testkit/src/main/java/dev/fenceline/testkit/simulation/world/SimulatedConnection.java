@@ -112,6 +112,7 @@ final class SimulatedConnection implements Connection {
 
   @Override
   public boolean send(Frame frame) {
+    process.checkEventLoop("Connection.send");
     return output != null && process.isAlive() && output.sendFrame(frame);
   }
 

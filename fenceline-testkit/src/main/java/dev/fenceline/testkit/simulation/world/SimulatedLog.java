@@ -30,6 +30,8 @@ public final class SimulatedLog implements WriteAheadLog {
   private boolean mayHaveLostRecords;
   private boolean isSyncRunning;
   private boolean isFull;
+  private int stallCount;
+  private @Nullable Runnable stalledSync;
 
   /** Creates a formatted, empty log. */
   public SimulatedLog(LongSupplier syncDelayNanos) {
@@ -41,6 +43,7 @@ public final class SimulatedLog implements WriteAheadLog {
     this.scheduler = scheduler;
     this.onWriteFailure = onWriteFailure;
     pendingCallbacks.clear();
+    stalledSync = null;
     isSyncRunning = false;
     if (damagedPosition >= firstPosition) {
       truncateRecords(damagedPosition);
@@ -54,7 +57,9 @@ public final class SimulatedLog implements WriteAheadLog {
   /** Keeps a random prefix of the unsynced records, and deletes some discardable ones. */
   public void loseUnsyncedRecords(RandomGenerator random) {
     truncateRecords(
-        random.nextBoolean() ? durableCount : random.nextInt(durableCount, records.size() + 1));
+        stallCount > 0 || random.nextBoolean()
+            ? durableCount
+            : random.nextInt(durableCount, records.size() + 1));
     discardablePosition = Math.min(discardablePosition, records.size());
     deleteRecordsBefore(random.nextInt(firstPosition, discardablePosition + 1));
   }
@@ -73,6 +78,17 @@ public final class SimulatedLog implements WriteAheadLog {
   /** While the disk is full, a sync fails and stops the process. */
   public void setFull(boolean isFull) {
     this.isFull = isFull;
+  }
+
+  /** Lets no write reach the disk, and no sync finish, until the returned action runs. */
+  public Runnable stallSyncs() {
+    stallCount++;
+    return () -> {
+      if (--stallCount == 0 && stalledSync != null) {
+        Objects.requireNonNull(scheduler).execute(stalledSync);
+        stalledSync = null;
+      }
+    };
   }
 
   /** Returns a copy of the synced records, as a backup of the disk would hold them. */
@@ -165,6 +181,10 @@ public final class SimulatedLog implements WriteAheadLog {
   }
 
   private void finishSync(int recordCount, int callbackCount) {
+    if (stallCount > 0) {
+      stalledSync = () -> finishSync(recordCount, callbackCount);
+      return;
+    }
     if (isFull) {
       onWriteFailure.run();
       return;

@@ -29,6 +29,8 @@ public final class SimulatedProcess implements Scheduler, Network {
   private @Nullable Endpoint endpoint;
   private boolean isPaused;
   private boolean isAlive = true;
+  private boolean isOnEventLoop = true;
+  private long wakeUpDelayNanos;
 
   SimulatedProcess(SimulatedNetwork network, Host host, long monotonicOriginNanos) {
     this.network = network;
@@ -93,6 +95,24 @@ public final class SimulatedProcess implements Scheduler, Network {
     }
   }
 
+  /**
+   * Runs {@code task} as another thread, whose calls of {@link #execute} take {@code delayNanos}.
+   */
+  void runOffEventLoop(Runnable task, long delayNanos) {
+    isOnEventLoop = false;
+    wakeUpDelayNanos = delayNanos;
+    task.run();
+    isOnEventLoop = true;
+    wakeUpDelayNanos = 0;
+  }
+
+  void checkEventLoop(String methodName) {
+    if (!isOnEventLoop) {
+      throw new IllegalStateException(
+          "%s called %s outside its event loop".formatted(host.getPrincipal(), methodName));
+    }
+  }
+
   Collection<SimulatedConnection> getConnections() {
     return connections;
   }
@@ -143,12 +163,13 @@ public final class SimulatedProcess implements Scheduler, Network {
 
   @Override
   public Timer schedule(long delayNanos, Runnable task) {
+    checkEventLoop("Scheduler.schedule");
     long boundedDelayNanos = Math.min(delayNanos, Long.MAX_VALUE / 2);
     return queue.scheduleAt(queue.getNowNanos() + boundedDelayNanos, this, task);
   }
 
   @Override
   public void execute(Runnable task) {
-    queue.scheduleAt(queue.getNowNanos(), this, task);
+    queue.scheduleAt(queue.getNowNanos() + wakeUpDelayNanos, this, task);
   }
 }
