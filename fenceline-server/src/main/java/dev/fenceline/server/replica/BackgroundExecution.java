@@ -1,6 +1,7 @@
 package dev.fenceline.server.replica;
 
 import dev.fenceline.engine.StateMachine;
+import dev.fenceline.protocol.runtime.InputFailures;
 import dev.fenceline.protocol.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -29,7 +30,8 @@ final class BackgroundExecution {
     synchronized StateMachine.BlockOutput getOutput() {
       if (!isStarted) {
         isStarted = true;
-        output = work.get();
+        // A frame handler that waits can end up here, and must not absorb a failure.
+        InputFailures.runStateChange(() -> output = work.get());
         isDone = true;
       }
       return Objects.requireNonNull(output, "the execution of a block failed on another thread");
