@@ -43,6 +43,9 @@ final class ClientContext {
   /** Decisions that hold launches, in launch order. */
   final Set<LiveDecision> decisions = new LinkedHashSet<>();
 
+  /** The size of the answers that pending reads retain. */
+  long unmatchedAnswerBytes;
+
   private final Consumer<Fork> forkListener;
   private final @Nullable GroupLink[] linksByGroup;
   private final List<GroupLink> links = new ArrayList<>();

@@ -35,6 +35,12 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
   private static final long MIN_RETRY_NANOS = ClientContext.toNanos(400);
   private static final long MAX_RETRY_NANOS = ClientContext.toNanos(3200);
 
+  /** Over all reads of a client, because a faulty replica can answer each with a full frame. */
+  private static final int MAX_UNMATCHED_ANSWER_BYTES = 64 << 20;
+
+  /** An answer of this size is always retained. */
+  private static final int SMALL_ANSWER_BYTES = 4 << 10;
+
   private final int group;
   private final Query query;
   private final @Nullable ByteString[] digests = new ByteString[Quorums.GROUP_SIZE];
@@ -117,6 +123,8 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
   @Override
   void onFinish() {
     context.getLink(group).reads.remove(id);
+    answersByDigest.values().forEach(answer -> context.unmatchedAnswerBytes -= answer.size());
+    answersByDigest.clear();
     if (orderedRead != null) {
       orderedRead.cancel();
     }
@@ -151,13 +159,14 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
     ByteString digest = reply.getAnswerDigest();
     if (!reply.getAnswer().isEmpty()) {
       digest = Digests.computeDigest(Digests.Domain.ANSWER, reply.getAnswer());
-      answersByDigest.put(digest, reply.getAnswer());
+      retainAnswer(digest, reply.getAnswer());
     }
     digests[replicaIndex] = digest;
     if (++answerCount == Quorums.QUORUM) {
       orderAtNanos = context.getNowNanos() + GRACE_NANOS;
     }
-    ByteString answer = answersByDigest.get(digest);
+    ByteString answer =
+        reply.getAnswer().isEmpty() ? answersByDigest.get(digest) : reply.getAnswer();
     int matchingMask = getMatchingMask(digest);
     if (answer != null && Integer.bitCount(matchingMask) >= Quorums.QUORUM) {
       while (Integer.bitCount(matchingMask) > Quorums.QUORUM) {
@@ -167,6 +176,16 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
       completeMatched(answer);
     } else if (answerCount >= Quorums.QUORUM && !isMatchPossible()) {
       orderRead();
+    }
+  }
+
+  /** A read whose matching answer was not retained goes through the log. */
+  private void retainAnswer(ByteString digest, ByteString answer) {
+    boolean hasCapacity =
+        answer.size() <= SMALL_ANSWER_BYTES
+            || context.unmatchedAnswerBytes + answer.size() <= MAX_UNMATCHED_ANSWER_BYTES;
+    if (hasCapacity && answersByDigest.putIfAbsent(digest, answer) == null) {
+      context.unmatchedAnswerBytes += answer.size();
     }
   }
 

@@ -24,6 +24,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Signs one group's requests in batches, sends them until they commit and verifies the replies. */
 final class Submitter {
@@ -54,6 +55,7 @@ final class Submitter {
   private boolean hasUrgentRequest;
   private Scheduler.@Nullable Timer flushTimer;
   private long flushAtNanos;
+  private int warnedReplicaMask;
 
   /**
    * A follower that also gets each batch until {@code witnessEndNanos}, or -1. A leader that
@@ -148,12 +150,22 @@ final class Submitter {
       deliverResults(batch, reply, results);
     } catch (InvalidCertificateException exception) {
       if (!batch.isBroadcast) {
-        Principal sender = Principal.ofReplica(link.group, replicaIndex);
-        LOGGER.warn("Ignored a reply from {}: {}", sender, exception.getMessage());
+        logInvalidReply(replicaIndex, exception);
         batch.isOverdue = true;
         broadcastBatch(batch);
       }
     }
+  }
+
+  /** Warns once for each replica, so that a faulty one cannot fill the log. */
+  private void logInvalidReply(int replicaIndex, InvalidCertificateException exception) {
+    LOGGER
+        .atLevel((warnedReplicaMask & 1 << replicaIndex) == 0 ? Level.WARN : Level.DEBUG)
+        .log(
+            "Ignored a reply from {}: {}",
+            Principal.ofReplica(link.group, replicaIndex),
+            exception.getMessage());
+    warnedReplicaMask |= 1 << replicaIndex;
   }
 
   void onEpochChanged() {

@@ -69,6 +69,10 @@ public final class FrameLimits {
     LIMITS.checkMessage(CodedInputStream.newInstance(bytes));
   }
 
+  public static boolean isKindAllowed(SenderRole role, Frame frame) {
+    return !LIMITS.isFieldForbidden(role, frame.getKindCase().getNumber());
+  }
+
   /** Returns whether a recipient would refuse {@code frame} for its size. */
   public static boolean isOversized(Frame frame) {
     FieldRule rule = LIMITS.findRule(frame.getKindCase().getNumber());

@@ -24,6 +24,11 @@ import java.util.function.Predicate;
 final class ReadBarrier {
   private static final long MAX_WAITING_BYTES_PER_PRINCIPAL = 32 << 20;
 
+  /** Once all principals together hold this much, each is limited to its guaranteed bytes. */
+  static final long MAX_SHARED_WAITING_BYTES = 48 << 20;
+
+  static final long GUARANTEED_BYTES_PER_PRINCIPAL = 512 << 10;
+
   /** A request that waits at the barrier. */
   abstract static class Waiter {
     final Connection connection;
@@ -55,6 +60,7 @@ final class ReadBarrier {
   private final List<Waiter> awaitingSettlement = new ArrayList<>();
   private final Deque<Waiter> awaitingCommit = new ArrayDeque<>();
   private final Map<Principal, Long> waitingBytes = new HashMap<>();
+  private long totalWaitingBytes;
 
   ReadBarrier(Environment environment, ExecutionChain chain) {
     this.scheduler = environment.scheduler();
@@ -63,7 +69,11 @@ final class ReadBarrier {
   }
 
   void checkCapacity(Principal principal) throws RefusalException {
-    if (waitingBytes.getOrDefault(principal, 0L) > MAX_WAITING_BYTES_PER_PRINCIPAL) {
+    long maxBytes =
+        totalWaitingBytes > MAX_SHARED_WAITING_BYTES
+            ? GUARANTEED_BYTES_PER_PRINCIPAL
+            : MAX_WAITING_BYTES_PER_PRINCIPAL;
+    if (waitingBytes.getOrDefault(principal, 0L) > maxBytes) {
       throw new RefusalException(
           ErrorCode.RESOURCE_EXHAUSTED, principal + " has too many requests at the read barrier");
     }
@@ -80,6 +90,7 @@ final class ReadBarrier {
   /** Counts retained bytes against the capacity of the waiter's principal. */
   void chargeWaiter(Waiter waiter, int byteCount) {
     waiter.byteCount += byteCount;
+    totalWaitingBytes += byteCount;
     waitingBytes.merge(waiter.connection.getPeer(), (long) byteCount, Long::sum);
   }
 
@@ -157,6 +168,7 @@ final class ReadBarrier {
   }
 
   private void releaseQuota(Waiter waiter) {
+    totalWaitingBytes -= waiter.byteCount;
     waitingBytes.merge(waiter.connection.getPeer(), (long) -waiter.byteCount, Long::sum);
   }
 }

@@ -3,29 +3,58 @@ package dev.fenceline.server.replica;
 import com.google.protobuf.ByteString;
 import dev.fenceline.consensus.Consensus;
 import dev.fenceline.engine.StateMachine;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.InputFailures;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.ReadReply;
 import dev.fenceline.protocol.wire.ReadRequest;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Answers unordered reads after the read barrier. */
 final class ReadService {
   private static final int BYTES_PER_READ = 512;
 
+  /** A principal's further reads wait for the execution in its own time slice of the event loop. */
+  private static final int MAX_DEFERRED_READS = 256;
+
   private final Consensus consensus;
   private final ExecutionChain chain;
+  private final BackgroundExecution background;
   private final ReadBarrier readBarrier;
+  private final Map<Principal, Integer> deferredReadCounts = new HashMap<>();
 
-  ReadService(Consensus consensus, ExecutionChain chain, ReadBarrier readBarrier) {
+  ReadService(
+      Consensus consensus,
+      ExecutionChain chain,
+      BackgroundExecution background,
+      ReadBarrier readBarrier) {
     this.consensus = consensus;
     this.chain = chain;
+    this.background = background;
     this.readBarrier = readBarrier;
   }
 
   void onRead(Connection connection, ReadRequest request) {
+    Principal reader = connection.getPeer();
+    if (!background.isRunning()
+        || deferredReadCounts.getOrDefault(reader, 0) >= MAX_DEFERRED_READS) {
+      startRead(connection, request);
+      return;
+    }
+    deferredReadCounts.merge(reader, 1, Integer::sum);
+    background.runWhenIdle(
+        () -> {
+          deferredReadCounts.merge(reader, -1, Integer::sum);
+          InputFailures.runFrameHandler(connection, () -> startRead(connection, request));
+        });
+  }
+
+  private void startRead(Connection connection, ReadRequest request) {
     try {
       if (!consensus.isActive()) {
         throw new RefusalException(ErrorCode.UNAVAILABLE, "the replica is recovering");
@@ -74,7 +103,7 @@ final class ReadService {
         return false;
       }
       if (!reply.hasRefusal()) {
-        captureAnswer(engine);
+        InputFailures.runFrameHandler(connection, () -> captureAnswer(engine));
       }
       return true;
     }

@@ -238,6 +238,11 @@ final class RelayService {
     }
 
     @Override
+    public void disconnectPeer(RuntimeException cause) {
+      session.client.disconnectPeer(cause);
+    }
+
+    @Override
     public void close() {
       session.client.close();
     }

@@ -67,12 +67,12 @@ public final class Replica implements Endpoint, FramePreparer {
   private final ReadBarrier readBarrier;
   private final SubmitService submitService;
   private final SpeculationService speculationService;
-  private final ReadService readService;
   private final StreamService streamService;
   private final Resolver resolver;
   private final RelayService relayService;
   private final HandoverPolicy handoverPolicy;
   private final StatusService statusService;
+  private final FrameDispatcher dispatcher;
   private final Set<Connection> clients = new LinkedHashSet<>();
   private long epoch;
   private @Nullable GroupConfig comparedConfig;
@@ -105,7 +105,6 @@ public final class Replica implements Endpoint, FramePreparer {
     submitService = new SubmitService(environment, parser, consensus, pool, chain, store);
     speculationService =
         new SpeculationService(environment, consensus, chain, background, readBarrier, provisional);
-    readService = new ReadService(consensus, chain, readBarrier);
     streamService = new StreamService(environment, chain, store);
     resolver = new Resolver(environment, consensus, chain, submitService, verifier, forkDetector);
     relayService = new RelayService(environment, consensus, this::onFrame);
@@ -121,6 +120,20 @@ public final class Replica implements Endpoint, FramePreparer {
             speculationService,
             streamService,
             handoverPolicy);
+    dispatcher =
+        new FrameDispatcher(
+            self,
+            consensus,
+            snapshots,
+            speculationService,
+            submitService,
+            resolver,
+            new ReadService(consensus, chain, background, readBarrier),
+            relayService,
+            streamService,
+            statusService,
+            handoverPolicy,
+            forkDetector);
   }
 
   /** Replays the log and starts recovery. */
@@ -191,38 +204,7 @@ public final class Replica implements Endpoint, FramePreparer {
 
   @Override
   public void onFrame(Connection connection, Frame frame) {
-    Principal peer = connection.getPeer();
-    boolean isMember = isOtherMember(peer);
-    switch (frame.getKindCase()) {
-      case CONSENSUS -> {
-        if (isMember) {
-          consensus.onMessage(peer.index(), frame.getConsensus());
-        }
-      }
-      case SNAPSHOT -> {
-        if (isMember) {
-          snapshots.onMessage(peer.index(), frame.getSnapshot());
-        }
-      }
-      case HANDOVER -> {
-        if (peer.role() == Principal.Role.OPERATOR
-            && frame.getHandover().getEpoch() == consensus.getEpoch()) {
-          consensus.startHandover();
-        }
-      }
-      case LAUNCH -> speculationService.onLaunchBatch(connection, frame.getLaunch());
-      case SUBMIT -> submitService.onSubmit(connection, frame.getSubmit());
-      case SUBMIT_REPLY -> resolver.onSubmitReply(connection, frame.getSubmitReply());
-      case READ -> background.runWhenIdle(() -> readService.onRead(connection, frame.getRead()));
-      case RELAY_KEY -> relayService.onKey(connection, frame.getRelayKey());
-      case RELAY_REQUEST -> relayService.onRequest(connection, frame.getRelayRequest());
-      case RELAY_REPLY -> relayService.onReply(connection, frame.getRelayReply());
-      case STREAM -> streamService.onStreamRequest(connection, frame.getStream());
-      case STATUS -> statusService.sendStatus(connection, frame.getStatus());
-      case STATUS_REPLY -> handoverPolicy.onStatus(peer, frame.getStatusReply());
-      case EVIDENCE -> addEvidence(frame.getEvidence());
-      default -> {}
-    }
+    dispatcher.dispatchFrame(connection, frame);
   }
 
   /** A status query on a replica's own host connects with that replica's identity. */

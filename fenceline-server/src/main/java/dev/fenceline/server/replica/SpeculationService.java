@@ -11,6 +11,7 @@ import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.InputFailures;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.Launch;
@@ -104,11 +105,7 @@ final class SpeculationService {
     if (coordinator.role() == Principal.Role.COORDINATOR) {
       provisional.withdrawBranches(coordinator.index(), batch.getWithdrawnBranchIds());
     }
-    // An answer takes far more memory than an empty launch, so excess launches get none.
-    List<Launch> launches =
-        batch
-            .getLaunchesList()
-            .subList(0, Math.min(batch.getLaunchesCount(), Limits.MAX_LAUNCHES_PER_BATCH));
+    List<Launch> launches = batch.getLaunchesList();
     ReplyBuffer buffer =
         new ReplyBuffer(
             connection,
@@ -117,14 +114,6 @@ final class SpeculationService {
             areHintsRequested(batch));
     for (Launch launch : launches) {
       try {
-        if (launches.size() < batch.getLaunchesCount()) {
-          throw new RefusalException(
-              ErrorCode.INVALID_ARGUMENT,
-              "launch count="
-                  + batch.getLaunchesCount()
-                  + " exceeds "
-                  + Limits.MAX_LAUNCHES_PER_BATCH);
-        }
         admitLaunch(coordinator, launch, buffer);
       } catch (RefusalException exception) {
         refuseLaunch(buffer, launch.getLaunchId(), exception);
@@ -142,31 +131,35 @@ final class SpeculationService {
     filledBuffers.clear();
   }
 
-  /** Sends the buffers that are complete or overdue, in one message for each connection. */
+  /** Sends the buffers that are complete or overdue, together for each connection. */
   void sendReplies() {
     if (filledBuffers.isEmpty()) {
       return;
     }
     long now = environment.scheduler().getMonotonicNanos();
-    Map<Connection, LaunchReply.Builder> replies = new LinkedHashMap<>();
+    Map<Connection, List<LaunchAnswer>> replies = new LinkedHashMap<>();
     for (Iterator<ReplyBuffer> iterator = filledBuffers.iterator(); iterator.hasNext(); ) {
       ReplyBuffer buffer = iterator.next();
       if (buffer.unansweredCount == 0 || now - buffer.arrivalNanos > MAX_REPLY_DELAY_NANOS) {
-        replies
-            .computeIfAbsent(buffer.connection, _ -> LaunchReply.newBuilder())
-            .addAllAnswers(buffer.answers);
+        replies.computeIfAbsent(buffer.connection, _ -> new ArrayList<>()).addAll(buffer.answers);
         buffer.answers.clear();
         iterator.remove();
       }
     }
+    replies.forEach(this::sendAnswers);
+  }
+
+  private void sendAnswers(Connection connection, List<LaunchAnswer> answers) {
     long groupClockMs = chain.getGroupClockMs(environment.scheduler().getWallClockMillis());
-    replies.forEach(
-        (connection, reply) ->
-            connection.send(
-                Frame.newBuilder()
-                    .setLaunchReply(
-                        reply.setEpoch(consensus.getEpoch()).setGroupClockMs(groupClockMs))
-                    .build()));
+    for (int start = 0; start < answers.size(); start += Limits.MAX_LAUNCHES_PER_BATCH) {
+      int end = Math.min(start + Limits.MAX_LAUNCHES_PER_BATCH, answers.size());
+      LaunchReply.Builder reply =
+          LaunchReply.newBuilder()
+              .setEpoch(consensus.getEpoch())
+              .setGroupClockMs(groupClockMs)
+              .addAllAnswers(answers.subList(start, end));
+      connection.send(Frame.newBuilder().setLaunchReply(reply).build());
+    }
   }
 
   long getRefusalCount() {
@@ -257,6 +250,10 @@ final class SpeculationService {
 
     @Override
     public void runJob() {
+      InputFailures.runFrameHandler(connection, this::runLaunch);
+    }
+
+    private void runLaunch() {
       try {
         checkActive();
         runParts(chain.getEngine());

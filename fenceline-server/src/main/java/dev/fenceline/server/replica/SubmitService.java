@@ -2,7 +2,6 @@ package dev.fenceline.server.replica;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.consensus.Consensus;
-import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.Batches;
@@ -212,21 +211,12 @@ final class SubmitService {
     return pending;
   }
 
-  private static Map<ByteString, byte[]> indexParts(Submit submit) throws RefusalException {
+  private static Map<ByteString, byte[]> indexParts(Submit submit) {
     if (submit.getPartsCount() == 0) {
       return Map.of();
     }
-    if (submit.getPartsCount() > Limits.MAX_REQUESTS_PER_BATCH * Limits.MAX_BRANCHES) {
-      throw new RefusalException(
-          ErrorCode.INVALID_ARGUMENT,
-          "part count=" + submit.getPartsCount() + " exceeds what a batch can name");
-    }
     Map<ByteString, byte[]> parts = new HashMap<>();
     for (ByteString bytes : submit.getPartsList()) {
-      if (bytes.size() > Limits.MAX_PART_BYTES) {
-        throw new RefusalException(
-            ErrorCode.INVALID_ARGUMENT, "a part exceeds " + Limits.MAX_PART_BYTES + " bytes");
-      }
       byte[] part = ByteStrings.getArray(bytes);
       parts.put(Digests.computeDigest(Digests.Domain.PART, part), part);
     }

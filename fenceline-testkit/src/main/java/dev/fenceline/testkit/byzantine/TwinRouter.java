@@ -4,14 +4,15 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.wire.Frame;
-import dev.fenceline.protocol.wire.ReadReply;
+import dev.fenceline.protocol.wire.SnapshotChunk;
+import dev.fenceline.protocol.wire.SnapshotMessage;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Connects one of two copies of a replica to its side of the cluster. Colluding twins reach each
- * other on both sides: a frame between them travels with its side inside a read reply, which
- * members of a group never exchange otherwise.
+ * other on both sides: a frame between them travels inside a snapshot chunk, whose sequence is its
+ * side.
  */
 final class TwinRouter implements ByzantineBehavior {
   private final int side;
@@ -30,7 +31,10 @@ final class TwinRouter implements ByzantineBehavior {
       return isOnSide.test(connection.getPeer()) ? frame : null;
     }
     return Frame.newBuilder()
-        .setReadReply(ReadReply.newBuilder().setRequestId(side).setAnswer(frame.toByteString()))
+        .setSnapshot(
+            SnapshotMessage.newBuilder()
+                .setSequence(side)
+                .setChunk(SnapshotChunk.newBuilder().setRows(frame.toByteString())))
         .build();
   }
 
@@ -47,8 +51,8 @@ final class TwinRouter implements ByzantineBehavior {
   /** Returns null unless {@code frame} wraps a frame for this side. */
   private @Nullable Frame unwrapFrame(Frame frame) {
     try {
-      return frame.hasReadReply() && frame.getReadReply().getRequestId() == side
-          ? Frame.parseFrom(frame.getReadReply().getAnswer())
+      return frame.hasSnapshot() && frame.getSnapshot().getSequence() == side
+          ? Frame.parseFrom(frame.getSnapshot().getChunk().getRows())
           : null;
     } catch (InvalidProtocolBufferException _) {
       return null;

@@ -1,6 +1,7 @@
 package dev.fenceline.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -14,6 +15,7 @@ import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartRecords;
+import dev.fenceline.protocol.limit.FrameLimits;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.Certificate;
@@ -22,10 +24,10 @@ import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.Launch;
-import dev.fenceline.protocol.wire.LaunchAnswer;
 import dev.fenceline.protocol.wire.OrderedRead;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.ReserveRequest;
+import dev.fenceline.protocol.wire.SenderRole;
 import dev.fenceline.protocol.wire.Submit;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -139,15 +141,12 @@ class ReplicaInputTest {
     Frame.Builder flood = Frame.newBuilder();
     flood
         .getLaunchBuilder()
-        .addAllLaunches(Collections.nCopies(1 << 20, Launch.getDefaultInstance()));
-    assertThat(
-            sendFrame(0, COORDINATOR, flood.build())
-                .frames
-                .getFirst()
-                .getLaunchReply()
-                .getAnswersList())
-        .hasSize(Limits.MAX_LAUNCHES_PER_BATCH)
-        .allMatch(LaunchAnswer::hasRefusal);
+        .addAllLaunches(
+            Collections.nCopies(Limits.MAX_LAUNCHES_PER_BATCH + 1, Launch.getDefaultInstance()));
+    assertThatThrownBy(
+            () -> FrameLimits.checkFrame(SenderRole.COORDINATOR, flood.build().toByteArray()))
+        .hasMessage("LaunchBatch.launches has more than 4096 elements");
+
     for (ByteString records :
         List.of(
             createRecord(1, Limits.MAX_PART_BYTES + 1),
