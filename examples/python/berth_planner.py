@@ -76,11 +76,11 @@ def commit_best_booking(
         zip(launch["branches"], bookings, strict=True),
         key=lambda pair: (not pair[0]["feasible"], pair[1].start, pair[0]["rival_hold_count"]),
     )
-    bookings_by_id = {result["branch_id"]: booking for result, booking in ranking}
-    body = decision | {"branch_ids": list(bookings_by_id)}
+    body = decision | {"branch_ids": [result["branch_id"] for result, _ in ranking]}
+    # This raises OTHER_BRANCH_COMMITTED if an earlier run has booked another berth or time.
     outcome = gateway.post_json("/v1/decisions/commit", body)
     print(f"{outcome['outcome']}, signed by replicas {outcome['certificate']['signers']}")
-    return bookings_by_id.get(outcome["branch_id"])
+    return ranking[int(outcome["branch_index"])][1] if outcome["outcome"] == "COMMITTED" else None
 
 
 def wait_for_command(gateway: GatewayClient, decision: JsonObject, crane: str) -> JsonObject:
@@ -94,8 +94,8 @@ def wait_for_command(gateway: GatewayClient, decision: JsonObject, crane: str) -
 
 def plan_call(gateway: GatewayClient, terminal: str, vessel: str, arrival: datetime) -> bool:
     """Returns whether this run booked a berth whose crane accepted its command."""
-    today = datetime.now(UTC).date().isoformat()
-    decision = {"home": f"{terminal}/quay-1", "date": today, "name": f"call-{vessel}"}
+    # With "today", a second run names the same decision even after midnight.
+    decision = {"home": f"{terminal}/quay-1", "date": "today", "name": f"call-{vessel}"}
     bookings = find_bookings(gateway, terminal, int(arrival.timestamp()))
     if not bookings:
         print("No berth is free within the horizon.")

@@ -124,6 +124,8 @@ def check_statuses(record: RunRecord) -> Iterator[str]:
             or (status in (429, 503, 507) and response.get("retryable"))
             or (status == 409 and response.get("code") in ("NOT_LAUNCHED", "CLOSED"))
         )
+        if call["kind"] == "commit" and response.get("outcome") == "COMMITTED":
+            is_allowed = status == (200 if response["branch_id"] in call["ranked_ids"] else 409)
         if not is_allowed:
             yield f"{call['kind']} at {call['start_us']} has status={status}: {response}"
 

@@ -111,6 +111,8 @@ class CommandLineClient:
         if result.stdout.startswith("{"):
             response = json.loads(result.stdout)
             status = 504 if response.get("outcome") == "UNKNOWN" else 200
+            if response.get("outcome") == "COMMITTED" and result.returncode != 0:
+                status = 409
             call |= {"status": status, "response": response}
         else:
             call |= {"status": 0, "response": {"detail": result.stderr[-300:]}}

@@ -108,6 +108,8 @@ ALTERATIONS: list[tuple[str, Callable[[SampleRun], object]]] = [
     ("P4 real_time_order", lambda run: run.credit.update(start_us=26, end_us=27, client="b")),
     ("P5 statuses", lambda run: run.rejected.update(status=504, response={"outcome": "ABORTED"})),
     ("P5 statuses", lambda run: run.read.update(status=500)),
+    ("P5 statuses", lambda run: run.debit.update(status=409)),
+    ("P5 statuses", lambda run: run.debit.update(branches=run.credit["branches"])),
     ("P5 hints", lambda run: run.add_launch(COMMAND, "INFEASIBLE")),
     ("P5 hints", lambda run: run.add_launch(DISTANT_VERSION, "FEASIBLE")),
     ("P5 no_quorum", lambda run: run.faults.append(NO_QUORUM)),

@@ -115,7 +115,7 @@ class Workload:
         for _ in range(generator.choice([1, 3, 6])):
             timeout_ms = generator.choice([10, 100, 1000, 3000, 3000])
             call = gateway.call_decision("commit", decision, timeout_ms=timeout_ms, **fields)
-            if call["status"] == 200 or self.stop_event.is_set():
+            if call["response"].get("certificate") or self.stop_event.is_set():
                 return
             if call["status"] != 504 or generator.random() < 0.5:
                 gateway = generator.choice(self.gateways)

@@ -76,11 +76,13 @@ final class ClientIT {
       for (Outcome repeated :
           List.of(
               decision.commit().join(),
-              standby.commit(id, List.of(blocked)).join(),
+              standby.commit(id, List.of(free)).join(),
               standby.abort(id).join(),
               operator.readOutcome(id).join().orElseThrow())) {
         assertThat(((Outcome.Committed) repeated).branchId()).isEqualTo(committed.branchId());
       }
+      var conflict = (Outcome.Conflict) standby.commit(id, List.of(blocked)).join();
+      assertThat(conflict.winner().branchId()).isEqualTo(committed.branchId());
     }
   }
 

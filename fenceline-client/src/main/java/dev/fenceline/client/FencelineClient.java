@@ -32,7 +32,11 @@ public interface FencelineClient extends AutoCloseable {
 
   ClusterConfig getConfig();
 
-  /** Returns an id with the current date. Keep it: a retry on a later date needs the same id. */
+  /**
+   * Returns an id with the current date as its implicit date, so that one home and name are one
+   * decision throughout retention. To use a name again on another day, construct the id with a
+   * date.
+   */
   DecisionId createDecisionId(String home, String name);
 
   /**

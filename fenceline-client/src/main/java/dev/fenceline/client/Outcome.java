@@ -1,5 +1,6 @@
 package dev.fenceline.client;
 
+import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.wire.Certificate;
 import java.util.List;
 import java.util.OptionalInt;
@@ -15,13 +16,18 @@ public sealed interface Outcome {
   sealed interface Certified extends Outcome {
     /** The home group's verdict, signed by 5 replicas. The client has verified it. */
     Certificate certificate();
+
+    /** Returns what a commit of {@code ranking} returns for a decision with this outcome. */
+    default Certified applyRanking(List<BranchId> ranking) {
+      return this;
+    }
   }
 
   /**
-   * One branch committed.
+   * One branch committed. A commit returns this only if the winner is in its own ranking.
    *
-   * @param branchIndex the winner's index in this call's ranking; empty if the winner is a branch
-   *     of another call
+   * @param branchIndex the winner's index in the ranking of the commit that returned this outcome;
+   *     empty for an abort, a lookup and {@link Conflict#winner}
    * @param commitTimestamp hybrid logical time, in microseconds
    * @param epoch the home group's epoch at the commit
    * @param groups the groups that hold the winner's effects, in ascending order
@@ -35,7 +41,55 @@ public sealed interface Outcome {
       List<Integer> groups,
       Certificate certificate,
       int attemptCount)
-      implements Certified {}
+      implements Certified {
+    @Override
+    public Certified applyRanking(List<BranchId> ranking) {
+      int index = ranking.indexOf(branchId);
+      var committed =
+          new Committed(
+              decision,
+              branchId,
+              index < 0 ? OptionalInt.empty() : OptionalInt.of(index),
+              commitTimestamp,
+              epoch,
+              groups,
+              certificate,
+              attemptCount);
+      return index < 0 ? new Conflict(committed) : committed;
+    }
+  }
+
+  /**
+   * The decision committed a branch that is not in this commit's ranking. None of this call's
+   * branches took effect, and none ever will.
+   */
+  record Conflict(Committed winner) implements Certified {
+    @Override
+    public DecisionId decision() {
+      return winner.decision();
+    }
+
+    @Override
+    public Certificate certificate() {
+      return winner.certificate();
+    }
+
+    @Override
+    public int attemptCount() {
+      return winner.attemptCount();
+    }
+
+    @Override
+    public Certified applyRanking(List<BranchId> ranking) {
+      return winner.applyRanking(ranking);
+    }
+
+    /** Returns one sentence for a person. */
+    public String formatMessage() {
+      return "decision %s with date=%d has already committed branch %s, which is not a branch of this call; none of this call's effects were applied"
+          .formatted(Names.quote(decision().name()), decision().date(), winner.branchId());
+    }
+  }
 
   /**
    * No branch was feasible.

@@ -78,7 +78,10 @@ final class AttemptEvaluation {
     boolean isBlockedHere = false;
     if (partBytes != null) {
       part = state.resources.resolvePart(Principal.ofCoordinator(coordinator), partBytes);
-      CandidateVote own = state.admission.assessPart(part, decisionId, coordinator, age);
+      CandidateVote own = LeaseOrigins.findMismatch(state, attempt, part);
+      if (own == null) {
+        own = state.admission.assessPart(part, decisionId, coordinator, age);
+      }
       if (own.getStatus() == CandidateStatus.INFEASIBLE) {
         failures.add(own.getFailure());
         return null;
@@ -169,6 +172,7 @@ final class AttemptEvaluation {
       Commit commit = Commit.createWinner(attempt, decisionId, index, timestamp, part);
       commit.isHome = true;
       commit.admittedTimestamp = commit.timestamp;
+      LeaseOrigins.assignOrigins(state, attempt, commit);
       state.commitOrder.addCommit(commit);
     }
     state.committedDecisionCount++;

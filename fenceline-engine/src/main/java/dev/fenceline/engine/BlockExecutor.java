@@ -184,7 +184,7 @@ final class BlockExecutor {
               sender, request.getReserve(), Objects.requireNonNull(attempt), parts);
 
       case RESOLVE -> home.resolveAttempt(sender, Objects.requireNonNull(attempt));
-      case ABORT -> home.abortDecision(sender, request.getAbort().getDecision());
+      case ABORT -> home.abortDecision(sender, request.getAbort());
 
       case GET_WATERMARK ->
           participant.issueWatermark(sender, request.getGetWatermark().getHomeGroup());

@@ -12,6 +12,7 @@ import dev.fenceline.protocol.wire.QueuedCommitRow;
 import dev.fenceline.protocol.wire.Result;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,9 @@ final class Commit implements ResidentRows.Source {
   boolean isTracked;
 
   boolean isHome;
+
+  /** False for a commit of rules version 1. */
+  boolean hasLeaseOrigins;
 
   Commit(
       ByteString serializedDecision,
@@ -87,6 +91,8 @@ final class Commit implements ResidentRows.Source {
     }
     row.getQueuedEffectIndexesList().forEach(commit.queuedChains::set);
     commit.appliedLocations.addAll(row.getAppliedLocationsList());
+    LeaseOrigins.restoreOrigins(commit.part, row.getLeaseOriginsList().iterator());
+    commit.hasLeaseOrigins = row.getHasLeaseOrigins();
     commit.isHome = row.getIsHome();
     commit.admittedTimestamp = row.getAdmittedTimestamp();
     return commit;
@@ -98,7 +104,12 @@ final class Commit implements ResidentRows.Source {
     versions = null;
     long[] releasedEnds = new long[effectVersions.length];
     int releaseCount = 0;
+    long[] originOffsets = new long[effectVersions.length];
+    int originCount = 0;
     for (ResolvedEffect effect : part.effects) {
+      if (hasLeaseOrigins && effect.isLeaseEffect()) {
+        originOffsets[originCount++] = timestamp - effect.leaseOrigin;
+      }
       if (effect.isRelease() && effectVersions[effect.index] != 0) {
         releasedEnds[releaseCount++] = CodedOutputStream.encodeZigZag64(effect.releasedLeaseEnd);
       }
@@ -110,7 +121,14 @@ final class Commit implements ResidentRows.Source {
         .putBytes(Applied.PART_FIELD_NUMBER, part.bytes)
         .putNumbers(Applied.VERSIONS_FIELD_NUMBER, effectVersions, effectVersions.length)
         .putNumbers(Applied.RELEASED_LEASE_ENDS_FIELD_NUMBER, releasedEnds, releaseCount)
+        .putNumbers(Applied.LEASE_ORIGIN_OFFSETS_FIELD_NUMBER, originOffsets, originCount)
         .takeAsField(Result.APPLIED_FIELD_NUMBER);
+  }
+
+  List<Long> listLeaseOrigins() {
+    return hasLeaseOrigins
+        ? part.listLeaseEffects().stream().map(effect -> effect.leaseOrigin).toList()
+        : List.of();
   }
 
   @Override
@@ -123,6 +141,8 @@ final class Commit implements ResidentRows.Source {
             .setCommitTimestamp(timestamp)
             .setPart(part.toByteString())
             .setIsHome(isHome)
+            .setHasLeaseOrigins(hasLeaseOrigins)
+            .addAllLeaseOrigins(listLeaseOrigins())
             .setAdmittedTimestamp(admittedTimestamp)
             .addAllAppliedLocations(appliedLocations);
     part.effects.forEach(effect -> row.addReleasedLeaseEnds(effect.releasedLeaseEnd));

@@ -120,8 +120,9 @@ final class CommitOrder {
 
     visibleCommits.sort(BY_TIMESTAMP);
     for (Commit commit : visibleCommits) {
-      commit.lastLocation =
-          Outbox.createLocation(sequence, results.addApplied(commit.takeResult(writer)));
+      byte[] result = commit.takeResult(writer);
+      commit.lastLocation = Outbox.createLocation(sequence, results.addApplied(result));
+      decisions.copyAppliedIfNeeded(commit, result);
       commit.appliedLocations.add(commit.lastLocation);
 
       if (commit.queuedChains.isEmpty()) {

@@ -8,11 +8,13 @@ import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.engine.state.WriteBuffer;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.DecisionRow;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Release;
+import dev.fenceline.protocol.wire.Result;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -29,12 +31,14 @@ final class DecisionIndex {
 
   private final WriteBuffer rows;
   private final DecisionFilter filter;
+  private final DecisionDates dates;
   private final Retention retention;
   private final MessageWriter writer = new MessageWriter();
 
   DecisionIndex(StateReader reader, WriteBuffer rows, Retention retention) {
     this.rows = rows;
     this.filter = new DecisionFilter(reader);
+    this.dates = new DecisionDates(reader, retention);
     this.retention = retention;
   }
 
@@ -66,6 +70,24 @@ final class DecisionIndex {
         : KeySpace.parseRow(DecisionRow.parser(), value);
   }
 
+  /**
+   * Returns the date that an implicit date stands for: the first on which the home and name have an
+   * outcome, in the order of {@link DecisionDates#listOtherDates} after the date itself. Without an
+   * outcome it is the date itself. A compensation has the date of its original.
+   */
+  long resolveImplicitDate(DecisionKey decision) {
+    LongArrayList searchedDates = dates.listOtherDates(decision.getDate());
+    searchedDates.add(0, decision.getDate());
+    DecisionKey.Builder original = decision.toBuilder().setIsCompensation(false);
+    for (int index = 0; index < searchedDates.size(); index++) {
+      if (isDecided(
+          getRow(createDecisionId(original.setDate(searchedDates.getLong(index)).build())))) {
+        return original.getDate();
+      }
+    }
+    return decision.getDate();
+  }
+
   /** Reads the memory that {@link #getRow} needs for new decisions. */
   void prefetchDecisions(List<RowKey> decisionIds) {
     filter.prefetchDecisions(decisionIds);
@@ -85,6 +107,19 @@ final class DecisionIndex {
 
   void recordOutcome(RowKey decisionId, byte[] outcome) {
     putRow(decisionId, writer.putBytes(DecisionRow.OUTCOME_FIELD_NUMBER, outcome).takeMessage());
+  }
+
+  /** Keeps the commit's latest result if its block can be pruned while the decision is retained. */
+  void copyAppliedIfNeeded(Commit commit, byte[] result) {
+    long date = KeySpace.getNumber(commit.decisionId.getBytes());
+    if (commit.hasLeaseOrigins && retention.isFutureDate(date)) {
+      rows.putRow(createCopyKey(date, commit.lastLocation), result);
+    }
+  }
+
+  @Nullable Applied findAppliedCopy(long date, long location) {
+    byte[] result = rows.getRow(createCopyKey(date, location));
+    return result == null ? null : KeySpace.parseRow(Result.parser(), result).getApplied();
   }
 
   void recordApplied(Commit commit) {
@@ -122,7 +157,12 @@ final class DecisionIndex {
 
   private void putRow(RowKey decisionId, byte[] value) {
     filter.addDecision(decisionId);
+    dates.addDate(KeySpace.getNumber(decisionId.getBytes()));
     rows.putRow(decisionId, value);
+  }
+
+  private static RowKey createCopyKey(long date, long location) {
+    return new RowKey(KeySpace.APPLIED_COPY.startKey(date, Long.BYTES).putLong(location).array());
   }
 
   private static RowKey createReleaseKey(ParsedAttempt attempt) {

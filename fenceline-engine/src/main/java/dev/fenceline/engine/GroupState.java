@@ -88,6 +88,7 @@ final class GroupState {
     cache = new RowCache(config.getSetting(Setting.ENGINE_CACHE_BYTES));
     resources =
         new ResourceTable(
+            rules,
             authorizer,
             reader,
             new WriteBuffer(reader, hashSeed),

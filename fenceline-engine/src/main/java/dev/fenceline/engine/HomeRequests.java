@@ -5,8 +5,10 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.wire.AbortRequest;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.DecisionRow;
@@ -14,6 +16,7 @@ import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Release;
+import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
 import java.util.Objects;
@@ -51,7 +54,12 @@ final class HomeRequests {
       try {
         state.checkExpiryCap(fence);
         checkCompensatedDecision(attempt);
-        judgement = new AttemptEvaluation(state, writer, request, decisionId).judgeAttempt(parts);
+        Release redirection =
+            attempt.isDateImplicit() ? findRedirection(attempt.attempt().getDecision()) : null;
+        judgement =
+            redirection != null
+                ? Judgement.fromRelease(redirection)
+                : new AttemptEvaluation(state, writer, request, decisionId).judgeAttempt(parts);
       } catch (RefusalException exception) {
         judgement = Judgement.fromRelease(Results.createInvalidRelease(exception));
       }
@@ -68,7 +76,8 @@ final class HomeRequests {
     return Results.encodeVerdict(new AttemptResolution(state, sender, attempt).decideVerdict());
   }
 
-  ByteString abortDecision(Principal sender, DecisionKey decision) throws RefusalException {
+  ByteString abortDecision(Principal sender, AbortRequest request) throws RefusalException {
+    DecisionKey decision = request.getDecision();
     state.authorizer.checkHomeGroup(state.authorizer.checkDecision(decision));
     state.authorizer.checkGrant(sender, decision.getHome());
     RowKey decisionId = DecisionIndex.createDecisionId(decision);
@@ -76,6 +85,11 @@ final class HomeRequests {
     DecisionOutcome outcome = row.getOutcome();
     if (!DecisionIndex.isDecided(row)) {
       state.retention.checkDate(decision.getDate());
+      Release redirection = request.getIsDateImplicit() ? findRedirection(decision) : null;
+      if (redirection != null) {
+        return Results.encodeVerdict(
+            Verdict.newBuilder().setDecision(decision).setRelease(redirection));
+      }
       outcome =
           DecisionOutcome.newBuilder()
               .setKind(OutcomeKind.ABORTED)
@@ -95,6 +109,20 @@ final class HomeRequests {
     }
     Release release = state.decisions.findRelease(attempt, row);
     return release == null ? null : Judgement.fromRelease(release);
+  }
+
+  /** Returns a release if the implicit date of {@code decision} stands for another date. */
+  private @Nullable Release findRedirection(DecisionKey decision) {
+    if (!state.rules.isAtLeast(RulesVersion.V2)) {
+      return null;
+    }
+    long date = state.decisions.resolveImplicitDate(decision);
+    return date == decision.getDate()
+        ? null
+        : Release.newBuilder()
+            .setReason(ReleaseReason.DECIDED_ON_OTHER_DATE)
+            .setDecidedDate(date)
+            .build();
   }
 
   private ByteString encodeVerdict(ParsedAttempt attempt, Judgement judgement) {

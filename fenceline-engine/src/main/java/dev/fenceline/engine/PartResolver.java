@@ -4,6 +4,7 @@ import dev.fenceline.engine.calendar.Calendar;
 import dev.fenceline.engine.calendar.LeaseSearch;
 import dev.fenceline.engine.calendar.OccupancyCache;
 import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.effect.EffectCursor;
 import java.util.Arrays;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.List;
  * step for all effects together, so that the cache misses of different effects overlap.
  */
 final class PartResolver {
+  private final ExecutionRules rules;
   private final ResourceTable resources;
   private final OccupancyCache occupancy;
   private final LeaseSearch search = new LeaseSearch();
@@ -35,7 +37,8 @@ final class PartResolver {
   @SuppressWarnings("unused")
   private long checksum;
 
-  PartResolver(ResourceTable resources, OccupancyCache occupancy) {
+  PartResolver(ExecutionRules rules, ResourceTable resources, OccupancyCache occupancy) {
+    this.rules = rules;
     this.occupancy = occupancy;
     this.resources = resources;
   }
@@ -114,7 +117,11 @@ final class PartResolver {
           "the part has %s bytes; expected 1 to %s".formatted(bytes.length, Limits.MAX_PART_BYTES));
     }
     int firstIndex = effectCount;
-    for (EffectCursor cursor = new EffectCursor(bytes); cursor.advance(); effectCount++) {
+    // A transient part is launched for a future block, which has the current rules.
+    boolean acceptsLinePairs = isTransient || rules.isAtLeast(RulesVersion.V2);
+    for (EffectCursor cursor = new EffectCursor(bytes, acceptsLinePairs);
+        cursor.advance();
+        effectCount++) {
       if (effectCount == effects.length) {
         effects = Arrays.copyOf(effects, effectCount * 2);
         pool = Arrays.copyOf(pool, effects.length);

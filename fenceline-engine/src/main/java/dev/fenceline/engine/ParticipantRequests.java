@@ -155,7 +155,7 @@ final class ParticipantRequests {
       CandidateVote candidate =
           part == null
               ? CandidateVote.getDefaultInstance()
-              : state.admission.assessPart(part, decisionId, coordinator, age);
+              : assessPart(attempt, part, decisionId, age);
       vote.addCandidates(candidate);
       boolean isReserved = candidate.getStatus() == CandidateStatus.RESERVED;
       reservedParts.add(isReserved ? part : null);
@@ -189,6 +189,15 @@ final class ParticipantRequests {
     return encodedVote;
   }
 
+  private CandidateVote assessPart(
+      ParsedAttempt attempt, ResolvedPart part, RowKey decisionId, long age)
+      throws RefusalException {
+    CandidateVote mismatch = LeaseOrigins.findMismatch(state, attempt, part);
+    return mismatch != null
+        ? mismatch
+        : state.admission.assessPart(part, decisionId, attempt.getCoordinator(), age);
+  }
+
   private void settleDecision(RowKey decisionId, DecisionOutcome outcome) {
     state.clock.observeTimestamp(outcome.getCommitTimestamp());
     state.claims.removeClaim(decisionId);
@@ -219,6 +228,7 @@ final class ParticipantRequests {
           Commit.createWinner(
               winner.attempt(), winner.decisionId(), index, outcome.getCommitTimestamp(), part);
       commit.admittedTimestamp = winner.proposedTimestamp();
+      LeaseOrigins.assignOrigins(state, winner.attempt(), commit);
       state.commitOrder.addCommit(commit);
     }
   }

@@ -73,7 +73,8 @@ final class Queries {
           answer.setResource(VisibleState.readResource(resource, query.getResource()));
         }
         case HISTORY -> answer.setHistory(readHistory(query.getHistory()));
-        case OUTCOME -> answer.setOutcome(readOutcome(query.getOutcome()));
+        case OUTCOME ->
+            answer.setOutcome(readOutcome(query.getOutcome(), query.getIsDateImplicit()));
         case APPLIED_EFFECTS ->
             answer.setAppliedEffects(readApplied(reader, query.getAppliedEffects()));
         case KIND_NOT_SET -> throw new IllegalArgumentException("the query has no known kind");
@@ -149,11 +150,16 @@ final class Queries {
         .build();
   }
 
-  private OutcomeAnswer readOutcome(DecisionKey decision) throws RefusalException {
+  private OutcomeAnswer readOutcome(DecisionKey requested, boolean isDateImplicit)
+      throws RefusalException {
+    OutcomeAnswer.Builder answer = OutcomeAnswer.newBuilder();
+    DecisionKey decision = requested;
+    if (isDateImplicit) {
+      answer.setDate(state.decisions.resolveImplicitDate(requested));
+      decision = requested.toBuilder().setDate(answer.getDate()).build();
+    }
     DecisionRow row = readDecision(decision);
-    return DecisionIndex.isDecided(row)
-        ? OutcomeAnswer.newBuilder().setOutcome(row.getOutcome()).build()
-        : OutcomeAnswer.getDefaultInstance();
+    return (DecisionIndex.isDecided(row) ? answer.setOutcome(row.getOutcome()) : answer).build();
   }
 
   /** Merges the decision's results into one, since each of them repeats the whole part. */
@@ -161,11 +167,13 @@ final class Queries {
       throws RefusalException {
     Applied merged = null;
     for (long location : readDecision(decision).getAppliedLocationsList()) {
-      long sequence = Outbox.getSequence(location);
-      if (sequence <= state.retention.getPrunedSequence()) {
+      Applied applied =
+          Outbox.getSequence(location) > state.retention.getPrunedSequence()
+              ? state.outbox.readApplied(location).applied()
+              : state.decisions.findAppliedCopy(decision.getDate(), location);
+      if (applied == null) {
         throw createPrunedRefusal(decision);
       }
-      Applied applied = state.outbox.readApplied(location).applied();
       merged = merged == null ? applied : mergeApplied(merged, applied);
     }
     if (merged == null) {

@@ -47,6 +47,9 @@ final class ResolvedEffect {
   /** Set when a release commits. */
   long releasedLeaseEnd;
 
+  /** The origin of the lease that the effect acquires or releases. Set when it commits. */
+  long leaseOrigin;
+
   /** Overwrites this object with the effect at the cursor, which is not yet bound. */
   void readEffect(EffectCursor cursor) {
     index = cursor.getIndex();
@@ -131,6 +134,10 @@ final class ResolvedEffect {
 
   boolean isRelease() {
     return operation == EffectCursor.RELEASE_LEASE;
+  }
+
+  boolean isLeaseEffect() {
+    return isAcquire() || isRelease();
   }
 
   boolean isWrite() {

@@ -18,6 +18,10 @@ final class ResolvedPart {
     return UnsafeByteOperations.unsafeWrap(bytes);
   }
 
+  List<ResolvedEffect> listLeaseEffects() {
+    return effects.stream().filter(ResolvedEffect::isLeaseEffect).toList();
+  }
+
   /** Returns whether any of the part's resources has a reservation. */
   boolean touchesReservedResource() {
     for (ResolvedEffect effect : effects) {

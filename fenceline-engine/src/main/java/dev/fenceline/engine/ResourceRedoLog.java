@@ -8,6 +8,7 @@ import dev.fenceline.engine.state.RowCache;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.RedoBlock;
@@ -70,7 +71,10 @@ final class ResourceRedoLog {
     for (Commit commit : commits) {
       partByteCount += commit.part.bytes.length;
       if (commit.appliedLocations.isEmpty()) {
-        block.addCommits(0).addQueuedParts(commit.part.toByteString());
+        block
+            .addCommits(0)
+            .addQueuedParts(commit.part.toByteString())
+            .addAllQueuedLeaseOrigins(commit.listLeaseOrigins());
       } else {
         block.addCommits((int) (commit.appliedLocations.getLong(0) - firstLocation) + 1);
       }
@@ -118,6 +122,7 @@ final class ResourceRedoLog {
       long location = Outbox.createLocation(block.getSequence(), index);
       Applied applied = Outbox.parseApplied(results, location);
       ResolvedPart part = resources.resolveTrustedPart(applied.getPart().toByteArray());
+      LeaseOrigins.restoreOrigins(part, PartCodec.decodeLeaseOrigins(applied).iterator());
       appliedParts.add(part);
       for (ResolvedEffect effect : part.effects) {
         if (applied.getVersions(effect.index) > effect.resource.version) {
@@ -127,11 +132,15 @@ final class ResourceRedoLog {
       }
     }
     Iterator<ByteString> queuedParts = block.getQueuedPartsList().iterator();
+    Iterator<Long> queuedOrigins = block.getQueuedLeaseOriginsList().iterator();
     for (int commit : block.getCommitsList()) {
       ResolvedPart part =
           commit == 0
               ? resources.resolveTrustedPart(queuedParts.next().toByteArray())
               : appliedParts.get(commit - 1);
+      if (commit == 0) {
+        LeaseOrigins.restoreOrigins(part, queuedOrigins);
+      }
       partByteCount += part.bytes.length;
       resources.commitPart(part);
     }

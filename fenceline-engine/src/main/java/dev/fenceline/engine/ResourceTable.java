@@ -50,6 +50,7 @@ final class ResourceTable {
   private long checksum;
 
   ResourceTable(
+      ExecutionRules rules,
       Authorizer authorizer,
       StateReader reader,
       WriteBuffer historyRows,
@@ -60,7 +61,7 @@ final class ResourceTable {
     this.historyRows = historyRows;
     this.cache = cache;
     this.occupancy = occupancy;
-    this.resolver = new PartResolver(this, occupancy);
+    this.resolver = new PartResolver(rules, this, occupancy);
   }
 
   /** Validates a part, binds its effects to their resources and checks the coordinator's grants. */
@@ -139,7 +140,12 @@ final class ResourceTable {
         }
         resource.calendar.suggestPage(effect.pageIndex);
         resource.calendar.insertLease(
-            effect.first, effect.second, effect.part, effect.textOffset, effect.textLength);
+            effect.first,
+            effect.second,
+            effect.part,
+            effect.textOffset,
+            effect.textLength,
+            effect.leaseOrigin);
       }
       case EffectCursor.RELEASE_LEASE -> {
         Calendar calendar = resource.calendar;
@@ -149,6 +155,7 @@ final class ResourceTable {
                   .formatted(Names.quote(resource.getName()), effect.first));
         }
         effect.releasedLeaseEnd = calendar.getEnd();
+        effect.leaseOrigin = calendar.getOrigin();
         calendar.removeLease();
       }
       case EffectCursor.POST_LEDGER_LINE -> resource.balance += effect.first;

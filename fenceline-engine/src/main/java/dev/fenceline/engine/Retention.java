@@ -136,6 +136,13 @@ final class Retention {
     }
   }
 
+  /**
+   * Returns whether the current block passes retention before a decision with {@code date} does.
+   */
+  boolean isFutureDate(long date) {
+    return date > timeMs / 1000;
+  }
+
   boolean isPruned(long date) {
     return date < prunedBeforeDate;
   }
@@ -219,7 +226,7 @@ final class Retention {
       toDate = Math.min(toDate, dates.getFirstDate());
     }
     if (toDate > prunedBeforeDate) {
-      for (KeySpace space : List.of(KeySpace.DECISION, KeySpace.RELEASE)) {
+      for (KeySpace space : List.of(KeySpace.DECISION, KeySpace.RELEASE, KeySpace.APPLIED_COPY)) {
         deleteRange(checkpoint, space.createKey(prunedBeforeDate), space.createKey(toDate));
       }
       prunedBeforeDate = toDate;

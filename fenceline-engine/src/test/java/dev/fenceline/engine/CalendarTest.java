@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CalendarTest {
   private static final byte[] NAME = "T/z/berth".getBytes(StandardCharsets.UTF_8);
 
-  private record Lease(long start, long end, String holder) {}
+  private record Lease(long start, long end, String holder, long origin) {}
 
   private record PendingFlush(Checkpoint checkpoint, List<Lease> leases) {}
 
@@ -97,8 +97,9 @@ class CalendarTest {
               : random.nextInt(10, 14);
       String holder = Long.toString(start).repeat(Limits.MAX_NAME_BYTES).substring(0, length);
       calendar.suggestPage(random.nextBoolean() ? search.getPageIndex(0) : random.nextInt(500));
-      calendar.insertLease(start, end, holder.getBytes(StandardCharsets.UTF_8), 0, length);
-      leasesByEnd.put(end, new Lease(start, end, holder));
+      long origin = start < 0 || start % 7 == 0 ? 0 : start * 1_000_000_007L;
+      calendar.insertLease(start, end, holder.getBytes(StandardCharsets.UTF_8), 0, length, origin);
+      leasesByEnd.put(end, new Lease(start, end, holder, origin));
     }
   }
 
@@ -120,6 +121,7 @@ class CalendarTest {
   }
 
   private static Lease readLease(Calendar calendar) {
-    return new Lease(calendar.getStart(), calendar.getEnd(), calendar.getHolder());
+    return new Lease(
+        calendar.getStart(), calendar.getEnd(), calendar.getHolder(), calendar.getOrigin());
   }
 }

@@ -10,6 +10,7 @@ import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.batch.RequiredParts;
@@ -79,6 +80,7 @@ final class TestGroup {
   final List<Applied> appliedResults = new ArrayList<>();
   long epoch = 1;
   long clockSkewMs;
+  RulesVersion rules = RulesVersion.CURRENT;
 
   private final TestCluster cluster;
   private final SplittableRandom random;
@@ -121,7 +123,14 @@ final class TestGroup {
     long sequence = engine.getLastReceipt().getSequence() + 1;
     StateMachine.BlockInput block =
         new StateMachine.BlockInput(
-            sequence, epoch, ++cluster.timeMs + clockSkewMs, ByteString.EMPTY, batches, parts);
+            sequence,
+            epoch,
+            ++cluster.timeMs + clockSkewMs,
+            ByteString.EMPTY,
+            batches,
+            parts,
+            null,
+            rules);
     StateMachine.BlockOutput output = engine.executeBlock(block);
     if (output.checkpoint() != null) {
       output.checkpoint().writeTo(store);

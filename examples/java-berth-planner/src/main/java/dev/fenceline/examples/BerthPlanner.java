@@ -79,7 +79,7 @@ public final class BerthPlanner {
       for (int count = 0; count < MAX_RETRY_COUNT && outcome instanceof Outcome.Unknown; count++) {
         outcome = decision.commit(ranking).join();
       }
-      return reportOutcome(client, outcome, slotsByBranch);
+      return reportOutcome(client, outcome, ranking.stream().map(slotsByBranch::get).toList());
     }
   }
 
@@ -104,18 +104,18 @@ public final class BerthPlanner {
   }
 
   private static boolean reportOutcome(
-      FencelineClient client, Outcome outcome, Map<BranchId, Slot> slotsByBranch) {
+      FencelineClient client, Outcome outcome, List<Slot> rankedSlots) {
     if (outcome instanceof Outcome.Committed committed) {
       client.awaitApplied(committed).join();
-      Slot slot = slotsByBranch.get(committed.branchId());
+      Slot slot = rankedSlots.get(committed.branchIndex().orElseThrow());
       System.out.printf(
           "COMMITTED in epoch %d: %s; the balance is %d%n",
-          committed.epoch(),
-          slot == null ? "the booking of an earlier run" : formatSlot(slot),
-          client.readResource(ACCOUNT).join().balance());
+          committed.epoch(), formatSlot(slot), client.readResource(ACCOUNT).join().balance());
       return true;
     }
-    if (outcome instanceof Outcome.Rejected rejected) {
+    if (outcome instanceof Outcome.Conflict conflict) {
+      System.out.println("An earlier run has booked this call: " + conflict.formatMessage());
+    } else if (outcome instanceof Outcome.Rejected rejected) {
       System.out.println("REJECTED");
       rejected.failures().forEach(failure -> System.out.println(failure.formatMessage()));
     } else if (outcome instanceof Outcome.Unknown unknown) {

@@ -94,14 +94,18 @@ final class FenceScenario implements AutoCloseable {
     output.printf(
         "Planner 0's late commit of A names epoch %d. Certified answer: %s.%n", staleEpoch, reason);
 
-    Outcome.Committed rival = commitBranch(standby, createBranch(RIVAL_BERTH));
+    Outcome outcome = standby.commit(decision, List.of(createBranch(RIVAL_BERTH))).join();
+    checkStep(outcome instanceof Outcome.Committed, "the rival's commit returned " + outcome);
+    var rival = (Outcome.Committed) outcome;
     output.printf(
         "Standby planner 1 submits rival branch B (%s): COMMITTED in epoch %d.%n",
         RIVAL_BERTH, rival.epoch());
 
-    Outcome.Committed retry = commitBranch(primary, staleBranch);
-    checkStep(retry.branchId().equals(rival.branchId()), "the retry committed a second branch");
-    output.println("Planner 0 retries with A, and receives B's certificate.");
+    Outcome retry = primary.commit(decision, List.of(staleBranch)).join();
+    checkStep(
+        retry instanceof Outcome.Conflict(var winner) && winner.branchId().equals(rival.branchId()),
+        "the retry returned " + retry);
+    output.println("Planner 0 retries with A, and receives a conflict with B's certificate.");
     printLeases(STALE_BERTH, 0);
     printLeases(RIVAL_BERTH, 1);
     output.println();
@@ -112,12 +116,6 @@ final class FenceScenario implements AutoCloseable {
   public void close() {
     primary.close();
     standby.close();
-  }
-
-  private Outcome.Committed commitBranch(FencelineClient client, Branch branch) {
-    Outcome outcome = client.commit(decision, List.of(branch)).join();
-    checkStep(outcome instanceof Outcome.Committed, "a commit returned " + outcome);
-    return (Outcome.Committed) outcome;
   }
 
   private void printLeases(String berth, int expectedCount) {

@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -50,11 +49,12 @@ public final class DecisionCommand {
     @Option(
         names = "--date",
         paramLabel = "DATE",
-        description = "A UTC day such as 2030-01-31, or Unix seconds. Default: today.")
-    @Nullable String date;
+        description =
+            "A UTC day such as 2030-01-31, or Unix seconds. Default: today, or the date within retention on which this home and name have an outcome.")
+    String date = RequestJson.IMPLICIT_DATE;
 
     DecisionId getDecisionId(FencelineClient client) {
-      return date == null
+      return date.equals(RequestJson.IMPLICIT_DATE)
           ? client.createDecisionId(home, name)
           : new DecisionId(home, TimeArguments.parseDate(date), name);
     }
@@ -62,7 +62,8 @@ public final class DecisionCommand {
 
   @Command(
       name = "commit",
-      description = "Commit the first feasible branch. Exits with 0 if the outcome is COMMITTED.")
+      description =
+          "Commit the first feasible branch. Exits with 0 if a branch of FILE has committed.")
   static final class Commit extends NamedDecisionCommand {
     @Parameters(
         paramLabel = "FILE",
@@ -83,6 +84,9 @@ public final class DecisionCommand {
       List<Branch> branches =
           RequestJson.parseBranches(new JsonFields(document).checkNames(List.of("branches")));
       Outcome outcome = client.commit(getDecisionId(client), branches).join();
+      if (outcome instanceof Outcome.Conflict conflict) {
+        spec.commandLine().getErr().println(conflict.formatMessage());
+      }
       return printResult(ResultJson.formatOutcome(outcome), outcome instanceof Outcome.Committed);
     }
   }

@@ -89,6 +89,7 @@ final class AttemptRun {
             .setCoordinator(context.principal.index())
             .setNonce(context.createMessageId())
             .setCallId(callId)
+            .setIsDateImplicit(liveDecision.id.isDateImplicit())
             .setIsLast(isLast);
     candidates.forEach(
         candidate -> attempt.addCandidates(EncodedBranch.createCandidate(candidate.parts)));
@@ -99,6 +100,7 @@ final class AttemptRun {
           GroupFence.newBuilder()
               .setGroup(group)
               .setEpoch(link.getEpoch())
+              .addAllLeaseOrigins(liveDecision.leaseOrigins.getOrDefault(group, List.of()))
               .setExpiryMs(link.getGroupClockMs() + lifetimeMs));
       if (selection.needsVote(group)) {
         participants.add(link);

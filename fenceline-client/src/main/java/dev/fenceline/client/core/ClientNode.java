@@ -62,7 +62,12 @@ public final class ClientNode implements ClientEndpoint {
   public DecisionId createDecisionId(String home, String name) {
     long nowSeconds = context.scheduler.getWallClockMillis() / 1000;
     long granularity = context.config.getSetting(Setting.DATE_GRANULARITY_SECONDS);
-    return new DecisionId(home, nowSeconds - nowSeconds % granularity, name);
+    return new DecisionId(
+        home,
+        nowSeconds - nowSeconds % granularity,
+        name,
+        /* isCompensation= */ false,
+        /* isDateImplicit= */ true);
   }
 
   @Override
@@ -103,7 +108,7 @@ public final class ClientNode implements ClientEndpoint {
   public CompletableFuture<Outcome> abort(DecisionId id) {
     DecisionKey key = id.toKey();
     encoder.routeDecision(key);
-    return dispatcher.startCall(VerdictCall.createAbort(context, key));
+    return dispatcher.startCall(VerdictCall.createAbort(context, id));
   }
 
   @Override
@@ -117,7 +122,7 @@ public final class ClientNode implements ClientEndpoint {
   @Override
   public CompletableFuture<Compensation> compensate(DecisionId original) {
     encoder.routeDecision(original.toKey());
-    return new Compensator(this, queries).compensate(original);
+    return new Compensator(dispatcher, queries).compensate(original);
   }
 
   @Override
@@ -195,6 +200,10 @@ public final class ClientNode implements ClientEndpoint {
   }
 
   private LiveDecision createDecision(DecisionId id, DecisionListener listener) {
+    if (id.isCompensation()) {
+      throw new IllegalArgumentException(
+          "id.isCompensation=true; only compensate commits under such an id");
+    }
     DecisionKey key = id.toKey();
     return new LiveDecision(context, id, key, encoder.routeDecision(key), listener);
   }

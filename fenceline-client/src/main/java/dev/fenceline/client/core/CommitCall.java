@@ -1,11 +1,14 @@
 package dev.fenceline.client.core;
 
+import dev.fenceline.client.BranchId;
+import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Infeasibility;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.OutcomeKind;
@@ -47,7 +50,6 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
 
   private final LiveDecision decision;
   private final List<EncodedBranch> ranking;
-  private final long callId;
   private final boolean isRejectionAllowed;
   private final List<Infeasibility> failures = new ArrayList<>(0);
 
@@ -59,7 +61,12 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
   private @Nullable Certificate ageProof;
   private @Nullable Release lastRelease;
   private Scheduler.@Nullable Timer backoffTimer;
+
+  /** Set once the home group has named another date for the implicit one. No attempt follows. */
+  private @Nullable DecisionKey decidedKey;
+
   private long backoffNanos;
+  private long callId;
   private int attemptCount;
   private int invalidAttemptCount;
   private boolean areStalledGroupsProbed;
@@ -72,13 +79,13 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
     super(context, timeout);
     this.decision = decision;
     this.ranking = ranking;
-    this.callId = context.createMessageId();
     // A rejection is final, and would make the original decision irreversible.
     this.isRejectionAllowed = !decision.id.isCompensation();
   }
 
   @Override
   void onStart() {
+    callId = context.createMessageId();
     decision.addCommit(this, ranking);
     startAttemptIfReady();
   }
@@ -122,7 +129,7 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
   }
 
   void startAttemptIfReady() {
-    if (isFinished() || attempt != null || backoffTimer != null) {
+    if (isFinished() || attempt != null || backoffTimer != null || decidedKey != null) {
       return;
     }
     var selection =
@@ -158,7 +165,8 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
       failures.clear();
     }
     complete(
-        Outcomes.createOutcome(decision.id, outcome, certificate, ranking, failures, attemptCount));
+        Outcomes.createOutcome(decision.id, outcome, certificate, failures, attemptCount)
+            .applyRanking(listBranchIds()));
   }
 
   @Override
@@ -173,6 +181,13 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
     switch (release.getReason()) {
       case CANDIDATES_EXHAUSTED -> backoffNanos = 0;
       case TIMESTAMP_WINDOW_EXCEEDED -> decision.exceededWindowCount++;
+      case DECIDED_ON_OTHER_DATE -> {
+        DecisionId decided = decision.id.withDate(release.getDecidedDate());
+        decidedKey = decided.toKey();
+        decision.decidedKey = decidedKey;
+        VerdictCall.redirectCall(this, decided, outcome -> outcome.applyRanking(listBranchIds()));
+        return;
+      }
       case CONTENDED -> {
         ageProof = ageProof == null ? certificate : ageProof;
         isBlockedAtHome |= ended.isBlockedOnlyAtHome();
@@ -218,6 +233,16 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
         context.recentLeases.recordCommit(part.bytes, context.getNowNanos());
       }
     }
+  }
+
+  /** Returns the ids that the ranking has under the date of the outcome. */
+  private List<BranchId> listBranchIds() {
+    DecisionKey key = decidedKey;
+    List<BranchId> ids = new ArrayList<>(ranking.size());
+    for (EncodedBranch branch : ranking) {
+      ids.add(key == null ? branch.id : branch.computeId(key));
+    }
+    return ids;
   }
 
   private AttemptRun takeAttempt() {

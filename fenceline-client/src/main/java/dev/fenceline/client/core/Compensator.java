@@ -1,25 +1,35 @@
 package dev.fenceline.client.core;
 
-import dev.fenceline.client.Branch;
 import dev.fenceline.client.Compensation;
 import dev.fenceline.client.DecisionId;
-import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.DecisionListener;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.Infeasibility;
 import dev.fenceline.client.Outcome;
-import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.OutcomeKind;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what a decision applied, and commits the reverse under the derived decision id. */
 final class Compensator {
-  private final FencelineClient client;
+  private final Dispatcher dispatcher;
+  private final ClientContext context;
   private final Queries queries;
 
-  Compensator(FencelineClient client, Queries queries) {
-    this.client = client;
+  Compensator(Dispatcher dispatcher, Queries queries) {
+    this.dispatcher = dispatcher;
+    this.context = dispatcher.context;
     this.queries = queries;
   }
 
@@ -32,61 +42,140 @@ final class Compensator {
         .thenCompose(
             answer ->
                 answer.getOutcome().getKind() == OutcomeKind.COMMITTED
-                    ? readReversal(original, answer.getOutcome().getBranch())
-                        .thenCompose(reversal -> commitReversal(original, reversal))
+                    ? reverseBranch(
+                        Outcomes.getDecidedId(original, answer), answer.getOutcome().getBranch())
                     : CompletableFuture.completedFuture(
-                        createResult(
-                            Compensation.Status.NOT_COMMITTED,
-                            Optional.empty(),
-                            new Reversal(List.of(), List.of()))));
+                        createResult(Compensation.Status.NOT_COMMITTED, null, List.of(), null)));
   }
 
-  private CompletableFuture<Reversal> readReversal(DecisionId original, Candidate branch) {
-    List<CompletableFuture<List<Applied>>> reads =
-        branch.getPartsList().stream()
-            .map(part -> queries.readAppliedEffects(original, part.getGroup()))
-            .toList();
-    return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+  private CompletableFuture<Compensation> reverseBranch(DecisionId original, Candidate branch) {
+    DecisionId id = original.toCompensationId();
+    return mapConcurrently(branch.getPartsList(), part -> readReversal(original, part.getGroup()))
+        .thenCompose(
+            reversals ->
+                readRecordedResult(id, reversals)
+                    .thenCompose(
+                        recorded ->
+                            recorded
+                                .map(CompletableFuture::completedFuture)
+                                .orElseGet(() -> commitReversals(id, reversals))));
+  }
+
+  private CompletableFuture<Reversal> readReversal(DecisionId id, int group) {
+    return queries
+        .readAppliedEffects(id, group)
         .thenApply(
-            unused ->
-                Reversal.createReversal(reads.stream().map(CompletableFuture::join).toList()));
-  }
-
-  private CompletableFuture<Compensation> commitReversal(DecisionId original, Reversal reversal) {
-    if (reversal.effects().isEmpty()) {
-      return CompletableFuture.completedFuture(
-          createResult(Compensation.Status.NOTHING_TO_REVERSE, Optional.empty(), reversal));
-    }
-    return client
-        .commit(original.toCompensationId(), List.of(new Branch(reversal.effects())))
-        .handle(
-            (outcome, failure) -> {
-              if (failure instanceof CommitCall.InfeasibleException infeasible) {
-                return new Compensation(
-                    Compensation.Status.INFEASIBLE,
-                    Optional.empty(),
-                    reversal.effects(),
-                    reversal.commands(),
-                    infeasible.failure);
-              } else if (failure != null) {
-                throw new CompletionException(failure);
+            results -> {
+              if (results.isEmpty()) {
+                throw new FencelineException(
+                    FencelineException.Code.UNAVAILABLE,
+                    "group=" + group + " has no record of its part of the committed branch");
               }
-              return createResult(getStatus(outcome), Optional.of(outcome), reversal);
+              return Reversal.createReversal(group, results.get(0));
             });
   }
 
-  private static Compensation.Status getStatus(Outcome outcome) {
-    if (outcome instanceof Outcome.Committed) {
-      return Compensation.Status.REVERSED;
+  /** Returns nothing if the home group has no outcome for the compensation {@code id}. */
+  private CompletableFuture<Optional<Compensation>> readRecordedResult(
+      DecisionId id, List<Reversal> reversals) {
+    return queries
+        .readOutcomeAnswer(id)
+        .thenCompose(
+            answer ->
+                answer.hasOutcome()
+                    ? dispatcher
+                        .startCall(VerdictCall.createLookup(context, id))
+                        .thenApply(outcome -> Optional.of(convertOutcome(outcome, reversals)))
+                    : CompletableFuture.completedFuture(Optional.empty()));
+  }
+
+  private CompletableFuture<Compensation> commitReversals(DecisionId id, List<Reversal> reversals) {
+    List<Reversal> parts = reversals.stream().filter(part -> !part.steps().isEmpty()).toList();
+    if (parts.isEmpty()) {
+      return CompletableFuture.completedFuture(
+          createResult(Compensation.Status.NOTHING_TO_REVERSE, null, reversals, null));
     }
-    return outcome instanceof Outcome.Unknown
-        ? Compensation.Status.UNKNOWN
-        : Compensation.Status.ABORTED;
+    return mapConcurrently(
+            parts,
+            part ->
+                new LeaseTracer(queries, part, other -> readReversal(other, part.group()))
+                    .traceLeases())
+        .thenCompose(traced -> dispatcher.startCall(createCommitCall(id, traced)))
+        .thenApply(outcome -> convertOutcome(outcome, reversals))
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof CommitCall.InfeasibleException infeasible
+                    ? confirmInfeasibility(id, reversals, infeasible.failure.orElse(null))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** A participant also votes {@code INFEASIBLE} once a concurrent call has released the leases. */
+  private CompletableFuture<Compensation> confirmInfeasibility(
+      DecisionId id, List<Reversal> reversals, @Nullable Infeasibility infeasibility) {
+    return readRecordedResult(id, reversals)
+        .handle(
+            (recorded, failure) -> {
+              if (failure == null) {
+                return recorded.orElseGet(
+                    () ->
+                        createResult(
+                            Compensation.Status.INFEASIBLE, null, reversals, infeasibility));
+              }
+              Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+              return convertOutcome(
+                  new Outcome.Unknown(id, String.valueOf(cause.getMessage()), 0), reversals);
+            });
+  }
+
+  /** Encodes the parts directly, since a reversal can have more effects than a {@code Branch}. */
+  private CommitCall createCommitCall(DecisionId id, List<Reversal> reversals) {
+    List<EncodedBranch.Part> parts = new ArrayList<>();
+    var partIndexes = new ByteArrayOutputStream();
+    Map<Integer, List<Long>> origins = new HashMap<>();
+    for (Reversal reversal : reversals) {
+      List<Effect> effects = reversal.listEffects();
+      effects.forEach(effect -> partIndexes.write(parts.size()));
+      parts.add(new EncodedBranch.Part(reversal.group(), PartCodec.encodePart(effects)));
+      origins.put(reversal.group(), reversal.listLeaseOrigins());
+    }
+    var decision =
+        new LiveDecision(
+            context, id, id.toKey(), context.config.getGroup(id.home()), DecisionListener.NONE);
+    decision.leaseOrigins = origins;
+    context.checkLoad(decision.homeGroup);
+    var branch = new EncodedBranch(decision.key, parts, partIndexes.toByteArray());
+    return new CommitCall(context, decision, List.of(branch), context.options.timeout());
+  }
+
+  private static Compensation convertOutcome(Outcome outcome, List<Reversal> reversals) {
+    // A client of another release may have encoded the same reversal differently.
+    Outcome decided = outcome instanceof Outcome.Conflict conflict ? conflict.winner() : outcome;
+    Compensation.Status status = Compensation.Status.ABORTED;
+    if (decided instanceof Outcome.Committed) {
+      status = Compensation.Status.REVERSED;
+    } else if (decided instanceof Outcome.Unknown) {
+      status = Compensation.Status.UNKNOWN;
+    }
+    return createResult(status, decided, reversals, null);
   }
 
   private static Compensation createResult(
-      Compensation.Status status, Optional<Outcome> outcome, Reversal reversal) {
+      Compensation.Status status,
+      @Nullable Outcome outcome,
+      List<Reversal> reversals,
+      @Nullable Infeasibility failure) {
     return new Compensation(
-        status, outcome, reversal.effects(), reversal.commands(), Optional.empty());
+        status,
+        Optional.ofNullable(outcome),
+        reversals.stream().flatMap(reversal -> reversal.listEffects().stream()).toList(),
+        reversals.stream().flatMap(reversal -> reversal.commands().stream()).toList(),
+        Optional.ofNullable(failure));
+  }
+
+  private static <T, R> CompletableFuture<List<R>> mapConcurrently(
+      List<T> inputs, Function<T, CompletableFuture<R>> call) {
+    List<CompletableFuture<R>> calls = inputs.stream().map(call).toList();
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+        .thenApply(unused -> calls.stream().map(CompletableFuture::join).toList());
   }
 }

@@ -8,6 +8,7 @@ import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.client.Speculation;
 import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.wire.DecisionKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -107,7 +108,7 @@ final class DecisionHandle implements Decision {
   public synchronized CompletableFuture<Outcome> abort() {
     checkOpen();
     CompletableFuture<Outcome> outcome =
-        dispatcher.startCall(VerdictCall.createAbort(dispatcher.context, decision.key));
+        dispatcher.startCall(VerdictCall.createAbort(dispatcher.context, decision.id));
     isChosen = true;
     dispatcher.executeIfOpen(() -> decision.close(true));
     return outcome;
@@ -138,8 +139,10 @@ final class DecisionHandle implements Decision {
         return branch;
       }
     }
+    DecisionKey decidedKey = decision.decidedKey;
     for (EncodedBranch branch : branches) {
-      if (branch.id.equals(branchId)) {
+      if (branch.id.equals(branchId)
+          || (decidedKey != null && branch.computeId(decidedKey).equals(branchId))) {
         return branch;
       }
     }

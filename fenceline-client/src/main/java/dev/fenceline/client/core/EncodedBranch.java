@@ -99,6 +99,11 @@ final class EncodedBranch {
     }
   }
 
+  /** Returns the id that the same effects have in another decision. */
+  BranchId computeId(DecisionKey decision) {
+    return new BranchId(Digests.computeBranchId(decision, createCandidate(parts)));
+  }
+
   static Candidate createCandidate(List<Part> parts) {
     Candidate.Builder candidate = Candidate.newBuilder();
     for (Part part : parts) {

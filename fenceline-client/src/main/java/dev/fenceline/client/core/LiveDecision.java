@@ -5,6 +5,7 @@ import dev.fenceline.client.DecisionListener;
 import dev.fenceline.protocol.wire.DecisionKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,12 @@ final class LiveDecision {
   final int homeGroup;
   int expiredAttemptCount;
   int exceededWindowCount;
+
+  /** For a compensation, the origins of the leases that it releases or restores, by group. */
+  Map<Integer, List<Long>> leaseOrigins = Map.of();
+
+  /** Set if the date is implicit and the outcome is recorded on another. Any thread may read it. */
+  volatile @Nullable DecisionKey decidedKey;
 
   private final ClientContext context;
   private final DecisionListener listener;

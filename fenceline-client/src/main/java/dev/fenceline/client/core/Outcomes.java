@@ -1,6 +1,5 @@
 package dev.fenceline.client.core;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.BranchId;
 import dev.fenceline.client.DecisionId;
@@ -8,6 +7,7 @@ import dev.fenceline.client.Infeasibility;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.OutcomeAnswer;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
 import java.util.ArrayList;
@@ -23,7 +23,6 @@ final class Outcomes {
       DecisionId id,
       DecisionOutcome outcome,
       Certificate certificate,
-      List<EncodedBranch> ranking,
       List<Infeasibility> failures,
       int attemptCount) {
     return switch (outcome.getKind()) {
@@ -31,7 +30,7 @@ final class Outcomes {
           new Outcome.Committed(
               id,
               new BranchId(outcome.getBranchId()),
-              findBranchIndex(ranking, outcome.getBranchId()),
+              OptionalInt.empty(),
               outcome.getCommitTimestamp(),
               outcome.getEpoch(),
               listGroups(outcome),
@@ -40,6 +39,11 @@ final class Outcomes {
       case REJECTED -> new Outcome.Rejected(id, List.copyOf(failures), certificate, attemptCount);
       default -> new Outcome.Aborted(id, certificate, attemptCount);
     };
+  }
+
+  /** Returns the id under which the outcome in {@code answer} is recorded. */
+  static DecisionId getDecidedId(DecisionId requested, OutcomeAnswer answer) {
+    return requested.isDateImplicit() ? requested.withDate(answer.getDate()) : requested;
   }
 
   /** Returns the outcome inside a certificate that the client has verified. */
@@ -70,14 +74,5 @@ final class Outcomes {
     List<Integer> groups = new ArrayList<>(outcome.getBranch().getPartsCount());
     outcome.getBranch().getPartsList().forEach(part -> groups.add(part.getGroup()));
     return Collections.unmodifiableList(groups);
-  }
-
-  private static OptionalInt findBranchIndex(List<EncodedBranch> ranking, ByteString branchId) {
-    for (int index = 0; index < ranking.size(); index++) {
-      if (ranking.get(index).id.bytes().equals(branchId)) {
-        return OptionalInt.of(index);
-      }
-    }
-    return OptionalInt.empty();
   }
 }

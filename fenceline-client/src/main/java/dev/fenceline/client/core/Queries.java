@@ -108,7 +108,9 @@ final class Queries {
     DecisionKey key = id.toKey();
     ParsedAttempt.checkDecision(dispatcher.context.config, key);
     return operations
-        .runQuery(encoder.routeRead(id.home()), Query.newBuilder().setOutcome(key).build())
+        .runQuery(
+            encoder.routeRead(id.home()),
+            Query.newBuilder().setOutcome(key).setIsDateImplicit(id.isDateImplicit()).build())
         .thenApply(result -> result.answer().getOutcome());
   }
 
@@ -118,7 +120,9 @@ final class Queries {
             answer ->
                 answer.hasOutcome()
                     ? dispatcher
-                        .startCall(VerdictCall.createLookup(dispatcher.context, id.toKey()))
+                        .startCall(
+                            VerdictCall.createLookup(
+                                dispatcher.context, Outcomes.getDecidedId(id, answer)))
                         .thenApply(outcome -> Optional.of(requireCertified(outcome)))
                     : CompletableFuture.completedFuture(Optional.empty()));
   }

@@ -13,38 +13,68 @@ import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.PartReference;
+import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.ResolveRequest;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Gets a decision's certified outcome from its home group, without proposing a branch. */
 final class VerdictCall extends OrderedCall<Outcome> {
-  private final DecisionKey decision;
+  private final DecisionId id;
 
-  private VerdictCall(ClientContext context, DecisionKey decision, Request.Builder request) {
+  private VerdictCall(ClientContext context, DecisionId id, Request.Builder request) {
     super(
         context,
-        context.config.getGroup(decision.getHome()),
+        context.config.getGroup(id.home()),
         request,
-        result ->
-            result.getVerdict().hasOutcome() && result.getVerdict().getDecision().equals(decision));
-    this.decision = decision;
+        result -> isAnswer(id, result.getVerdict()));
+    this.id = id;
   }
 
-  static VerdictCall createAbort(ClientContext context, DecisionKey decision) {
-    return new VerdictCall(
-        context,
-        decision,
-        Request.newBuilder().setAbort(AbortRequest.newBuilder().setDecision(decision)));
+  static VerdictCall createAbort(ClientContext context, DecisionId id) {
+    AbortRequest.Builder abort =
+        AbortRequest.newBuilder().setDecision(id.toKey()).setIsDateImplicit(id.isDateImplicit());
+    return new VerdictCall(context, id, Request.newBuilder().setAbort(abort));
+  }
+
+  /** Completes a running {@code call} with the converted outcome of {@code decided}. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  static void redirectCall(
+      PendingCall<Outcome> call, DecisionId decided, UnaryOperator<Outcome.Certified> converter) {
+    VerdictCall lookup = createLookup(call.context, decided);
+    lookup.future.whenComplete(
+        (outcome, failure) -> {
+          if (failure instanceof RuntimeException refusal) {
+            call.fail(refusal);
+          } else {
+            call.complete(
+                outcome instanceof Outcome.Certified certified
+                    ? converter.apply(certified)
+                    : outcome);
+          }
+        });
+    // The lookup is part of a call that already counts against maxRequestCount.
+    Permits permits = new Permits("lookupCount", 1);
+    permits.acquire();
+    lookup.start(permits);
+  }
+
+  private static boolean isAnswer(DecisionId id, Verdict verdict) {
+    return verdict.getDecision().equals(id.toKey())
+        && (verdict.hasOutcome()
+            || (id.isDateImplicit()
+                && verdict.getRelease().getReason() == ReleaseReason.DECIDED_ON_OTHER_DATE));
   }
 
   /**
-   * Creates a call for a decision that is known to have an outcome. It resolves an attempt that was
-   * never made, which any reader may do and which cannot change the decision.
+   * Creates a call for an explicit id that is known to have an outcome. It resolves an attempt that
+   * was never made, which any reader may do and which cannot change the decision.
    */
-  static VerdictCall createLookup(ClientContext context, DecisionKey decision) {
+  static VerdictCall createLookup(ClientContext context, DecisionId id) {
+    DecisionKey decision = id.toKey();
     int homeGroup = context.config.getGroup(decision.getHome());
     PartReference.Builder part =
         PartReference.newBuilder()
@@ -59,7 +89,7 @@ final class VerdictCall extends OrderedCall<Outcome> {
             .build();
     return new VerdictCall(
         context,
-        decision,
+        id,
         Request.newBuilder()
             .setResolve(ResolveRequest.newBuilder().setAttempt(attempt.toByteString())));
   }
@@ -67,22 +97,19 @@ final class VerdictCall extends OrderedCall<Outcome> {
   @Override
   void onResult(Result result, Certificate certificate) {
     Verdict verdict = result.getVerdict();
+    if (verdict.hasRelease()) {
+      redirectCall(
+          this, id.withDate(verdict.getRelease().getDecidedDate()), UnaryOperator.identity());
+      return;
+    }
     if (context.principal.role() == Principal.Role.COORDINATOR) {
       Outcomes.finalizeWinner(context, verdict, certificate);
     }
-    complete(
-        Outcomes.createOutcome(
-            DecisionId.fromKey(decision),
-            verdict.getOutcome(),
-            certificate,
-            List.of(),
-            List.of(),
-            0));
+    complete(Outcomes.createOutcome(id, verdict.getOutcome(), certificate, List.of(), 0));
   }
 
   @Override
   void interrupt(FencelineException cause) {
-    complete(
-        new Outcome.Unknown(DecisionId.fromKey(decision), String.valueOf(cause.getMessage()), 0));
+    complete(new Outcome.Unknown(id, String.valueOf(cause.getMessage()), 0));
   }
 }

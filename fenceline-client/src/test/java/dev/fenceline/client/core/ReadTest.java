@@ -1,31 +1,20 @@
 package dev.fenceline.client.core;
 
-import static dev.fenceline.client.core.ScriptedCluster.ID;
-import static dev.fenceline.client.core.ScriptedCluster.createFailure;
-import static dev.fenceline.client.core.ScriptedCluster.createReleased;
 import static dev.fenceline.client.core.ScriptedGroup.QUORUM;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
-import dev.fenceline.client.Compensation;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.TimeWindow;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.crypto.Digests;
-import dev.fenceline.protocol.effect.Effect;
-import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.Answer;
-import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.OrderedRead;
-import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.ReadResult;
-import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.Result;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class ReadTest extends ScriptedTestBase {
@@ -100,55 +89,6 @@ final class ReadTest extends ScriptedTestBase {
 
     home.answerReads(createLeases(false, 50, 60), ALL);
     assertThat(getResult(windows)).containsExactly(new TimeWindow(30, 50), new TimeWindow(60, 100));
-  }
-
-  @Test
-  void keepsTheCompensationIdFreeWhenTheReversalIsInfeasible() {
-    var command = new Effect.ExternalCommand(BERTH, "move");
-    byte[] part =
-        PartCodec.encodePart(
-            List.of(
-                new Effect.ReleaseLease(BERTH, 0, "old"),
-                new Effect.AcquireLease(BERTH, 5, 20, "new"),
-                command,
-                new Effect.PostLedgerLine(BERTH, -30, 0, "fee")));
-    var compensation = client.compensate(ID);
-    Answer.Builder outcome = Answer.newBuilder();
-    outcome
-        .getOutcomeBuilder()
-        .getOutcomeBuilder()
-        .setKind(OutcomeKind.COMMITTED)
-        .getBranchBuilder()
-        .addPartsBuilder();
-    home.answerReads(outcome, ALL);
-    Answer.Builder applied = Answer.newBuilder();
-    applied
-        .getAppliedEffectsBuilder()
-        .addAppliedBuilder()
-        .setPart(ByteString.copyFrom(part))
-        .addAllVersions(List.of(2L, 2L, 2L, 2L))
-        .addReleasedLeaseEnds(10);
-    home.answerReads(applied, ALL);
-    home.acknowledge(QUORUM);
-    Attempt attempt =
-        getAttempt(
-                home.answerBatch(
-                    sent ->
-                        createReleased(
-                            sent, ReleaseReason.CANDIDATES_EXHAUSTED, createFailure(0, 2))))
-            .attempt();
-
-    assertThat(attempt.getIsLast()).isFalse();
-    assertThat(attempt.getDecision()).isEqualTo(ID.toCompensationId().toKey());
-    Compensation result = getResult(compensation);
-    assertThat(result.status()).isEqualTo(Compensation.Status.INFEASIBLE);
-    assertThat(result.irreversibleCommands()).containsExactly(command);
-    assertThat(result.reversingEffects())
-        .containsExactly(
-            new Effect.PostLedgerLine(BERTH, 30, Effect.PostLedgerLine.NO_MINIMUM, "fee"),
-            new Effect.ReleaseLease(BERTH, 5, "new"),
-            new Effect.AcquireLease(BERTH, 0, 10, "old"));
-    assertThat(result.failure().orElseThrow().effectIndex()).isEqualTo(2);
   }
 
   private boolean isDigestOnly(int index) {

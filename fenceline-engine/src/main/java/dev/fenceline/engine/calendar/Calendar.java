@@ -87,18 +87,23 @@ public final class Calendar extends PageDirectory {
     return LeaseArrays.getHolder(contents[cursorPageIndex], cursorLeaseIndex);
   }
 
+  /** Returns the value that tells this lease from others with the same window and holder. */
+  public long getOrigin() {
+    return LeaseArrays.getOrigin(contents[cursorPageIndex], cursorLeaseIndex);
+  }
+
   public boolean hasHolder(byte[] text, int offset, int length) {
     return LeaseArrays.hasHolder(contents[cursorPageIndex], cursorLeaseIndex, text, offset, length);
   }
 
   /** Requires that no lease overlaps {@code [start, end)}. Invalidates the cursor. */
-  public void insertLease(long start, long end, byte[] text, int offset, int length) {
+  public void insertLease(long start, long end, byte[] text, int offset, int length, long origin) {
     int pageIndex = findPage(end);
     byte[] content = startChange(pageIndex);
     int leaseIndex = LeaseArrays.findLease(content, start);
     if (LeaseArrays.getLeaseCount(content) == LeaseArrays.CAPACITY) {
       splitPage(pageIndex, leaseIndex);
-      insertLease(start, end, text, offset, length);
+      insertLease(start, end, text, offset, length, origin);
       return;
     }
     if (!LeaseArrays.hasRoom(content, length)) {
@@ -108,7 +113,7 @@ public final class Calendar extends PageDirectory {
       page.replaceContent(content);
       cache.resizeEntry(page, page.getByteCount());
     }
-    LeaseArrays.insertLease(content, leaseIndex, start, end, text, offset, length);
+    LeaseArrays.insertLease(content, leaseIndex, start, end, text, offset, length, origin);
     cache.addChangedBytes(LeaseArrays.sumLeaseBytes(content, leaseIndex, leaseIndex + 1));
     insertionCount++;
     occupancyKey = occupancy.addLease(occupancyKey, start, end);

@@ -13,7 +13,7 @@ import java.util.Arrays;
 /**
  * Operations on the content of one page, which is one byte array so that a search follows no
  * reference. It has a header, then a slot for each of its disjoint leases in ascending order, then
- * free space, then the holders.
+ * free space, then the holders, each followed by its lease's origin.
  */
 final class LeaseArrays {
   static final int CAPACITY = 64;
@@ -37,6 +37,9 @@ final class LeaseArrays {
   private static final int SLOT_HOLDER_OFFSET = 16;
   private static final int SLOT_HOLDER_LENGTH = 18;
   private static final int SLOT_BYTES = 19;
+
+  /** What a lease takes besides its holder: a slot and an origin. */
+  private static final int LEASE_BYTES = SLOT_BYTES + Long.BYTES;
 
   private static final int CACHE_LINE_BYTES = 64;
   private static final int PREFETCHED_LINE_COUNT = 8;
@@ -105,6 +108,10 @@ final class LeaseArrays {
         page, getHolderOffset(page, index), getHolderLength(page, index), StandardCharsets.UTF_8);
   }
 
+  static long getOrigin(byte[] page, int index) {
+    return (long) LONGS.get(page, getHolderOffset(page, index) + getHolderLength(page, index));
+  }
+
   static boolean hasHolder(byte[] page, int index, byte[] text, int offset, int length) {
     int holderOffset = getHolderOffset(page, index);
     return Arrays.equals(
@@ -159,17 +166,25 @@ final class LeaseArrays {
   }
 
   static boolean hasRoom(byte[] page, int holderLength) {
-    return getSlotOffset(getLeaseCount(page) + 1) + holderLength <= getHoldersOffset(page);
+    return getSlotOffset(getLeaseCount(page) + 1) + holderLength + Long.BYTES
+        <= getHoldersOffset(page);
   }
 
   /** Requires {@link #hasRoom}. */
   static void insertLease(
-      byte[] page, int index, long start, long end, byte[] text, int offset, int length) {
+      byte[] page,
+      int index,
+      long start,
+      long end,
+      byte[] text,
+      int offset,
+      int length,
+      long origin) {
     int leaseCount = getLeaseCount(page);
     int slotOffset = getSlotOffset(index);
     System.arraycopy(
         page, slotOffset, page, slotOffset + SLOT_BYTES, (leaseCount - index) * SLOT_BYTES);
-    writeLease(page, index, start, end, text, offset, length);
+    writeLease(page, index, start, end, text, offset, length, origin);
     setLeaseCount(page, leaseCount + 1);
   }
 
@@ -184,7 +199,7 @@ final class LeaseArrays {
 
   /** Returns the bytes of slots and holders that the leases {@code [fromIndex, toIndex)} need. */
   static int sumLeaseBytes(byte[] page, int fromIndex, int toIndex) {
-    int sum = (toIndex - fromIndex) * SLOT_BYTES;
+    int sum = (toIndex - fromIndex) * LEASE_BYTES;
     for (int index = fromIndex; index < toIndex; index++) {
       sum += getHolderLength(page, index);
     }
@@ -197,7 +212,7 @@ final class LeaseArrays {
    */
   static byte[] makeRoom(byte[] page, int holderLength) {
     int leaseCount = getLeaseCount(page);
-    int requiredBytes = sumLeaseBytes(page, 0, leaseCount) + SLOT_BYTES + holderLength;
+    int requiredBytes = sumLeaseBytes(page, 0, leaseCount) + LEASE_BYTES + holderLength;
     int fullBytes = requiredBytes * (CAPACITY + 2) / (leaseCount + 1);
     if (HEADER_BYTES + Math.min(requiredBytes * 9 / 8, requiredBytes * CAPACITY / (leaseCount + 1))
         <= page.length) {
@@ -223,18 +238,19 @@ final class LeaseArrays {
   /**
    * Encodes varints: the lowest end, the lease count, the total length of the holders, and for each
    * lease its distance from the previous end, its duration and its holder's length, then the
-   * holder.
+   * holder. Unless all origins are 0, each lease's origin minus the previous one follows.
    */
   static byte[] encodeRow(byte[] page) {
     int leaseCount = getLeaseCount(page);
-    int holdersLength = sumLeaseBytes(page, 0, leaseCount) - leaseCount * SLOT_BYTES;
-    byte[] buffer = new byte[20 + leaseCount * 22 + holdersLength];
+    int holdersLength = sumLeaseBytes(page, 0, leaseCount) - leaseCount * LEASE_BYTES;
+    byte[] buffer = new byte[20 + leaseCount * 32 + holdersLength];
     CodedOutputStream output = CodedOutputStream.newInstance(buffer);
     try {
       output.writeSInt64NoTag(getLowestEnd(page));
       output.writeUInt32NoTag(leaseCount);
       output.writeUInt32NoTag(holdersLength);
       long previousEnd = 0;
+      boolean hasOrigin = false;
       for (int index = 0; index < leaseCount; index++) {
         long start = getStart(page, index);
         output.writeUInt64NoTag(start - previousEnd);
@@ -242,6 +258,11 @@ final class LeaseArrays {
         output.writeUInt64NoTag(previousEnd - start);
         output.writeUInt32NoTag(getHolderLength(page, index));
         output.writeRawBytes(page, getHolderOffset(page, index), getHolderLength(page, index));
+        hasOrigin |= getOrigin(page, index) != 0;
+      }
+      for (int index = 0; hasOrigin && index < leaseCount; index++) {
+        output.writeSInt64NoTag(
+            getOrigin(page, index) - (index == 0 ? 0 : getOrigin(page, index - 1)));
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
@@ -254,14 +275,21 @@ final class LeaseArrays {
     try {
       long lowestEnd = input.readSInt64();
       int leaseCount = input.readUInt32();
-      byte[] page = createPage(lowestEnd, leaseCount * SLOT_BYTES + input.readUInt32());
+      byte[] page = createPage(lowestEnd, leaseCount * LEASE_BYTES + input.readUInt32());
       long end = 0;
       for (int index = 0; index < leaseCount; index++) {
         long start = end + input.readUInt64();
         end = start + input.readUInt64();
         int holderLength = input.readUInt32();
-        writeLease(page, index, start, end, row, input.getTotalBytesRead(), holderLength);
+        writeLease(page, index, start, end, row, input.getTotalBytesRead(), holderLength, 0);
         input.skipRawBytes(holderLength);
+      }
+      if (!input.isAtEnd()) {
+        long origin = 0;
+        for (int index = 0; index < leaseCount; index++) {
+          origin += input.readSInt64();
+          LONGS.set(page, getHolderOffset(page, index) + getHolderLength(page, index), origin);
+        }
       }
       setLeaseCount(page, leaseCount);
       return page;
@@ -281,20 +309,29 @@ final class LeaseArrays {
           getEnd(source, index),
           source,
           getHolderOffset(source, index),
-          getHolderLength(source, index));
+          getHolderLength(source, index),
+          getOrigin(source, index));
     }
     setLeaseCount(target, toIndex - fromIndex);
   }
 
   private static void writeLease(
-      byte[] page, int index, long start, long end, byte[] text, int offset, int length) {
+      byte[] page,
+      int index,
+      long start,
+      long end,
+      byte[] text,
+      int offset,
+      int length,
+      long origin) {
     int slotOffset = getSlotOffset(index);
-    int holderOffset = getHoldersOffset(page) - length;
+    int holderOffset = getHoldersOffset(page) - length - Long.BYTES;
     LONGS.set(page, slotOffset, end);
     LONGS.set(page, slotOffset + SLOT_START, start);
     CHARS.set(page, slotOffset + SLOT_HOLDER_OFFSET, (char) holderOffset);
     page[slotOffset + SLOT_HOLDER_LENGTH] = (byte) length;
     System.arraycopy(text, offset, page, holderOffset, length);
+    LONGS.set(page, holderOffset + length, origin);
     CHARS.set(page, HOLDERS_OFFSET, (char) holderOffset);
   }
 

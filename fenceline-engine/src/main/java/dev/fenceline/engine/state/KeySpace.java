@@ -33,7 +33,9 @@ public enum KeySpace {
   /** By checkpoint sequence. */
   REDO(11),
   /** One row, with number 0. */
-  CONFIG(12);
+  CONFIG(12),
+  /** By date and result location. The value is a serialized Applied result. */
+  APPLIED_COPY(20);
 
   private final byte prefix;
 

@@ -61,7 +61,7 @@ public final class DecisionRoutes {
     JsonFields body = request.parseBody();
     Decision launch =
         client.launch(
-            parseDecisionId(body, "branches"), RequestJson.parseBranches(body), branchLog);
+            parseDecisionId(client, body, "branches"), RequestJson.parseBranches(body), branchLog);
     launches.addLaunch(launch);
     branchLog.addLaunch(launch);
     return awaitSpeculations(launch)
@@ -75,7 +75,7 @@ public final class DecisionRoutes {
 
   private CompletableFuture<Response> addBranch(Request request) {
     JsonFields body = request.parseBody();
-    DecisionId id = parseDecisionId(body, "branch");
+    DecisionId id = parseDecisionId(client, body, "branch");
     Branch branch = RequestJson.parseBranch(body.getValue("branch"));
     Decision launch = getLaunch(id, List.of());
     BranchId branchId = launch.addBranch(branch);
@@ -91,7 +91,7 @@ public final class DecisionRoutes {
 
   private CompletableFuture<Response> withdrawBranch(Request request) {
     JsonFields body = request.parseBody();
-    DecisionId id = parseDecisionId(body, "branch_id");
+    DecisionId id = parseDecisionId(client, body, "branch_id");
     BranchId branchId = RequestJson.parseBranchId(body.getValue("branch_id"));
     Decision launch = getLaunch(id, List.of(branchId));
     launch.withdrawBranch(branchId);
@@ -100,7 +100,7 @@ public final class DecisionRoutes {
 
   private CompletableFuture<Response> commitDecision(Request request) {
     JsonFields body = request.parseBody();
-    DecisionId id = parseDecisionId(body, "branch_ids", "branches", "timeout_ms");
+    DecisionId id = parseDecisionId(client, body, "branch_ids", "branches", "timeout_ms");
     Duration timeout = RequestJson.parseTimeout(body);
     if (body.hasField("branches") == body.hasField("branch_ids")) {
       throw new IllegalArgumentException(
@@ -110,7 +110,7 @@ public final class DecisionRoutes {
         body.hasField("branches")
             ? client.commit(id, RequestJson.parseBranches(body), timeout)
             : commitLaunch(id, body.getList("branch_ids", RequestJson::parseBranchId), timeout);
-    return outcome.thenApply(this::finishDecision);
+    return outcome.thenApply(result -> finishDecision(id, result));
   }
 
   private CompletableFuture<Outcome> commitLaunch(
@@ -121,16 +121,20 @@ public final class DecisionRoutes {
     return launches
         .findLaunch(id, ranking)
         .map(launch -> launch.commit(ranking, timeout))
-        .orElseGet(() -> readEarlierOutcome(id, timeout));
+        .orElseGet(() -> readEarlierOutcome(id, ranking, timeout));
   }
 
   /** Answers the retry of a commit whose launch has ended. The first call may have succeeded. */
-  private CompletableFuture<Outcome> readEarlierOutcome(DecisionId id, Duration timeout) {
+  private CompletableFuture<Outcome> readEarlierOutcome(
+      DecisionId id, List<BranchId> ranking, Duration timeout) {
     Outcome unknown = new Outcome.Unknown(id, "the home group did not answer", 0);
     return client
         .readOutcome(id)
         .<Outcome>thenApply(
-            outcome -> outcome.orElseThrow(DecisionRoutes::createMissingLaunchProblem))
+            outcome ->
+                outcome
+                    .orElseThrow(DecisionRoutes::createMissingLaunchProblem)
+                    .applyRanking(ranking))
         .exceptionallyCompose(
             failure ->
                 failure.getCause() instanceof FencelineException cause && cause.isRetryable()
@@ -140,20 +144,26 @@ public final class DecisionRoutes {
   }
 
   private CompletableFuture<Response> abortDecision(Request request) {
-    return client.abort(parseDecisionId(request.parseBody())).thenApply(this::finishDecision);
+    DecisionId id = parseDecisionId(client, request.parseBody());
+    return client.abort(id).thenApply(outcome -> finishDecision(id, outcome));
   }
 
-  private Response finishDecision(Outcome outcome) {
-    boolean isFinal = outcome instanceof Outcome.Certified;
-    if (isFinal) {
-      launches.closeLaunches(outcome.decision());
+  private Response finishDecision(DecisionId id, Outcome outcome) {
+    if (outcome instanceof Outcome.Certified) {
+      launches.closeLaunches(id);
     }
-    return Response.ofJson(isFinal ? 200 : 504, ResultJson.formatOutcome(outcome));
+    int status =
+        switch (outcome) {
+          case Outcome.Conflict _ -> 409;
+          case Outcome.Certified _ -> 200;
+          case Outcome.Unknown _ -> 504;
+        };
+    return Response.ofJson(status, ResultJson.formatOutcome(outcome));
   }
 
   private CompletableFuture<Response> compensateDecision(Request request) {
     return client
-        .compensate(parseDecisionId(request.parseBody()))
+        .compensate(parseDecisionId(client, request.parseBody()))
         .thenApply(
             compensation ->
                 Response.ofJson(
@@ -176,7 +186,7 @@ public final class DecisionRoutes {
 
   private CompletableFuture<Response> readCommands(Request request) {
     JsonFields query = request.parseQuery("date");
-    DecisionId id = parseDecisionId(query, "resource");
+    DecisionId id = parseDecisionId(client, query, "resource");
     String resource = query.getText("resource");
     Names.checkResource(resource);
     return client
@@ -216,7 +226,7 @@ public final class DecisionRoutes {
                 Response.ofJson(200, ResultJson.formatSpeculations(launch.getId(), speculations)));
   }
 
-  private static DecisionId parseQueryId(Request request) {
-    return parseDecisionId(request.parseQuery("date"));
+  private DecisionId parseQueryId(Request request) {
+    return parseDecisionId(client, request.parseQuery("date"));
   }
 }

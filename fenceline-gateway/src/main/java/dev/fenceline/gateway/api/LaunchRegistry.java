@@ -6,6 +6,7 @@ import dev.fenceline.client.DecisionId;
 import dev.fenceline.protocol.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +21,9 @@ final class LaunchRegistry {
   static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
   static final int MAX_LAUNCHES_PER_DECISION = 8;
+
+  /** Replaces an implicit date in a key, so that a request after midnight finds the launch. */
+  private static final long IMPLICIT_DATE = -1;
 
   private static final class Entry {
     final ArrayDeque<Decision> launches = new ArrayDeque<>(1);
@@ -37,7 +41,7 @@ final class LaunchRegistry {
   }
 
   void addLaunch(Decision launch) {
-    Entry entry = entries.computeIfAbsent(launch.getId(), id -> new Entry());
+    Entry entry = entries.computeIfAbsent(getKey(launch), id -> new Entry());
     entry.lastUseNanos = scheduler.getMonotonicNanos();
     entry.launches.addFirst(launch);
     if (entry.launches.size() > MAX_LAUNCHES_PER_DECISION) {
@@ -47,12 +51,7 @@ final class LaunchRegistry {
 
   /** Returns the newest launch of {@code id} that has all of {@code branchIds}. */
   Optional<Decision> findLaunch(DecisionId id, List<BranchId> branchIds) {
-    Entry entry = entries.get(id);
-    if (entry == null) {
-      return Optional.empty();
-    }
-    entry.lastUseNanos = scheduler.getMonotonicNanos();
-    return entry.launches.stream()
+    return listLaunches(id).stream()
         .filter(launch -> launch.getBranchIds().containsAll(branchIds))
         .findFirst();
   }
@@ -60,7 +59,7 @@ final class LaunchRegistry {
   void closeLaunch(Decision launch) {
     launch.close();
     entries.computeIfPresent(
-        launch.getId(),
+        getKey(launch),
         (id, entry) -> {
           entry.launches.remove(launch);
           return entry.launches.isEmpty() ? null : entry;
@@ -68,10 +67,26 @@ final class LaunchRegistry {
   }
 
   void closeLaunches(DecisionId id) {
-    Entry entry = entries.remove(id);
-    if (entry != null) {
-      entry.launches.forEach(Decision::close);
+    listLaunches(id).forEach(this::closeLaunch);
+  }
+
+  /** Counts as a use of each launch. */
+  private List<Decision> listLaunches(DecisionId id) {
+    List<Decision> launches = new ArrayList<>();
+    for (DecisionId key : List.of(id, id.withDate(IMPLICIT_DATE))) {
+      Entry entry = entries.get(key);
+      if (entry != null) {
+        entry.lastUseNanos = scheduler.getMonotonicNanos();
+        launches.addAll(entry.launches);
+      }
     }
+    launches.removeIf(launch -> !id.isDateImplicit() && !launch.getId().equals(id));
+    return launches;
+  }
+
+  private static DecisionId getKey(Decision launch) {
+    DecisionId id = launch.getId();
+    return id.isDateImplicit() ? id.withDate(IMPLICIT_DATE) : id;
   }
 
   private void expireIdleLaunches() {
@@ -79,7 +94,7 @@ final class LaunchRegistry {
     long oldestUseNanos = scheduler.getMonotonicNanos() - IDLE_TIMEOUT.toNanos();
     while (!entries.isEmpty()
         && entries.firstEntry().getValue().lastUseNanos - oldestUseNanos < 0) {
-      closeLaunches(entries.firstEntry().getKey());
+      entries.pollFirstEntry().getValue().launches.forEach(Decision::close);
     }
   }
 }

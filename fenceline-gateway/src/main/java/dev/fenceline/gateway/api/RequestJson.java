@@ -5,6 +5,7 @@ import dev.fenceline.client.Branch;
 import dev.fenceline.client.BranchId;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.TimeWindow;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.crypto.Digests;
@@ -20,6 +21,9 @@ import java.util.stream.Stream;
 
 /** Parses the fields of requests. Each method throws {@link IllegalArgumentException}. */
 public final class RequestJson {
+  /** The date of {@link FencelineClient#createDecisionId}. */
+  public static final String IMPLICIT_DATE = "today";
+
   private static final long MAX_TIMEOUT_MS = 600_000;
 
   private RequestJson() {}
@@ -27,10 +31,15 @@ public final class RequestJson {
   /**
    * Parses the decision's fields, and rejects any other field that is not in {@code otherNames}.
    */
-  public static DecisionId parseDecisionId(JsonFields fields, String... otherNames) {
+  public static DecisionId parseDecisionId(
+      FencelineClient client, JsonFields fields, String... otherNames) {
     fields.checkNames(
         Stream.concat(Stream.of("home", "date", "name"), Stream.of(otherNames)).toList());
-    return new DecisionId(fields.getText("home"), parseDate(fields), fields.getText("name"));
+    String home = fields.getText("home");
+    String name = fields.getText("name");
+    return IMPLICIT_DATE.equals(fields.getValue("date").textValue())
+        ? client.createDecisionId(home, name)
+        : new DecisionId(home, parseDate(fields), name);
   }
 
   /** Parses a UTC day ({@code 2030-01-31}), Unix seconds or an ISO 8601 time. */

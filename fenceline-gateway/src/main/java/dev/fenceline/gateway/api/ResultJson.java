@@ -46,6 +46,11 @@ public final class ResultJson {
                           ? committed.branchIndex().getAsInt()
                           : null)
                   .put("epoch", committed.epoch());
+          case Outcome.Conflict conflict ->
+              formatOutcome(conflict.winner())
+                  .put("code", "OTHER_BRANCH_COMMITTED")
+                  .put("detail", conflict.formatMessage())
+                  .put("retryable", false);
           case Outcome.Rejected rejected ->
               startOutcome(decision, "REJECTED")
                   .set("failures", formatList(rejected.failures(), ResultJson::formatFailure));

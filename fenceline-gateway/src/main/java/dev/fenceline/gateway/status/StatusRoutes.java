@@ -64,7 +64,7 @@ public final class StatusRoutes implements AutoCloseable {
   }
 
   private CompletableFuture<Response> readDecision(Request request) {
-    DecisionId id = RequestJson.parseDecisionId(request.parseQuery("date"));
+    DecisionId id = RequestJson.parseDecisionId(client, request.parseQuery("date"));
     return client
         .explainDecision(id)
         .thenApply(

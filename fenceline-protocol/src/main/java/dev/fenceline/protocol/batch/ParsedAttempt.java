@@ -41,6 +41,7 @@ public final class ParsedAttempt {
   private final String homeTerminal;
   private final long date;
   private final boolean isCompensation;
+  private final boolean isDateImplicit;
   private final int coordinator;
   private final int candidateCount;
   private final GroupFence homeFence;
@@ -63,6 +64,7 @@ public final class ParsedAttempt {
     homeTerminal = Names.getTerminal(decision.getHome());
     date = decision.getDate();
     isCompensation = decision.getIsCompensation();
+    isDateImplicit = attempt.getIsDateImplicit();
     coordinator = attempt.getCoordinator();
     candidateCount = attempt.getCandidatesCount();
     offsets = new int[candidateCount + 2];
@@ -104,6 +106,7 @@ public final class ParsedAttempt {
       throw new IllegalArgumentException(
           "timestamp_window_ms=" + windowMs + " exceeds " + Limits.MAX_TIMESTAMP_WINDOW_MS);
     }
+    checkLeaseOrigins(attempt);
     int previousGroup = -1;
     for (GroupFence fence : attempt.getFencesList()) {
       if (fence.getGroup() <= previousGroup || fence.getGroup() >= config.groupCount()) {
@@ -152,6 +155,10 @@ public final class ParsedAttempt {
 
   public boolean isCompensation() {
     return isCompensation;
+  }
+
+  public boolean isDateImplicit() {
+    return isDateImplicit;
   }
 
   public int getCoordinator() {
@@ -255,6 +262,17 @@ public final class ParsedAttempt {
       }
     }
     return null;
+  }
+
+  private static void checkLeaseOrigins(Attempt attempt) {
+    int count = 0;
+    for (GroupFence fence : attempt.getFencesList()) {
+      count += fence.getLeaseOriginsCount();
+    }
+    int maximum = attempt.getDecision().getIsCompensation() ? Limits.MAX_EFFECTS_PER_BRANCH : 0;
+    if (count > maximum) {
+      throw new IllegalArgumentException("lease origin count=" + count + " exceeds " + maximum);
+    }
   }
 
   private static void checkCandidate(Attempt attempt, Candidate candidate) {

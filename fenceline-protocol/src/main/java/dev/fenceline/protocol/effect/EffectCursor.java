@@ -16,6 +16,10 @@ import java.nio.charset.StandardCharsets;
  * is its length (2) and its bytes. Numbers are little-endian. A lease's end is relative to its
  * start, and a minimum balance of width 0 sets no minimum.
  *
+ * <p>A record with the operation {@link #LINE_PAIR} decodes as two effects, and counts as one
+ * against the limits. The reversal of the amount -2^63 needs two lines, and must fit wherever the
+ * original did.
+ *
  * <p>The cursor checks the structure and the operands; callers check the resource name.
  */
 public final class EffectCursor {
@@ -33,6 +37,12 @@ public final class EffectCursor {
 
   /** Operand: version. */
   public static final int EXPECT_VERSION = 5;
+
+  /** A ledger line, and then the same line with the amount 1. */
+  static final int LINE_PAIR = 6;
+
+  /** A part has at most one record for each effect of a branch. */
+  public static final int MAX_EFFECT_COUNT = 2 * Limits.MAX_EFFECTS_PER_BRANCH;
 
   /** The longest zone or name that its head word, tail word and length identify. */
   public static final int MAX_INLINE_BYTES = 2 * Long.BYTES;
@@ -54,7 +64,10 @@ public final class EffectCursor {
   private final byte[] part;
   private final int tableOffset;
   private final boolean isTableAscii;
+  private final boolean acceptsLinePairs;
   private int index = -1;
+  private int recordCount;
+  private boolean isPairStart;
   private int endOffset;
   private int expandedByteCount;
   private int operation;
@@ -68,7 +81,13 @@ public final class EffectCursor {
   private long secondOperand;
 
   public EffectCursor(byte[] part) {
+    this(part, true);
+  }
+
+  /** Unless {@code acceptsLinePairs}, {@link #LINE_PAIR} is invalid, as under rules version 1. */
+  public EffectCursor(byte[] part, boolean acceptsLinePairs) {
     this.part = part;
+    this.acceptsLinePairs = acceptsLinePairs;
     int declaredOffset = part.length < Character.BYTES ? 0 : (char) CHARS.get(part, 0);
     boolean isValid =
         declaredOffset > Character.BYTES + HEADER_BYTES && declaredOffset < part.length;
@@ -84,14 +103,24 @@ public final class EffectCursor {
    * @throws IllegalArgumentException if the effect is malformed
    */
   public boolean advance() {
+    if (isPairStart) {
+      isPairStart = false;
+      index++;
+      firstOperand = 1;
+      return true;
+    }
     if (endOffset == tableOffset) {
       return false;
     }
     index++;
-    require(index < Limits.MAX_EFFECTS_PER_BRANCH, "exceeds the limit on effects");
+    require(recordCount++ < Limits.MAX_EFFECTS_PER_BRANCH, "exceeds the limit on effects");
     require(tableOffset - endOffset > HEADER_BYTES, "is truncated");
     long header = (long) LONGS.get(part, endOffset);
     operation = (int) header & 0xff;
+    if (operation == LINE_PAIR && acceptsLinePairs) {
+      operation = POST_LEDGER_LINE;
+      isPairStart = true;
+    }
     nameOffset = endOffset + HEADER_BYTES;
     nameLength = (int) (header >>> 48) & 0xff;
     readOperands((int) (header >>> 8) & 0xf, (int) (header >>> 12) & 0xf);

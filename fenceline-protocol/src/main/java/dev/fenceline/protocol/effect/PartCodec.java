@@ -1,5 +1,7 @@
 package dev.fenceline.protocol.effect;
 
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.wire.Applied;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,14 +10,34 @@ import java.util.List;
 public final class PartCodec {
   private PartCodec() {}
 
-  /** Throws {@link IllegalArgumentException} if the part exceeds its size limit. */
+  /**
+   * Uses line pairs only if the effects do not fit otherwise, so that a part has one encoding.
+   *
+   * @throws IllegalArgumentException if the part exceeds its size limit
+   */
   public static byte[] encodePart(List<? extends Effect> effects) {
+    PartWriter writer = writeEffects(effects, effects.size() > Limits.MAX_EFFECTS_PER_BRANCH);
+    return (writer.exceedsSizeLimit() ? writeEffects(effects, true) : writer).createPart();
+  }
+
+  private static PartWriter writeEffects(List<? extends Effect> effects, boolean usesLinePairs) {
     PartWriter writer = new PartWriter();
+    Effect pairEnd = null;
     for (Effect effect : effects) {
-      byte[] resource = effect.resource().getBytes(StandardCharsets.UTF_8);
-      writer.appendEffect(effect, resource, PartWriter.findZoneLength(resource));
+      if (effect.equals(pairEnd)) {
+        writer.completeLinePair();
+      } else {
+        byte[] resource = effect.resource().getBytes(StandardCharsets.UTF_8);
+        writer.appendEffect(effect, resource, PartWriter.findZoneLength(resource));
+      }
+      pairEnd =
+          usesLinePairs
+                  && effect instanceof Effect.PostLedgerLine line
+                  && line.amount() == Long.MAX_VALUE
+              ? new Effect.PostLedgerLine(line.resource(), 1, line.minBalance(), line.memo())
+              : null;
     }
-    return writer.createPart();
+    return writer;
   }
 
   /** Throws {@link IllegalArgumentException} if {@code part} is malformed. */
@@ -26,6 +48,13 @@ public final class PartCodec {
       effects.add(decodeEffect(cursor));
     }
     return effects;
+  }
+
+  /** Returns the origin of each lease effect's lease, or none for a commit of rules version 1. */
+  public static List<Long> decodeLeaseOrigins(Applied applied) {
+    return applied.getLeaseOriginOffsetsList().stream()
+        .map(offset -> applied.getCommitTimestamp() - offset)
+        .toList();
   }
 
   /** Returns the effect at the cursor's position. */

@@ -136,12 +136,12 @@ public final class PartRecords {
     int effectCount = getEffectCount(recordCount);
     int partLength = length - computePartOffset(effectCount);
     if (effectCount < 1
-        || effectCount > Limits.MAX_EFFECTS_PER_BRANCH
+        || effectCount > EffectCursor.MAX_EFFECT_COUNT
         || partLength < 1
         || partLength > Limits.MAX_PART_BYTES) {
       throw new IllegalArgumentException(
           "expected a part of 1 to %d effects and 1 to %d bytes at index %d"
-              .formatted(Limits.MAX_EFFECTS_PER_BRANCH, Limits.MAX_PART_BYTES, recordCount));
+              .formatted(EffectCursor.MAX_EFFECT_COUNT, Limits.MAX_PART_BYTES, recordCount));
     }
     return length;
   }

@@ -24,6 +24,7 @@ public final class PartWriter {
 
   private byte[] effects = new byte[512];
   private int effectsLength = Character.BYTES;
+  private int lastEffectOffset;
   private byte[] table = new byte[128];
   private int tableLength;
 
@@ -94,9 +95,18 @@ public final class PartWriter {
     effectsLength += firstWidth + secondWidth;
   }
 
+  /** Appends a copy of the last effect, which is a ledger line, with the amount 1. */
+  void completeLinePair() {
+    effects[lastEffectOffset] = EffectCursor.LINE_PAIR;
+  }
+
+  boolean exceedsSizeLimit() {
+    return expandedByteCount > Limits.MAX_PART_BYTES;
+  }
+
   /** Throws {@link IllegalArgumentException} if the part exceeds its size limit. */
   public byte[] createPart() {
-    if (expandedByteCount > Limits.MAX_PART_BYTES) {
+    if (exceedsSizeLimit()) {
       throw new IllegalArgumentException(
           "a branch's effects in one group take %d bytes; the limit is %d"
               .formatted(expandedByteCount, Limits.MAX_PART_BYTES));
@@ -123,6 +133,7 @@ public final class PartWriter {
   private void appendHeaderAndName(long header, byte[] resource, int nameOffset) {
     int nameLength = resource.length - nameOffset;
     effects = ensureCapacity(effects, effectsLength + MAX_EFFECT_BYTES);
+    lastEffectOffset = effectsLength;
     LONGS.set(effects, effectsLength, header | (long) nameLength << 48);
     effectsLength += EffectCursor.HEADER_BYTES;
     System.arraycopy(resource, nameOffset, effects, effectsLength, nameLength);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.fenceline.protocol.Limits;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -48,6 +49,30 @@ class PartCodecTest {
       }
     }
     assertThat(PartCodec.decodePart(PartCodec.encodePart(List.of()))).isEmpty();
+  }
+
+  @Test
+  void encodesLinePairsOnlyIfThePartWouldNotFit() {
+    String resource = "T/z/" + "n".repeat(124);
+    for (int pairCount : new int[] {128, 256}) {
+      List<Effect> effects = new ArrayList<>();
+      for (int index = 0; index < 2 * pairCount; index++) {
+        effects.add(
+            new Effect.PostLedgerLine(
+                resource,
+                index % 2 == 0 ? Long.MAX_VALUE : 1,
+                Effect.PostLedgerLine.NO_MINIMUM,
+                "%100d".formatted(index / 2)));
+      }
+      byte[] part = PartCodec.encodePart(effects);
+      assertThat(PartCodec.decodePart(part)).isEqualTo(effects);
+      assertThat((int) part[2])
+          .isEqualTo(pairCount == 128 ? EffectCursor.POST_LEDGER_LINE : EffectCursor.LINE_PAIR);
+      if (pairCount == 256) {
+        assertThatThrownBy(new EffectCursor(part, false)::advance)
+            .hasMessageContaining("invalid operation");
+      }
+    }
   }
 
   @Test

@@ -68,7 +68,7 @@ final class PartRecordsTest {
       assertRefused(createRecord(100, value, 1));
       assertRefused(createRecord(100, 100, value));
     }
-    int effectCount = Limits.MAX_EFFECTS_PER_BRANCH + 1;
+    int effectCount = EffectCursor.MAX_EFFECT_COUNT + 1;
     int length = PartRecords.computePartOffset(effectCount) + 1;
     assertRefused(createRecord(length, length, effectCount));
     for (int partLength : new int[] {0, Limits.MAX_PART_BYTES + 1}) {

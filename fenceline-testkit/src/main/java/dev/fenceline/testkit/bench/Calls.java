@@ -52,6 +52,7 @@ final class Calls {
               committed.commitTimestamp(),
               committed.certificate(),
               "");
+      case Outcome.Conflict conflict -> convertOutcome(conflict.winner());
       case Outcome.Rejected rejected ->
           new Call.Outcome(Call.Status.REJECTED, ByteString.EMPTY, 0, rejected.certificate(), "");
       case Outcome.Aborted aborted ->

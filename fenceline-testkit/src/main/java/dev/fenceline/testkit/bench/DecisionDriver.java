@@ -170,7 +170,7 @@ final class DecisionDriver implements DecisionListener {
         outcome instanceof Outcome.Committed committed ? committed.groups() : listGroups(false);
     boolean isMultiGroup = groups.size() > 1 || groups.getFirst() != homeGroup;
     run.measurements().recordCommitCall(plan, homeGroup, isMultiGroup, outcome, endNanos);
-    if (outcome instanceof Outcome.Committed committed && committed.branchIndex().isPresent()) {
+    if (outcome instanceof Outcome.Committed committed) {
       run.deliveries()
           .addCommit(plan, committed.branchId(), hasExpectation ? listGroups(true) : groups);
     } else if (!(outcome instanceof Outcome.Certified)) {

@@ -1,6 +1,7 @@
 package dev.fenceline.testkit.simulation;
 
 import dev.fenceline.client.Branch;
+import dev.fenceline.client.BranchId;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.Outcome;
@@ -62,9 +63,13 @@ public final class MonitoredDecision {
                 List.copyOf(branches),
                 launchStart,
                 monitor.recordStart()));
+    List<BranchId> ranking = decision.getBranchIds();
     return coordinator.checkResult(
-        decision.commit(decision.getBranchIds(), timeout).whenComplete((_, _) -> recordEnd.run()),
-        coordinator::checkOutcome);
+        decision.commit(ranking, timeout).whenComplete((_, _) -> recordEnd.run()),
+        outcome -> {
+          coordinator.checkOutcome(outcome);
+          monitor.checkRanking(ranking, outcome);
+        });
   }
 
   public CompletableFuture<Outcome> abort() {

@@ -73,9 +73,9 @@ final class AgreementScenarioTest {
     assertThat(scenario.cluster.getReplica(0, 3).getStatus().getCommittedSequence()).isZero();
     scenario.cluster.getReplica(FIRST_LEADER).cutPower();
 
-    Outcome.Committed second =
-        scenario.awaitCommit(scenario.startCommit(1, "call", Scenario.createLease("b", 0)));
-    assertThat(second.branchId()).isEqualTo(first.branchId());
+    Outcome second =
+        scenario.awaitResult(scenario.startCommit(1, "call", Scenario.createLease("b", 0)));
+    assertThat(((Outcome.Conflict) second).winner().branchId()).isEqualTo(first.branchId());
     assertThat(scenario.readHolders(1, 0)).containsExactly("a");
   }
 
@@ -103,8 +103,10 @@ final class AgreementScenarioTest {
     scenario.cluster.runFor(Duration.ofMillis(5));
     scenario.cluster.getReplica(FIRST_LEADER).kill();
 
-    assertThat(calls.stream().map(call -> scenario.awaitCommit(call).branchId()).distinct())
-        .hasSize(1);
+    // The monitor checks that each result names the winner in the log.
+    assertThat(calls.stream().<Class<?>>map(call -> scenario.awaitResult(call).getClass()))
+        .containsExactlyInAnyOrder(
+            Outcome.Committed.class, Outcome.Conflict.class, Outcome.Conflict.class);
     scenario.cluster.runFor(Duration.ofSeconds(30));
     assertThat(scenario.cluster.getEpoch(0)).isEqualTo(1);
   }

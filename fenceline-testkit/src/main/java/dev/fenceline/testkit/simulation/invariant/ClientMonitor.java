@@ -2,6 +2,7 @@ package dev.fenceline.testkit.simulation.invariant;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.Branch;
+import dev.fenceline.client.BranchId;
 import dev.fenceline.client.HistoryPage;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.client.ResourceState;
@@ -18,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -123,10 +125,26 @@ public final class ClientMonitor {
       case Outcome.Committed committed ->
           expected.getBranchId().equals(committed.branchId().bytes())
               && expected.getCommitTimestamp() == committed.commitTimestamp();
+      case Outcome.Conflict conflict -> matchesOutcome(conflict.winner(), expected);
       case Outcome.Rejected _ -> expected.getKind() == OutcomeKind.REJECTED;
       case Outcome.Aborted _ -> expected.getKind() == OutcomeKind.ABORTED;
       case Outcome.Unknown _ -> true;
     };
+  }
+
+  /** Checks that a commit reports success exactly if the winner is in its {@code ranking}. */
+  public void checkRanking(List<BranchId> ranking, Outcome outcome) {
+    violations.check(
+        switch (outcome) {
+          case Outcome.Committed committed ->
+              committed.branchIndex().equals(OptionalInt.of(ranking.indexOf(committed.branchId())));
+          case Outcome.Conflict conflict -> !ranking.contains(conflict.winner().branchId());
+          default -> true;
+        },
+        Invariant.CLIENT_OUTCOME,
+        "a commit of %s returned %s",
+        ranking,
+        outcome);
   }
 
   /** Checks a report that every group has applied the winner of {@code decision}. */

@@ -1,0 +1,94 @@
+package dev.fenceline.engine;
+
+import dev.fenceline.engine.calendar.Calendar;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.RulesVersion;
+import dev.fenceline.protocol.batch.ParsedAttempt;
+import dev.fenceline.protocol.wire.CandidateStatus;
+import dev.fenceline.protocol.wire.CandidateVote;
+import dev.fenceline.protocol.wire.EffectFailure;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.FailureReason;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells apart leases with equal starts and holders. A lease's origin is the timestamp of the commit
+ * that acquired it, or 0 under rules version 1. A compensation releases only leases with the
+ * origins that it names, and restores leases with their former origins. See
+ * journal/compensation.md.
+ */
+final class LeaseOrigins {
+  private LeaseOrigins() {}
+
+  /**
+   * Returns an {@code INFEASIBLE} vote if a compensation would release another lease than it names.
+   * Once it is reserved, admission blocks every other release of that lease.
+   */
+  static @Nullable CandidateVote findMismatch(
+      GroupState state, ParsedAttempt attempt, ResolvedPart part) throws RefusalException {
+    if (!attempt.isCompensation() || !state.rules.isAtLeast(RulesVersion.V2)) {
+      return null;
+    }
+    List<Long> origins = listNamedOrigins(state, attempt);
+    List<ResolvedEffect> effects = part.listLeaseEffects();
+    if (origins.size() != effects.size()) {
+      throw new RefusalException(
+          ErrorCode.INVALID_ARGUMENT,
+          "the compensation names %s lease origins for %s lease effects"
+              .formatted(origins.size(), effects.size()));
+    }
+    for (int index = 0; index < effects.size(); index++) {
+      ResolvedEffect effect = effects.get(index);
+      if (effect.isRelease() && !isHeld(effect, origins.get(index))) {
+        return CandidateVote.newBuilder()
+            .setStatus(CandidateStatus.INFEASIBLE)
+            .setFailure(
+                EffectFailure.newBuilder()
+                    .setGroup(state.group)
+                    .setEffectIndex(effect.index)
+                    .setReason(FailureReason.LEASE_NOT_HELD))
+            .build();
+      }
+    }
+    return null;
+  }
+
+  /** Sets the origins of the leases that {@code commit} is about to acquire. None is 0. */
+  static void assignOrigins(GroupState state, ParsedAttempt attempt, Commit commit) {
+    if (!state.rules.isAtLeast(RulesVersion.V2)) {
+      return;
+    }
+    commit.hasLeaseOrigins = true;
+    if (attempt.isCompensation()) {
+      restoreOrigins(commit.part, listNamedOrigins(state, attempt).iterator());
+    }
+    for (ResolvedEffect effect : commit.part.effects) {
+      if (effect.leaseOrigin == 0) {
+        effect.leaseOrigin = commit.timestamp;
+      }
+    }
+  }
+
+  /** Gives each lease effect the next of {@code origins}, which rules version 1 left empty. */
+  static void restoreOrigins(ResolvedPart part, Iterator<Long> origins) {
+    for (ResolvedEffect effect : part.effects) {
+      if (effect.isLeaseEffect() && origins.hasNext()) {
+        effect.leaseOrigin = origins.next();
+      }
+    }
+  }
+
+  private static List<Long> listNamedOrigins(GroupState state, ParsedAttempt attempt) {
+    return Objects.requireNonNull(attempt.findFence(state.group)).getLeaseOriginsList();
+  }
+
+  private static boolean isHeld(ResolvedEffect release, long origin) {
+    Calendar calendar = release.resource.calendar;
+    return calendar != null
+        && release.seekReleasedLease(calendar)
+        && calendar.getOrigin() == origin;
+  }
+}

@@ -1,0 +1,189 @@
+package dev.fenceline.testkit.simulation;
+
+import static dev.fenceline.client.Compensation.Status.INFEASIBLE;
+import static dev.fenceline.client.Compensation.Status.REVERSED;
+import static dev.fenceline.protocol.effect.Effect.PostLedgerLine.NO_MINIMUM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.Compensation;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.FailureReason;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every decision has its home in group 0. */
+final class CompensationScenarioTest {
+  private static final String BERTH = Scenario.getBerth(1);
+
+  private Scenario scenario = new Scenario(ClusterPlan.createDefault(2));
+
+  @Test
+  void repeatsTheRecordedResultAfterTheParticipantHasForgottenIt() {
+    commitEffects("booking", acquireLease(BERTH, 100, 200));
+    Compensation first = compensateDecision("booking");
+    scenario.cluster.runFor(Duration.ofSeconds(12));
+    Compensation second = compensateDecision("booking");
+    assertThat(second.status()).isEqualTo(REVERSED);
+    assertThat(second.reversingEffects()).containsExactly(releaseLease(BERTH));
+    assertThat(((Outcome.Committed) second.outcome().orElseThrow()).commitTimestamp())
+        .isEqualTo(((Outcome.Committed) first.outcome().orElseThrow()).commitTimestamp());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,200", "0,900", "1,200", "1,900"})
+  void keepsALaterLeaseWithTheSameStartAndHolder(int group, long laterEnd) {
+    String berth = Scenario.getBerth(group);
+    commitEffects("first", acquireLease(berth, 100, 200));
+    commitEffects("release", releaseLease(berth));
+    commitEffects("later", acquireLease(berth, 100, laterEnd));
+    Compensation refused = compensateDecision("first");
+    assertThat(refused.status()).isEqualTo(INFEASIBLE);
+    assertThat(refused.failure().orElseThrow().reason()).isEqualTo(FailureReason.LEASE_NOT_HELD);
+    assertThat(scenario.readHolders(0, group)).hasSize(1);
+
+    for (String name : List.of("later", "release", "first")) {
+      assertThat(compensateDecision(name).status()).as(name).isEqualTo(REVERSED);
+    }
+    assertThat(scenario.readHolders(0, group)).isEmpty();
+    scenario.awaitSettlement();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void keepsALeaseThatIsReplacedJustBeforeTheCommit(int group) {
+    String berth = Scenario.getBerth(group);
+    commitEffects("first", acquireLease(berth, 100, 200));
+    Compensation result =
+        compensateAfter(
+            "first",
+            () -> commitEffects("renewal", releaseLease(berth), acquireLease(berth, 100, 200)));
+    assertThat(result.status()).isEqualTo(INFEASIBLE);
+    assertThat(scenario.readHolders(0, group)).hasSize(1);
+  }
+
+  @Test
+  void commitsInOneAttemptWhileOtherLeasesOfTheBerthChange() {
+    commitEffects("first", acquireLease(BERTH, 300, 400));
+    Compensation result =
+        compensateAfter(
+            "first",
+            () -> {
+              commitEffects("other", acquireLease(BERTH, 100, 200));
+              commitEffects("release", releaseLease(BERTH));
+            });
+    assertThat(result.status()).isEqualTo(REVERSED);
+    assertThat(result.outcome().orElseThrow().attemptCount()).isEqualTo(1);
+  }
+
+  @Test
+  void ignoresALeaseThatTheBranchItselfReleased() {
+    commitEffects(
+        "first", acquireLease(BERTH, 100, 900), releaseLease(BERTH), acquireLease(BERTH, 100, 200));
+    commitEffects("other", acquireLease(BERTH, 200, 900));
+    assertThat(compensateDecision("first").status()).isEqualTo(REVERSED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void reversesALargestPartInWhichEveryAmountIsTheLowest(int group) {
+    List<Effect> lines = new ArrayList<>();
+    for (int index = 0; index < Limits.MAX_EFFECTS_PER_BRANCH; index++) {
+      String account = "%s/%0120d".formatted(ClusterPlan.getZone(group), index);
+      lines.add(
+          new Effect.PostLedgerLine(
+              account, Long.MIN_VALUE, NO_MINIMUM, "%0100d".formatted(index)));
+    }
+    commitEffects("lines", lines.toArray(Effect[]::new));
+    Compensation result = compensateDecision("lines");
+    assertThat(result.status()).isEqualTo(REVERSED);
+    assertThat(result.reversingEffects()).hasSize(512);
+    assertThat(readBalance(lines.getLast().resource())).isZero();
+    scenario.awaitSettlement();
+  }
+
+  @Test
+  void showsAReversalOf257LinesInTheHistory() {
+    List<Effect> lines = new ArrayList<>();
+    for (int index = 0; index < Limits.MAX_EFFECTS_PER_BRANCH; index++) {
+      lines.add(new Effect.PostLedgerLine(BERTH, index == 0 ? Long.MIN_VALUE : 1, NO_MINIMUM, ""));
+    }
+    commitEffects("lines", lines.toArray(Effect[]::new));
+    Compensation result = compensateDecision("lines");
+    assertThat(readBalance(BERTH)).isZero();
+    assertThat(
+            scenario
+                .awaitResult(getClient(0).readHistory(BERTH, 2, 1))
+                .entries()
+                .getFirst()
+                .effects())
+        .hasSize(257)
+        .isEqualTo(result.reversingEffects());
+  }
+
+  @Test
+  void reversesAFutureDatedDecisionWhoseBlockIsPruned() {
+    scenario = new Scenario(ClusterPlan.createDefault(1).withSetting(Setting.RETENTION_SECONDS, 2));
+    String berth = Scenario.getBerth(0);
+    DecisionId today = Scenario.createId("future");
+    DecisionId id = today.withDate(today.date() + 86_400);
+    scenario.awaitCommit(
+        getClient(0).commit(id, List.of(Branch.of(acquireLease(berth, 100, 200)))));
+    scenario.commitCommands(0, 30, Duration.ofMillis(500));
+    assertThat(scenario.awaitResult(getClient(0).readHistory(berth, 1, 1)).entries()).isEmpty();
+    assertThat(scenario.awaitResult(getClient(0).compensate(id)).status()).isEqualTo(REVERSED);
+    assertThat(scenario.readHolders(0, 0)).isEmpty();
+  }
+
+  /** Runs {@code action} between the reads of a compensation and its first request. */
+  private Compensation compensateAfter(String name, Runnable action) {
+    List<Scenario.HeldFrame> requests = new ArrayList<>();
+    Runnable resume =
+        scenario.holdFrames(
+            requests,
+            (sender, _, frame) -> sender.equals(Principal.ofCoordinator(1)) && frame.hasSubmit());
+    CompletableFuture<Compensation> call = getClient(1).compensate(Scenario.createId(name));
+    scenario.cluster.runUntil(Scenario.TIMEOUT, "a request is sent", () -> !requests.isEmpty());
+    action.run();
+    resume.run();
+    return scenario.awaitResult(call);
+  }
+
+  private Compensation compensateDecision(String name) {
+    return scenario.awaitResult(getClient(0).compensate(Scenario.createId(name)));
+  }
+
+  private void commitEffects(String name, Effect... effects) {
+    scenario.awaitCommit(scenario.startCommit(0, name, Branch.of(effects)));
+  }
+
+  private long readBalance(String resource) {
+    return scenario
+        .awaitResult(scenario.cluster.getCoordinator(0).readResource(resource))
+        .balance();
+  }
+
+  private FencelineClient getClient(int coordinator) {
+    return scenario.cluster.getCoordinator(coordinator).getClient();
+  }
+
+  private static Effect acquireLease(String berth, long start, long end) {
+    return new Effect.AcquireLease(berth, start, end, "vessel");
+  }
+
+  private static Effect releaseLease(String berth) {
+    return new Effect.ReleaseLease(berth, 100, "vessel");
+  }
+}
