@@ -54,7 +54,9 @@ public final class Gateway implements AutoCloseable {
             registry);
     var node = new NettyNode(directory, coordinator);
     client = NettyClients.startClient(node, directory.getRoot(), ClientOptions.DEFAULTS);
-    ledger = new LedgerClient(directory, coordinator, ClientOptions.DEFAULTS.timeout());
+    ledger =
+        new LedgerClient(
+            directory, coordinator, ClientOptions.DEFAULTS.timeout(), client.getOperations());
     effectRoutes = new EffectRoutes(directory, coordinator, client.getOperations()::reportEvidence);
     var branchLog = new BranchLog();
     statusRoutes = new StatusRoutes(directory, coordinator, client, branchLog);

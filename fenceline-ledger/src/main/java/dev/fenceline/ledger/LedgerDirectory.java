@@ -3,6 +3,7 @@ package dev.fenceline.ledger;
 import dev.fenceline.ledger.storage.Journal;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.LedgerRecovery;
 import java.io.IOException;
@@ -32,6 +33,10 @@ public final class LedgerDirectory {
     this.root = directory.getDataDirectory(principal);
     this.principal = principal;
     this.groups = directory.getConfig().getMember(principal).consumedGroups();
+    if (!directory.getConfig().listLedgerShards().contains(principal)) {
+      throw new ConfigException(
+          principal + " has no port in the cluster file, so it is not a ledger shard");
+    }
     this.ownerName =
         "owner-" + Digests.formatHex(directory.getConfig().clusterId()) + "-" + principal;
   }
@@ -126,7 +131,7 @@ public final class LedgerDirectory {
   }
 
   private String describeRecovery(Collection<Integer> failedGroups) {
-    return "If the data is lost, run `fenceline external recover --directory D --index %d --group %s --commands skip`."
+    return "If the data is lost, run `fenceline external recover --directory D --index %d --group %s --commands skip`. For a shard that has never consumed these groups, use `--commands execute --through-sequence 0`."
         .formatted(
             principal.index(),
             failedGroups.stream().map(String::valueOf).collect(Collectors.joining(",")));

@@ -98,7 +98,7 @@ final class FaultInjector {
     ClusterConfig config = cluster.getDirectory().getConfig();
     return switch (fault) {
       case KILL_ALL -> config.getPrincipals(Principal.Role.REPLICA);
-      case KILL_LEDGER -> config.getPrincipals(Principal.Role.CONSUMER);
+      case KILL_LEDGER -> config.listLedgerShards();
       case KILL, PAUSE, HANDOVER ->
           List.of(
               cluster

@@ -118,7 +118,8 @@ final class ClusterInitializer {
       if (member.role() == Principal.Role.REPLICA) {
         DataDirectory.format(
             directory.getDataDirectory(member), directory.getConfig().clusterId(), member);
-      } else if (member.role() == Principal.Role.CONSUMER) {
+      } else if (member.role() == Principal.Role.CONSUMER
+          && directory.getConfig().listLedgerShards().contains(member)) {
         new LedgerDirectory(directory, member).format();
       }
     }

@@ -63,6 +63,13 @@ final class InitCommand implements Callable<Integer> {
   @Nullable Integer consumerCount;
 
   @Option(
+      names = "--application-consumers",
+      paramLabel = "N",
+      description =
+          "The number of consumers for your own programs, numbered after the ledger shards. Pruning waits for each. Default: 0.")
+  int applicationConsumerCount;
+
+  @Option(
       names = "--base-port",
       paramLabel = "P",
       description =
@@ -142,6 +149,6 @@ final class InitCommand implements Callable<Integer> {
           layout.withGrants(
               Principal.ofCoordinator(grant.getKey()), List.of(grant.getValue().split(",", -1)));
     }
-    return layout;
+    return layout.withApplicationConsumers(size.consumerCount(), applicationConsumerCount);
   }
 }

@@ -60,7 +60,8 @@ final class RecoverCommand implements Callable<Integer> {
   @Option(
       names = "--through-sequence",
       paramLabel = "N",
-      description = "The last block that the shard may have delivered. Default: the group's head.")
+      description =
+          "The last block that the shard may have delivered, or 0 for a new shard. Default: the group's head.")
   @Nullable Long throughSequence;
 
   @Option(
@@ -112,8 +113,9 @@ final class RecoverCommand implements Callable<Integer> {
       problem = "--commands is " + Names.quote(commandPolicy) + "; expected skip or execute";
     } else if (!consumedGroups.containsAll(groups)) {
       problem = "--group is " + groups + ", but the shard consumes " + consumedGroups;
-    } else if (throughSequence != null && (throughSequence < 0 || groups.size() > 1)) {
-      problem = "--through-sequence needs a single --group, and must not be negative";
+    } else if (throughSequence != null
+        && (throughSequence < 0 || (throughSequence > 0 && groups.size() > 1))) {
+      problem = "--through-sequence must be 0, or positive with a single --group";
     }
     if (problem != null) {
       throw new ParameterException(spec.commandLine(), problem);

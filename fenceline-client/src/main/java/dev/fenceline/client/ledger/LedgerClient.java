@@ -84,7 +84,7 @@ public final class LedgerClient implements AutoCloseable {
     this.replicas = replicas;
     this.config = directory.getConfig();
     this.timeout = timeout;
-    for (Principal consumer : config.getPrincipals(Principal.Role.CONSUMER)) {
+    for (Principal consumer : config.listLedgerShards()) {
       config
           .getMember(consumer)
           .consumedGroups()
@@ -302,7 +302,8 @@ public final class LedgerClient implements AutoCloseable {
   private Principal getShard(int group) {
     Principal shard = shards.get(group);
     if (shard == null) {
-      throw new IllegalArgumentException("no consumer in the cluster file consumes group=" + group);
+      throw new IllegalArgumentException(
+          "no ledger shard in the cluster file consumes group=" + group);
     }
     return shard;
   }

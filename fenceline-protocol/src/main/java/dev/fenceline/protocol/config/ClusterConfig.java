@@ -103,6 +103,13 @@ public record ClusterConfig(
             .allMatch(terminal -> isGranted(principal, terminal.getKey()));
   }
 
+  /** Returns the consumers that have a port. The others are applications, which do not listen. */
+  public List<Principal> listLedgerShards() {
+    return getPrincipals(Principal.Role.CONSUMER).stream()
+        .filter(consumer -> getMember(consumer).port() != 0)
+        .toList();
+  }
+
   /**
    * Returns the group of a zone ({@code terminal/zone}) or a resource ({@code terminal/zone/name}).
    * Without an override, zones that differ only in a trailing number go to consecutive groups.

@@ -103,7 +103,10 @@ public final class ClusterFileReader {
       node.checkKeys("group", "index", "host", "port", "metrics_port", "public_key");
       int group = node.getField("group").getInt(0, MAX_INDEX);
       int index = node.getField("index").getInt(0, Quorums.GROUP_SIZE - 1);
-      addMember(node, Principal.ofReplica(group, index), readServer(node, List.of()));
+      addMember(
+          node,
+          Principal.ofReplica(group, index),
+          readServer(node, node.getField("port").getInt(1, MAX_PORT), List.of()));
       groupCount = Math.max(groupCount, group + 1);
     }
     for (int group = 0; group < Math.max(1, groupCount); group++) {
@@ -166,11 +169,10 @@ public final class ClusterFileReader {
     addMember(
         node,
         Principal.ofConsumer(node.getField("index").getInt(0, MAX_INDEX)),
-        readServer(node, readGroups(node)));
+        readServer(node, readOptionalPort(node, "port"), readGroups(node)));
   }
 
-  private static Member readServer(ConfigNode node, List<Integer> consumedGroups) {
-    int port = node.getField("port").getInt(1, MAX_PORT);
+  private static Member readServer(ConfigNode node, int port, List<Integer> consumedGroups) {
     return new Member(
         readPublicKey(node),
         readHost(node),

@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -25,6 +26,7 @@ import java.util.stream.IntStream;
 public record ClusterLayout(
     int groupCount, Map<Principal, Member> members, Map<String, Terminal> terminals) {
   public static final String LOOPBACK_HOST = "127.0.0.1";
+  private static final int MAX_APPLICATION_CONSUMERS = 16;
 
   /** The size of a new cluster. */
   public record Size(int groupCount, int terminalCount, int coordinatorCount, int consumerCount) {
@@ -108,6 +110,19 @@ public record ClusterLayout(
             0,
             new LinkedHashSet<>(grantedTerminals),
             List.of()));
+    return new ClusterLayout(groupCount, newMembers, terminals);
+  }
+
+  /** Adds consumers of every group that have no port, on the first coordinator's host. */
+  public ClusterLayout withApplicationConsumers(int firstIndex, int count) {
+    checkRange("application consumers", count, 0, MAX_APPLICATION_CONSUMERS);
+    String host = Objects.requireNonNull(members.get(Principal.ofCoordinator(0))).host();
+    Map<Principal, Member> newMembers = new LinkedHashMap<>(members);
+    for (int index = firstIndex; index < firstIndex + count; index++) {
+      newMembers.put(
+          Principal.ofConsumer(index),
+          new Member(ByteString.EMPTY, host, 0, 0, Set.of(), getShare(0, 1, groupCount)));
+    }
     return new ClusterLayout(groupCount, newMembers, terminals);
   }
 
