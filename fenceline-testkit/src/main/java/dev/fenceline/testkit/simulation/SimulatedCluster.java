@@ -8,6 +8,7 @@ import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.ReplicaState;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.testkit.byzantine.MessageArchive;
+import dev.fenceline.testkit.simulation.invariant.FrameLimitMonitor;
 import dev.fenceline.testkit.simulation.invariant.Monitor;
 import dev.fenceline.testkit.simulation.invariant.Violations;
 import dev.fenceline.testkit.simulation.world.EventQueue;
@@ -60,6 +61,7 @@ public final class SimulatedCluster {
             queue, config.members().keySet(), plan.network(), random.split(), trace);
     monitor = new Monitor(config, plan.liars().keySet(), replica -> getReplica(replica).getLog());
     network.addFilter(monitor.getFrameObserver());
+    network.addFilter(new FrameLimitMonitor(replica -> getReplica(replica).isLiar()));
     signatures = new SignatureRegistry(monitor::observeStatement);
     for (Principal principal : config.getPrincipals(Principal.Role.REPLICA)) {
       replicas.put(principal, new ReplicaNode(this, principal));

@@ -124,7 +124,11 @@ public final class VoteMonitor {
   }
 
   private void observePrepareVote(Principal replica, ByteString message) {
-    ByteBuffer fields = message.asReadOnlyByteBuffer().position(Integer.BYTES);
+    ByteBuffer fields = message.asReadOnlyByteBuffer();
+    if (fields.getInt() != replica.group()) {
+      // A test has signed other bytes in this domain.
+      return;
+    }
     Slot slot = new Slot(fields.getLong(), fields.getLong());
     ByteString hash = ByteString.copyFrom(fields);
     checkVote(replica, "prepare", getSigner(replica).prepareVotes, slot, hash);
