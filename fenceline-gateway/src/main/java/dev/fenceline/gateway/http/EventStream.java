@@ -1,6 +1,7 @@
 package dev.fenceline.gateway.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.fenceline.protocol.json.Json;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -25,7 +26,7 @@ public final class EventStream {
     if (id != null) {
       pendingText.append("id: ").append(id).append('\n');
     }
-    pendingText.append("data: ").append(data).append("\n\n");
+    pendingText.append("data: ").append(Json.formatLine(data)).append("\n\n");
   }
 
   /**

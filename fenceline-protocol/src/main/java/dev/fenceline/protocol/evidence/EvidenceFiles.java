@@ -8,6 +8,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.certificate.SignedJson;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.wire.Evidence;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -39,7 +40,7 @@ public final class EvidenceFiles {
     Path temporaryFile = Files.createTempFile(directory, "evidence", ".tmp");
     Files.writeString(
         temporaryFile,
-        formatFork(fork).toPrettyString() + "\n",
+        Json.formatIndented(formatFork(fork)) + "\n",
         StandardOpenOption.WRITE,
         StandardOpenOption.SYNC);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);

@@ -13,6 +13,7 @@ import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /**
  * The JSON form of effects in traces, histories, the gateway and the CLI. Parsing throws an {@link
@@ -27,6 +28,12 @@ public final class EffectJson {
   private static final List<String> COMMAND_FIELDS = List.of("op", "resource", "command");
   private static final List<String> VERSION_FIELDS = List.of("op", "resource", "version");
   private static final List<String> BRANCH_FIELDS = List.of("effects");
+
+  /**
+   * Digits such as {@code 20300131} or {@code 203001310800}, which are unlikely to mean seconds.
+   */
+  private static final Pattern COMPACT_DATE =
+      Pattern.compile("20[0-9]{2}(0[1-9]|1[0-2])[0-3][0-9]([0-9]{4})?");
 
   private EffectJson() {}
 
@@ -106,7 +113,9 @@ public final class EffectJson {
 
   /** Parses a time in Unix seconds or in ISO 8601 with an offset. */
   public static long parseIsoTime(JsonFields fields, String name) {
-    if (!fields.getValue(name).isTextual()) {
+    JsonNode value = fields.getValue(name);
+    if (!value.isTextual()
+        || (JsonFields.isLongString(value) && !COMPACT_DATE.matcher(value.textValue()).matches())) {
       return fields.getLong(name);
     }
     String text = fields.getText(name);
@@ -114,7 +123,8 @@ public final class EffectJson {
         " must be Unix seconds, or ISO 8601 in whole seconds with an offset, such as"
             + " 2030-01-31T08:00:00Z; found ";
     try {
-      OffsetDateTime time = OffsetDateTime.parse(text);
+      // RFC 3339 allows a space between the date and the time.
+      OffsetDateTime time = OffsetDateTime.parse(text.replace(' ', 'T'));
       if (time.getNano() != 0) {
         throw new IllegalArgumentException("field " + name + expectation + Names.quote(text));
       }
