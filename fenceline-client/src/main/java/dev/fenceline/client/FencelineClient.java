@@ -74,9 +74,28 @@ public interface FencelineClient extends AutoCloseable {
   /** Reads a resource and up to {@code leaseLimit} of the leases that overlap {@code window}. */
   CompletableFuture<ResourceState> readResource(String resource, TimeWindow window, int leaseLimit);
 
-  /** Returns the gaps of at least {@code minimumLength} between the leases in {@code window}. */
-  CompletableFuture<List<TimeWindow>> findFreeWindows(
-      String resource, TimeWindow window, Duration minimumLength);
+  /**
+   * Returns all gaps of at least {@code minimumLength} between the leases in {@code window}. It
+   * fails with {@code INVALID_ARGUMENT} if they take more than one {@link FreeWindowPage}.
+   */
+  default CompletableFuture<List<TimeWindow>> findFreeWindows(
+      String resource, TimeWindow window, Duration minimumLength) {
+    return findFreeWindows(resource, window, minimumLength, FreeWindowPage.MAX_WINDOWS)
+        .thenApply(
+            page -> {
+              if (page.hasMore()) {
+                throw new FencelineException(
+                    FencelineException.Code.INVALID_ARGUMENT,
+                    "the window reaches the limit of %d gaps or %d leases; pass a limit to read it in pages"
+                        .formatted(FreeWindowPage.MAX_WINDOWS, FreeWindowPage.MAX_SCANNED_LEASES));
+              }
+              return page.windows();
+            });
+  }
+
+  /** Returns the first page of those gaps, with up to {@code limit} of them. */
+  CompletableFuture<FreeWindowPage> findFreeWindows(
+      String resource, TimeWindow window, Duration minimumLength, int limit);
 
   /** Reads up to {@code limit} committed branches. The first version of a resource is 1. */
   CompletableFuture<HistoryPage> readHistory(String resource, long fromVersion, int limit);
@@ -84,7 +103,10 @@ public interface FencelineClient extends AutoCloseable {
   /** Returns a decision's outcome and certificate, or nothing while it is undecided. */
   CompletableFuture<Optional<Outcome.Certified>> readOutcome(DecisionId id);
 
-  /** Explains why a decision waits or was rejected. */
+  /**
+   * Explains why a decision waits or was rejected, or why its home group does not answer. It fails
+   * if the read is refused for good, as without a grant or past retention.
+   */
   CompletableFuture<Explanation> explainDecision(DecisionId id);
 
   ClusterOperations getOperations();

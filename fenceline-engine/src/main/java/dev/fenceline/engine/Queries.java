@@ -6,6 +6,7 @@ import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.effect.PartCodec;
@@ -85,6 +86,16 @@ final class Queries {
     return answer.build();
   }
 
+  /** Answers a read whose result is part of a block, so that it must replay unchanged. */
+  Answer answerOrderedQuery(Principal reader, Query query) {
+    Answer answer = answerQuery(reader, query);
+    return answer.hasHistory() && !state.rules.isAtLeast(RulesVersion.V2)
+        ? answer.toBuilder()
+            .setHistory(answer.getHistory().toBuilder().clearPrunedVersion())
+            .build()
+        : answer;
+  }
+
   private StateMachine.Barrier createResourceBarrier(Principal reader, String name, int limit)
       throws RefusalException {
     if (limit < 0 || limit > Limits.MAX_PAGE_SIZE) {
@@ -107,10 +118,11 @@ final class Queries {
     if (Long.compareUnsigned(query.getFromVersion(), resource.version) > 0) {
       return answer.build();
     }
-    long version =
-        Math.max(
-            query.getFromVersion(),
-            resource.history.findFirstVersion(state.retention.getPrunedSequence()));
+    long firstVersion = resource.history.findFirstVersion(state.retention.getPrunedSequence());
+    if (query.getFromVersion() < firstVersion) {
+      answer.setPrunedVersion(firstVersion - 1);
+    }
+    long version = Math.max(query.getFromVersion(), firstVersion);
     int count = (int) Math.min(query.getLimit(), resource.version - version + 1);
     LongArrayList locations = resource.history.listLocations(version, count);
     long blockSequence = 0;

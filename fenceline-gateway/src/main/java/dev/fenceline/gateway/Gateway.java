@@ -59,9 +59,12 @@ public final class Gateway implements AutoCloseable {
             directory, coordinator, ClientOptions.DEFAULTS.timeout(), client.getOperations());
     effectRoutes = new EffectRoutes(directory, coordinator, client.getOperations()::reportEvidence);
     var branchLog = new BranchLog();
-    statusRoutes = new StatusRoutes(directory, coordinator, client, branchLog);
+    var decisionRoutes = new DecisionRoutes(client, ledger, node, branchLog);
+    decisionRoutes.addRoutes(router);
+    statusRoutes =
+        new StatusRoutes(
+            directory, coordinator, client, branchLog, decisionRoutes::listLiveBranchIds);
     statusRoutes.addRoutes(router);
-    new DecisionRoutes(client, ledger, node, branchLog).addRoutes(router);
     new ResourceRoutes(client).addRoutes(router);
     effectRoutes.addRoutes(router);
     new MonitoringRoutes(client.getOperations(), registry).addRoutes(router);

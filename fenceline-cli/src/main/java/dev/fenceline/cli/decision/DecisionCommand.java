@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.Compensation;
 import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.Explanation;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.gateway.api.RequestJson;
@@ -116,16 +117,16 @@ public final class DecisionCommand {
     }
   }
 
-  @Command(name = "explain", description = "Say why a decision waits or was rejected.")
+  @Command(
+      name = "explain",
+      description =
+          "Say why a decision waits or was rejected. Exits with 1 if its outcome is unknown.")
   static final class Explain extends NamedDecisionCommand {
     @Override
     int runCommand(FencelineClient client) {
-      client
-          .explainDecision(getDecisionId(client))
-          .join()
-          .reasons()
-          .forEach(spec.commandLine().getOut()::println);
-      return 0;
+      Explanation explanation = client.explainDecision(getDecisionId(client)).join();
+      explanation.reasons().forEach(spec.commandLine().getOut()::println);
+      return explanation.isUnknown() ? 1 : 0;
     }
   }
 

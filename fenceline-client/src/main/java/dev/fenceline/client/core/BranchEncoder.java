@@ -49,7 +49,6 @@ final class BranchEncoder {
 
   /** Validates the key of a decision that the principal acts on, and returns its home group. */
   int routeDecision(DecisionKey decision) {
-    Names.checkZone(decision.getHome());
     checkTerminalSpelling(decision.getHome());
     ParsedAttempt.checkDecision(config, decision);
     byte[] home = decision.getHome().getBytes(StandardCharsets.UTF_8);

@@ -9,10 +9,12 @@ import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.DecisionListener;
 import dev.fenceline.client.Explanation;
+import dev.fenceline.client.FreeWindowPage;
 import dev.fenceline.client.HistoryPage;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.TimeWindow;
+import dev.fenceline.protocol.InputRules;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
@@ -108,6 +110,7 @@ public final class ClientNode implements ClientEndpoint {
   public CompletableFuture<Outcome> abort(DecisionId id) {
     DecisionKey key = id.toKey();
     encoder.routeDecision(key);
+    InputRules.throwIfPresent(InputRules.describeDecision(key));
     return dispatcher.startCall(VerdictCall.createAbort(context, id));
   }
 
@@ -133,10 +136,10 @@ public final class ClientNode implements ClientEndpoint {
   }
 
   @Override
-  public CompletableFuture<List<TimeWindow>> findFreeWindows(
-      String resource, TimeWindow window, Duration minimumLength) {
+  public CompletableFuture<FreeWindowPage> findFreeWindows(
+      String resource, TimeWindow window, Duration minimumLength, int limit) {
     admitRead(resource);
-    return queries.findFreeWindows(resource, window, minimumLength);
+    return queries.findFreeWindows(resource, window, minimumLength, limit);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.fenceline.client.core;
 
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.Explanation;
+import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Quorums;
@@ -12,6 +13,7 @@ import dev.fenceline.protocol.wire.ReplicaState;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.WaitingReservation;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -33,6 +35,9 @@ final class Explainer {
   private final Queries queries;
   private final Operations operations;
 
+  /** Whether this client or a reservation shows that the decision was submitted. */
+  private boolean isInProgress;
+
   Explainer(Dispatcher dispatcher, Queries queries, Operations operations) {
     this.dispatcher = dispatcher;
     this.context = dispatcher.context;
@@ -40,27 +45,54 @@ final class Explainer {
     this.operations = operations;
   }
 
+  /** Call it once. */
   CompletableFuture<Explanation> explainDecision(DecisionId id) {
-    // The steps run one after another, so they can share the list.
-    List<String> reasons = new ArrayList<>();
     return queries
         .readOutcome(id)
-        .handle(
-            (outcome, failure) -> {
-              if (failure == null) {
-                outcome.ifPresentOrElse(
-                    certified -> describeOutcome(certified, reasons),
-                    () -> reasons.add("The decision has no outcome yet."));
-                return outcome;
-              }
-              Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
-              reasons.add("The home group gave no outcome: " + cause.getMessage());
-              return Optional.<Outcome.Certified>empty();
-            })
-        .thenCompose(
-            outcome ->
-                (outcome.isPresent() ? CompletableFuture.allOf() : describeWaits(id, reasons))
-                    .thenApply(unused -> new Explanation(id, outcome, List.copyOf(reasons))));
+        .thenCompose(outcome -> explainAnswer(id, outcome))
+        .exceptionallyCompose(failure -> explainFailure(id, failure));
+  }
+
+  private CompletableFuture<Explanation> explainAnswer(
+      DecisionId id, Optional<Outcome.Certified> outcome) {
+    List<String> reasons = new ArrayList<>();
+    if (outcome.isPresent()) {
+      describeOutcome(outcome.get(), reasons);
+      long recordedDate = outcome.get().decision().date();
+      if (recordedDate != id.date()) {
+        reasons.add(
+            "The outcome is recorded under the date " + Instant.ofEpochSecond(recordedDate) + ".");
+      }
+      return CompletableFuture.completedFuture(
+          new Explanation(id, outcome, false, List.copyOf(reasons)));
+    }
+    return describeWaits(id, reasons)
+        .thenApply(
+            unused -> {
+              reasons.add(
+                  0, isInProgress ? "The decision has no outcome yet." : describeAbsence(id));
+              return new Explanation(id, outcome, false, List.copyOf(reasons));
+            });
+  }
+
+  private CompletableFuture<Explanation> explainFailure(DecisionId id, Throwable failure) {
+    Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+    if (!(cause instanceof FencelineException exception && exception.isRetryable())) {
+      return CompletableFuture.failedFuture(cause);
+    }
+    List<String> reasons = new ArrayList<>();
+    reasons.add(
+        "The outcome is unknown, because the home group gave no answer: " + cause.getMessage());
+    return describeWaits(id, reasons)
+        .thenApply(unused -> new Explanation(id, Optional.empty(), true, List.copyOf(reasons)));
+  }
+
+  private static String describeAbsence(DecisionId id) {
+    return "Nothing is recorded for home %s, %s and name %s, so it has no outcome yet. A launch through another client is not visible here."
+        .formatted(
+            Names.quote(id.home()),
+            id.isDateImplicit() ? "any retained date" : "date " + Instant.ofEpochSecond(id.date()),
+            Names.quote(id.name()));
   }
 
   private static void describeOutcome(Outcome.Certified certified, List<String> reasons) {
@@ -103,6 +135,7 @@ final class Explainer {
     groups.add(context.config.getGroup(id.home()));
     for (LiveDecision decision : context.decisions) {
       if (decision.id.equals(id)) {
+        isInProgress = true;
         decision
             .getBranches()
             .forEach(branch -> branch.parts.forEach(part -> groups.add(part.group)));
@@ -132,13 +165,14 @@ final class Explainer {
         .thenAccept(received -> describeStatuses(id, group, received, reasons));
   }
 
-  private static void describeStatuses(
+  private void describeStatuses(
       DecisionId id, int group, List<ReplicaStatus> statuses, List<String> reasons) {
     long activeCount =
         statuses.stream().filter(status -> status.getState() == ReplicaState.ACTIVE).count();
     if (activeCount < Quorums.QUORUM) {
       reasons.add(
-          "Group %d has no quorum: %d of its 7 replicas are active.".formatted(group, activeCount));
+          "Group %d has no quorum that this client can reach: %d of its 7 replicas answered as active."
+              .formatted(group, activeCount));
     }
     Map<DecisionKey, Integer> reportCounts = new HashMap<>();
     for (ReplicaStatus status : statuses) {
@@ -146,6 +180,7 @@ final class Explainer {
       for (WaitingReservation reservation : status.getWaitingReservationsList()) {
         DecisionKey key = reservation.getDecision();
         if (reported.add(key) && reportCounts.merge(key, 1, Integer::sum) == Quorums.WEAK_QUORUM) {
+          isInProgress |= key.equals(id.toKey());
           reasons.add(
               "In group %d, %s has reserved %s for %d ms and waits for the verdict of group %d."
                   .formatted(

@@ -4,10 +4,12 @@ import dev.fenceline.client.BranchId;
 import dev.fenceline.client.ClusterOperations;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.FreeWindowPage;
 import dev.fenceline.client.HistoryPage;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.TimeWindow;
+import dev.fenceline.protocol.InputRules;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.batch.ParsedAttempt;
@@ -22,7 +24,6 @@ import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +53,12 @@ final class Queries {
         .thenApply(
             result -> {
               ResourceAnswer answer = result.answer().getResource();
+              if (answer.getVersion() == 0) {
+                refuseEmptyAnswer(InputRules.describeResource(resource));
+              }
+              if (answer.getLeasesCount() == 0 && !answer.getHasMoreLeases()) {
+                refuseEmptyAnswer(InputRules.describeTime("from", window.start()));
+              }
               return new ResourceState(
                   resource,
                   answer.getVersion(),
@@ -67,20 +74,20 @@ final class Queries {
             });
   }
 
-  CompletableFuture<List<TimeWindow>> findFreeWindows(
-      String resource, TimeWindow window, Duration minimumLength) {
+  CompletableFuture<FreeWindowPage> findFreeWindows(
+      String resource, TimeWindow window, Duration minimumLength, int limit) {
+    checkRange("limit", limit, 1, FreeWindowPage.MAX_WINDOWS);
+    Names.checkResource(resource);
+    InputRules.throwIfPresent(InputRules.describeResource(resource));
+    InputRules.throwIfPresent(InputRules.describeTime("from", window.start()));
     if (minimumLength.isNegative()) {
       throw new IllegalArgumentException("minimumLength=" + minimumLength + " is negative");
     }
-    return collectFreeWindows(resource, window, new ArrayList<>())
-        .thenApply(
-            gaps ->
-                gaps.stream()
-                    .filter(
-                        gap ->
-                            Long.compareUnsigned(gap.end() - gap.start(), minimumLength.toSeconds())
-                                >= 0)
-                    .toList());
+    return new FreeWindowSearch(
+            rest -> readResource(resource, rest, Limits.MAX_PAGE_SIZE),
+            minimumLength.toSeconds(),
+            limit)
+        .searchWindow(window);
   }
 
   CompletableFuture<HistoryPage> readHistory(String resource, long fromVersion, int limit) {
@@ -95,10 +102,16 @@ final class Queries {
         .thenApply(
             result -> {
               HistoryAnswer answer = result.answer().getHistory();
+              if (fromVersion <= 1
+                  && answer.getRecordsCount() == 0
+                  && answer.getPrunedVersion() == 0) {
+                refuseEmptyAnswer(InputRules.describeResource(resource));
+              }
               return new HistoryPage(
                   resource,
                   answer.getRecordsList().stream().map(Queries::createEntry).toList(),
                   answer.getHasMore(),
+                  answer.getPrunedVersion(),
                   result.certificate());
             });
   }
@@ -111,7 +124,14 @@ final class Queries {
         .runQuery(
             encoder.routeRead(id.home()),
             Query.newBuilder().setOutcome(key).setIsDateImplicit(id.isDateImplicit()).build())
-        .thenApply(result -> result.answer().getOutcome());
+        .thenApply(
+            result -> {
+              OutcomeAnswer answer = result.answer().getOutcome();
+              if (!answer.hasOutcome() && !id.isCompensation()) {
+                refuseEmptyAnswer(InputRules.describeDecision(key));
+              }
+              return answer;
+            });
   }
 
   CompletableFuture<Optional<Outcome.Certified>> readOutcome(DecisionId id) {
@@ -134,27 +154,14 @@ final class Queries {
         .thenApply(result -> result.answer().getAppliedEffects().getAppliedList());
   }
 
-  private CompletableFuture<List<TimeWindow>> collectFreeWindows(
-      String resource, TimeWindow window, List<TimeWindow> gaps) {
-    return readResource(resource, window, Limits.MAX_PAGE_SIZE)
-        .thenCompose(
-            state -> {
-              long start = window.start();
-              for (ResourceState.Lease lease : state.leases()) {
-                if (lease.start() > start) {
-                  gaps.add(new TimeWindow(start, lease.start()));
-                }
-                start = lease.end();
-              }
-              if (start < window.end()) {
-                TimeWindow rest = new TimeWindow(start, window.end());
-                if (state.hasMoreLeases()) {
-                  return collectFreeWindows(resource, rest, gaps);
-                }
-                gaps.add(rest);
-              }
-              return CompletableFuture.completedFuture(gaps);
-            });
+  /**
+   * Fails a read that found nothing under input that cannot be written. Its empty answer would be
+   * taken for the state of the name or time that the caller meant.
+   */
+  private static void refuseEmptyAnswer(Optional<String> inputError) {
+    if (inputError.isPresent()) {
+      throw new FencelineException(FencelineException.Code.INVALID_ARGUMENT, inputError.get());
+    }
   }
 
   private CompletableFuture<ClusterOperations.QueryResult> runResourceQuery(

@@ -57,6 +57,13 @@ public final class DecisionRoutes {
     router.addRoute("GET", "/v1/decisions/commands", this::readCommands);
   }
 
+  /**
+   * Returns the branches of {@code id} that this gateway keeps running. Call it on the event loop.
+   */
+  public List<BranchId> listLiveBranchIds(DecisionId id) {
+    return launches.listBranchIds(id);
+  }
+
   private CompletableFuture<Response> launchDecision(Request request) {
     JsonFields body = request.parseBody();
     Decision launch =
@@ -79,6 +86,7 @@ public final class DecisionRoutes {
     Branch branch = RequestJson.parseBranch(body.getValue("branch"));
     Decision launch = getLaunch(id, List.of());
     BranchId branchId = launch.addBranch(branch);
+    branchLog.addBranch(launch, branchId);
     return launch
         .awaitSpeculations()
         .thenApply(
@@ -95,6 +103,7 @@ public final class DecisionRoutes {
     BranchId branchId = RequestJson.parseBranchId(body.getValue("branch_id"));
     Decision launch = getLaunch(id, List.of(branchId));
     launch.withdrawBranch(branchId);
+    branchLog.addWithdrawal(launch.getId(), branchId);
     return awaitSpeculations(launch);
   }
 
@@ -181,7 +190,11 @@ public final class DecisionRoutes {
   private CompletableFuture<Response> explainDecision(Request request) {
     return client
         .explainDecision(parseQueryId(request))
-        .thenApply(explanation -> Response.ofJson(200, ResultJson.formatExplanation(explanation)));
+        .thenApply(
+            explanation ->
+                Response.ofJson(
+                    explanation.isUnknown() ? 504 : 200,
+                    ResultJson.formatExplanation(explanation)));
   }
 
   private CompletableFuture<Response> readCommands(Request request) {

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * The launches that planners have not ended. Each launch of one decision is kept separately, so a
@@ -33,7 +34,7 @@ final class LaunchRegistry {
   private final Scheduler scheduler;
 
   /** Least recently used first. */
-  private final LinkedHashMap<DecisionId, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+  private final LinkedHashMap<DecisionId, Entry> entries = new LinkedHashMap<>();
 
   LaunchRegistry(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -42,7 +43,7 @@ final class LaunchRegistry {
 
   void addLaunch(Decision launch) {
     Entry entry = entries.computeIfAbsent(getKey(launch), id -> new Entry());
-    entry.lastUseNanos = scheduler.getMonotonicNanos();
+    markUsed(getKey(launch), entry);
     entry.launches.addFirst(launch);
     if (entry.launches.size() > MAX_LAUNCHES_PER_DECISION) {
       entry.launches.removeLast().close();
@@ -54,6 +55,15 @@ final class LaunchRegistry {
     return listLaunches(id).stream()
         .filter(launch -> launch.getBranchIds().containsAll(branchIds))
         .findFirst();
+  }
+
+  /** Returns the branches of all launches of {@code id}, without delaying their expiry. */
+  List<BranchId> listBranchIds(DecisionId id) {
+    return Stream.of(id, id.withDate(IMPLICIT_DATE))
+        .flatMap(key -> Stream.ofNullable(entries.get(key)))
+        .flatMap(entry -> entry.launches.stream())
+        .flatMap(launch -> launch.getBranchIds().stream())
+        .toList();
   }
 
   void closeLaunch(Decision launch) {
@@ -76,7 +86,7 @@ final class LaunchRegistry {
     for (DecisionId key : List.of(id, id.withDate(IMPLICIT_DATE))) {
       Entry entry = entries.get(key);
       if (entry != null) {
-        entry.lastUseNanos = scheduler.getMonotonicNanos();
+        markUsed(key, entry);
         launches.addAll(entry.launches);
       }
     }
@@ -87,6 +97,11 @@ final class LaunchRegistry {
   private static DecisionId getKey(Decision launch) {
     DecisionId id = launch.getId();
     return id.isDateImplicit() ? id.withDate(IMPLICIT_DATE) : id;
+  }
+
+  private void markUsed(DecisionId id, Entry entry) {
+    entry.lastUseNanos = scheduler.getMonotonicNanos();
+    entries.putLast(id, entry);
   }
 
   private void expireIdleLaunches() {

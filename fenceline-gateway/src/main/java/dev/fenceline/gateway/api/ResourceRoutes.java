@@ -3,7 +3,9 @@ package dev.fenceline.gateway.api;
 import static dev.fenceline.gateway.api.RequestJson.parseBoundedLong;
 
 import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.FreeWindowPage;
 import dev.fenceline.client.TimeWindow;
+import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.gateway.http.Request;
 import dev.fenceline.gateway.http.Response;
 import dev.fenceline.gateway.http.Router;
@@ -13,22 +15,40 @@ import dev.fenceline.protocol.json.JsonFields;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 
 /** The routes under {@code /v1/resources}. */
 public final class ResourceRoutes {
   private static final String RESOURCE_PATH = "/v1/resources/{terminal}/{zone}/{name}";
   private static final int DEFAULT_HISTORY_LIMIT = 100;
 
+  /** A read holds a page of up to about 300 KiB while it waits for its quorum. */
+  private static final int MAX_CONCURRENT_READS = 1024;
+
   private final FencelineClient client;
+  private final Semaphore readPermits = new Semaphore(MAX_CONCURRENT_READS);
 
   public ResourceRoutes(FencelineClient client) {
     this.client = client;
   }
 
   public void addRoutes(Router router) {
-    router.addRoute("GET", RESOURCE_PATH, this::readResource);
-    router.addRoute("GET", RESOURCE_PATH + "/history", this::readHistory);
-    router.addRoute("GET", RESOURCE_PATH + "/free-windows", this::findFreeWindows);
+    router.addRoute("GET", RESOURCE_PATH, limitReads(this::readResource));
+    router.addRoute("GET", RESOURCE_PATH + "/history", limitReads(this::readHistory));
+    router.addRoute("GET", RESOURCE_PATH + "/free-windows", limitReads(this::findFreeWindows));
+  }
+
+  private Router.Handler limitReads(Router.Handler handler) {
+    return request -> {
+      if (!readPermits.tryAcquire()) {
+        throw Problem.fromCode(
+            "RESOURCE_EXHAUSTED",
+            "the gateway serves at most " + MAX_CONCURRENT_READS + " resource reads at once");
+      }
+      return CompletableFuture.completedFuture(request)
+          .thenCompose(handler::handleRequest)
+          .whenComplete((_, _) -> readPermits.release());
+    };
   }
 
   private CompletableFuture<Response> readResource(Request request) {
@@ -55,17 +75,20 @@ public final class ResourceRoutes {
   private CompletableFuture<Response> findFreeWindows(Request request) {
     JsonFields query =
         request
-            .parseQuery("from", "to", "min_seconds")
-            .checkNames(List.of("from", "to", "min_seconds"));
+            .parseQuery("from", "to", "min_seconds", "limit")
+            .checkNames(List.of("from", "to", "min_seconds", "limit"));
     var window =
         new TimeWindow(
             EffectJson.parseIsoTime(query, "from"), EffectJson.parseIsoTime(query, "to"));
     Duration minimumLength =
         Duration.ofSeconds(parseBoundedLong(query, "min_seconds", 1, 1, Long.MAX_VALUE));
-    String resource = getResource(request);
+    int limit =
+        (int)
+            parseBoundedLong(
+                query, "limit", FreeWindowPage.MAX_WINDOWS, 1, FreeWindowPage.MAX_WINDOWS);
     return client
-        .findFreeWindows(resource, window, minimumLength)
-        .thenApply(windows -> Response.ofJson(200, ResultJson.formatWindows(resource, windows)));
+        .findFreeWindows(getResource(request), window, minimumLength, limit)
+        .thenApply(page -> Response.ofJson(200, ResultJson.formatWindows(page)));
   }
 
   private static String getResource(Request request) {

@@ -7,12 +7,13 @@ import dev.fenceline.client.BranchId;
 import dev.fenceline.client.Compensation;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.Explanation;
+import dev.fenceline.client.FreeWindowPage;
 import dev.fenceline.client.HistoryPage;
 import dev.fenceline.client.Infeasibility;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.Speculation;
-import dev.fenceline.client.TimeWindow;
+import dev.fenceline.protocol.InputRules;
 import dev.fenceline.protocol.certificate.CertificateJson;
 import dev.fenceline.protocol.json.EffectJson;
 import dev.fenceline.protocol.json.Json;
@@ -70,7 +71,10 @@ public final class ResultJson {
   }
 
   public static ObjectNode formatExplanation(Explanation explanation) {
-    ObjectNode json = formatOutcome(explanation.decision(), explanation.outcome());
+    ObjectNode json =
+        explanation.isUnknown()
+            ? startOutcome(explanation.decision(), "UNKNOWN")
+            : formatOutcome(explanation.decision(), explanation.outcome());
     explanation.reasons().forEach(json.putArray("reasons")::add);
     return json;
   }
@@ -87,8 +91,7 @@ public final class ResultJson {
 
   public static ObjectNode formatResource(ResourceState state) {
     ObjectNode json =
-        createObject()
-            .put("resource", state.resource())
+        startResource(state.resource())
             .put("version", state.version())
             .put("balance", state.balance());
     json.set(
@@ -104,7 +107,10 @@ public final class ResultJson {
   }
 
   public static ObjectNode formatHistory(HistoryPage page) {
-    ObjectNode json = createObject().put("resource", page.resource());
+    ObjectNode json =
+        startResource(page.resource())
+            .put("is_pruned", page.isPruned())
+            .put("pruned_version", page.isPruned() ? page.prunedVersion() : null);
     json.set(
         "entries",
         formatList(
@@ -121,13 +127,14 @@ public final class ResultJson {
                 : null);
   }
 
-  public static ObjectNode formatWindows(String resource, List<TimeWindow> windows) {
-    return createObject()
-        .put("resource", resource)
+  public static ObjectNode formatWindows(FreeWindowPage page) {
+    return startResource(page.resource())
+        .put("has_more", page.hasMore())
+        .put("next_from", page.hasMore() ? page.nextStart().getAsLong() : null)
         .set(
             "windows",
             formatList(
-                windows,
+                page.windows(),
                 window -> createObject().put("start", window.start()).put("end", window.end())));
   }
 
@@ -151,6 +158,16 @@ public final class ResultJson {
     return json.put("branch_id", branchId.toString()).put("commit_timestamp", commitTimestamp);
   }
 
+  private static ObjectNode startResource(String resource) {
+    return startWarning(InputRules.describeResource(resource)).put("resource", resource);
+  }
+
+  private static ObjectNode startWarning(Optional<String> warning) {
+    ObjectNode json = createObject();
+    warning.ifPresent(text -> json.put("warning", text));
+    return json;
+  }
+
   private static ObjectNode startOutcome(DecisionId decision, String outcome) {
     ObjectNode json =
         createObject().put("outcome", outcome).set("decision", formatDecisionId(decision));
@@ -168,7 +185,7 @@ public final class ResultJson {
   }
 
   private static ObjectNode formatFailure(Infeasibility failure) {
-    return createObject()
+    return startWarning(failure.findWarning())
         .put("branch_id", failure.branchId().toString())
         .put("effect_index", failure.effectIndex())
         .put("resource", failure.effect().resource())

@@ -2,11 +2,13 @@ package dev.fenceline.gateway.status;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.fenceline.client.BranchId;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.DecisionListener;
 import dev.fenceline.client.Infeasibility;
 import dev.fenceline.client.Speculation;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.json.Json;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -22,7 +24,13 @@ public final class BranchLog implements DecisionListener {
 
   private record Run(long timeMs, String cause, List<Speculation> speculations) {}
 
-  private final LinkedHashMap<DecisionId, List<Run>> runs = new LinkedHashMap<>();
+  private record Entry(List<Run> runs, List<BranchId> withdrawnIds) {
+    Entry() {
+      this(new ArrayList<>(1), new ArrayList<>());
+    }
+  }
+
+  private final LinkedHashMap<DecisionId, Entry> entries = new LinkedHashMap<>();
 
   /** Records the launch's first results once they arrive. */
   public void addLaunch(Decision launch) {
@@ -32,21 +40,44 @@ public final class BranchLog implements DecisionListener {
             .thenAccept(speculations -> addRun(launch.getId(), "LAUNCHED", speculations));
   }
 
+  /** Records the first result of a branch that was added to {@code launch}, once it arrives. */
+  public void addBranch(Decision launch, BranchId branchId) {
+    var _ =
+        launch
+            .awaitSpeculations()
+            .thenApply(
+                speculations ->
+                    speculations.stream().filter(each -> each.branchId().equals(branchId)).toList())
+            .thenAccept(added -> addRun(launch.getId(), "ADDED", added));
+  }
+
+  public synchronized void addWithdrawal(DecisionId id, BranchId branchId) {
+    Entry entry = entries.get(id);
+    if (entry != null) {
+      if (entry.withdrawnIds().size() == Limits.MAX_BRANCHES + MAX_RUNS_PER_DECISION) {
+        entry.withdrawnIds().removeFirst();
+      }
+      entry.withdrawnIds().add(branchId);
+    }
+  }
+
   @Override
   public void onRerun(Rerun rerun) {
     addRun(rerun.decision(), rerun.cause().name(), rerun.speculations());
   }
 
   synchronized List<ObjectNode> formatRecentDecisions() {
-    return runs.sequencedKeySet().reversed().stream()
+    return entries.sequencedKeySet().reversed().stream()
         .limit(RECENT_DECISION_COUNT)
         .map(id -> StatusJson.formatDecision(id.toKey()))
         .toList();
   }
 
-  synchronized ArrayNode formatRuns(DecisionId id) {
+  /** {@code liveIds} are the branches that this gateway still runs. */
+  synchronized ArrayNode formatRuns(DecisionId id, List<BranchId> liveIds) {
+    Entry entry = entries.getOrDefault(id, new Entry());
     ArrayNode json = Json.MAPPER.createArrayNode();
-    for (Run run : runs.getOrDefault(id, List.of())) {
+    for (Run run : entry.runs()) {
       ArrayNode branches =
           json.addObject()
               .put("time_ms", run.timeMs())
@@ -57,6 +88,7 @@ public final class BranchLog implements DecisionListener {
             branches
                 .addObject()
                 .put("branch_id", speculation.branchId().toString())
+                .put("state", getState(speculation.branchId(), entry, liveIds))
                 .put("feasibility", speculation.feasibility().name())
                 .put(
                     "failure", speculation.failure().map(Infeasibility::formatMessage).orElse(null))
@@ -68,15 +100,22 @@ public final class BranchLog implements DecisionListener {
     return json;
   }
 
-  private synchronized void addRun(DecisionId id, String cause, List<Speculation> speculations) {
-    List<Run> decisionRuns = Objects.requireNonNullElseGet(runs.get(id), () -> new ArrayList<>(1));
-    if (decisionRuns.size() == MAX_RUNS_PER_DECISION) {
-      decisionRuns.remove(1);
+  private static String getState(BranchId branchId, Entry entry, List<BranchId> liveIds) {
+    if (liveIds.contains(branchId)) {
+      return "PROVISIONAL";
     }
-    decisionRuns.add(new Run(System.currentTimeMillis(), cause, speculations));
-    runs.putLast(id, decisionRuns);
-    if (runs.size() > MAX_DECISIONS) {
-      runs.pollFirstEntry();
+    return entry.withdrawnIds().contains(branchId) ? "WITHDRAWN" : "EXPIRED";
+  }
+
+  private synchronized void addRun(DecisionId id, String cause, List<Speculation> speculations) {
+    Entry entry = Objects.requireNonNullElseGet(entries.get(id), Entry::new);
+    if (entry.runs().size() == MAX_RUNS_PER_DECISION) {
+      entry.runs().remove(1);
+    }
+    entry.runs().add(new Run(System.currentTimeMillis(), cause, speculations));
+    entries.putLast(id, entry);
+    if (entries.size() > MAX_DECISIONS) {
+      entries.pollFirstEntry();
     }
   }
 }

@@ -1,14 +1,15 @@
 package dev.fenceline.gateway.status;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.fenceline.client.BranchId;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.gateway.api.RequestJson;
+import dev.fenceline.gateway.api.ResultJson;
 import dev.fenceline.gateway.http.Request;
 import dev.fenceline.gateway.http.Response;
 import dev.fenceline.gateway.http.Router;
 import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.certificate.CertificateJson;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.json.Json;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The read-only status page. Its files are public, and its data needs the gateway's token. */
 public final class StatusRoutes implements AutoCloseable {
@@ -24,13 +26,16 @@ public final class StatusRoutes implements AutoCloseable {
 
   private final FencelineClient client;
   private final BranchLog branchLog;
+  private final Function<DecisionId, List<BranchId>> liveBranchLister;
   private final StatusPoller poller;
 
   public StatusRoutes(
       ClusterDirectory directory,
       Principal coordinator,
       FencelineClient client,
-      BranchLog branchLog) {
+      BranchLog branchLog,
+      Function<DecisionId, List<BranchId>> liveBranchLister) {
+    this.liveBranchLister = liveBranchLister;
     this.client = client;
     this.branchLog = branchLog;
     this.poller = new StatusPoller(directory, coordinator);
@@ -68,19 +73,11 @@ public final class StatusRoutes implements AutoCloseable {
     return client
         .explainDecision(id)
         .thenApply(
-            explanation -> {
-              ObjectNode json = Json.MAPPER.createObjectNode();
-              explanation.reasons().forEach(json.putArray("reasons")::add);
-              json.set("runs", branchLog.formatRuns(id));
-              explanation
-                  .outcome()
-                  .ifPresent(
-                      outcome ->
-                          json.set(
-                              "certificate",
-                              CertificateJson.formatCertificate(outcome.certificate())));
-              return Response.ofJson(200, json);
-            });
+            explanation ->
+                Response.ofJson(
+                    explanation.isUnknown() ? 504 : 200,
+                    ResultJson.formatExplanation(explanation)
+                        .set("runs", branchLog.formatRuns(id, liveBranchLister.apply(id)))));
   }
 
   private static void addFile(Router router, String path, String name, String mediaType)
