@@ -66,11 +66,79 @@ async function openPage(context, pageToken, status) {
   return page;
 }
 
+/** @type {(name: string) => {home: string, date: string, name: string}} */
+const createDecision = (name) => ({
+  home: "T01/quay-1",
+  date: new Date().toISOString().slice(0, 10),
+  name,
+});
+
+/** @type {(holder: string) => object} */
+const createBranch = (holder) => ({
+  effects: [{ op: "acquire_lease", resource: "T01/quay-1/berth-9", start: 0, end: 60, holder }],
+});
+
+/** @type {(page: import("playwright-core").Page, decision: Record<string, string>) => Promise<void>} */
+async function lookUpDecision(page, decision) {
+  for (const [name, value] of Object.entries(decision)) {
+    await page.locator(`input[name=${name}]`).fill(value);
+  }
+  await page.getByRole("button", { name: "Look up" }).click();
+}
+
 test("shows nothing without the right token", async (context) => {
   const page = await openPage(context, "wrong");
   await page.getByText("does not accept this token").waitFor();
   assert.equal(await page.locator("#content").isVisible(), false);
   assert.equal(await page.getByLabel("Gateway token").isVisible(), true);
+});
+
+test("says that nothing is recorded for a new name, and why a lookup is refused", async (context) => {
+  const page = await openPage(context, token);
+  await lookUpDecision(page, createDecision("never-submitted"));
+  await page
+    .getByText(/Nothing is recorded for home "T01\/quay-1", date .* "never-submitted"/)
+    .waitFor();
+  await lookUpDecision(page, createDecision("call-1 "));
+  await page.getByText(/The outcome is unknown: .*U\+0020 at index 6/).waitFor();
+  assert.equal(await page.getByText("UNDECIDED").count(), 0);
+});
+
+test("lists added, withdrawn and expired branches, and a berth with 8 holds", async (context) => {
+  const decision = createDecision("changing");
+  const launch = await postJson("/v1/decisions/launch", {
+    ...decision,
+    branches: [createBranch("withdrawn")],
+  });
+  await postJson("/v1/decisions/add-branch", { ...decision, branch: createBranch("added") });
+  await postJson("/v1/decisions/withdraw-branch", {
+    ...decision,
+    branch_id: launch.branches[0].branch_id,
+  });
+  const page = await openPage(context, token);
+  await lookUpDecision(page, decision);
+  const results = page.locator("#decision td:last-child");
+  await results.first().waitFor();
+  assert.deepEqual(await results.allTextContents(), ["withdrawn", "provisional"]);
+
+  // The gateway keeps 8 launches of a decision, so these end the first.
+  for (let index = 0; index < 8; index++) {
+    await postJson("/v1/decisions/launch", {
+      ...decision,
+      branches: [createBranch(`call-${index}`)],
+    });
+  }
+  await results.nth(1).getByText("expired").waitFor();
+  await page.locator("#hot-resources").getByText("T01/quay-1/berth-9").waitFor();
+});
+
+test("shows the age of its data while the gateway hangs", async (context) => {
+  const page = await openPage(context, token);
+  await page.getByText(/^Updated /).waitFor();
+  await page.route("**/v1/status", () => {});
+  await page.clock.setSystemTime(Date.now() + 6000);
+  await page.getByText(/Not updated for \d+ s: the gateway has not answered/).waitFor();
+  assert.equal(await page.locator("#content.stale").count(), 1);
 });
 
 test("follows a decision's branches across a leader change", async (context) => {
@@ -88,12 +156,13 @@ test("follows a decision's branches across a leader change", async (context) => 
   await page.getByRole("button", { name: HOSTILE_NAME }).click();
   await page.locator("#decision").getByText("UNDECIDED", { exact: true }).waitFor();
 
-  /** @type {{group: number, is_leader: boolean, pid: number}[]} */
+  /** @type {{group: number, index: number, is_leader: boolean, pid: number}[]} */
   const replicas = JSON.parse(runCommand("cluster", "status", "--json")).replicas;
   const leader = replicas.find((replica) => replica.group === 0 && replica.is_leader);
   assert.ok(leader);
   process.kill(leader.pid, "SIGKILL");
   await page.getByRole("button", { name: "Group 0: degraded" }).waitFor();
+  await page.getByText(`replica-0-${leader.index} (down)`).waitFor();
   await page.getByText("(fenced)").first().waitFor();
 
   await postJson("/v1/decisions/commit", {
@@ -106,6 +175,35 @@ test("follows a decision's branches across a leader change", async (context) => 
     "committed",
   ]);
   assert.equal(await page.locator("img").count(), 0);
+});
+
+test("shows an outage as unknown, and completes a lookup after it", async (context) => {
+  const decision = createDecision("before-outage");
+  const { certificate } = await postJson("/v1/decisions/commit", {
+    ...decision,
+    branches: [createBranch("winner")],
+  });
+  /** @type {{replicas: {group: number, pid: number | null}[], ledgers: {pid: number}[]}} */
+  const { replicas, ledgers } = JSON.parse(runCommand("cluster", "status", "--json"));
+  const members = [...replicas.filter(({ group }) => group === certificate.group), ...ledgers];
+  /** @type {(signal: string) => void} */
+  const signalMembers = (signal) => {
+    for (const { pid } of members) if (pid !== null) process.kill(pid, signal);
+  };
+  const page = await openPage(context, token);
+  context.after(() => signalMembers("SIGCONT"));
+  signalMembers("SIGSTOP");
+  await page.route("**/v1/status/decision?*", (route) => route.abort("timedout"), { times: 1 });
+  await lookUpDecision(page, decision);
+  await page.getByRole("alert").getByText("consumer-0 does not answer").waitFor();
+  await page.getByRole("button", { name: "no quorum, epoch unknown" }).waitFor();
+  const figures = page.locator("#group-table tr", { hasText: "no quorum" }).locator("td.number");
+  assert.deepEqual(await figures.allTextContents(), Array(8).fill("–"));
+  await page.locator("#reservations").getByText("Unknown for 1 of 2 groups").waitFor();
+  await page.locator("#decision").getByText("UNKNOWN", { exact: true }).waitFor();
+
+  signalMembers("SIGCONT");
+  await page.locator("#decision").getByText("COMMITTED", { exact: true }).waitFor();
 });
 
 test("fits 200 groups on one screen, and lists the unhealthy ones first", async (context) => {

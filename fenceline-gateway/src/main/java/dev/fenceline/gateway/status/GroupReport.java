@@ -1,6 +1,8 @@
 package dev.fenceline.gateway.status;
 
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.wire.ConsumerPosition;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.ReplicaState;
@@ -36,8 +38,24 @@ record GroupReport(
         .toList();
   }
 
-  long computeMedian(ToLongFunction<ReplicaStatus> figure) {
+  /** Returns nothing if no replica is active. */
+  Optional<Long> findMedian(ToLongFunction<ReplicaStatus> figure) {
     return selectMedian(listActive().stream().mapToLong(figure));
+  }
+
+  /** Returns 0 if no replica is active. */
+  long computeMedian(ToLongFunction<ReplicaStatus> figure) {
+    return findMedian(figure).orElse(0L);
+  }
+
+  long getAcknowledgedSequence(Principal consumer) {
+    return computeMedian(
+        status ->
+            status.getConsumersList().stream()
+                .filter(position -> position.getConsumer() == consumer.index())
+                .mapToLong(ConsumerPosition::getAcknowledgedSequence)
+                .findFirst()
+                .orElse(0));
   }
 
   int getLeaderIndex() {
@@ -63,8 +81,13 @@ record GroupReport(
     return activeCount < Quorums.GROUP_SIZE ? Health.DEGRADED : Health.HEALTHY;
   }
 
-  /** Returns commits a second since {@code previous}, without the replicas that restarted. */
-  long computeCommitRate(GroupReport previous) {
+  Optional<Long> computeCommitRate(GroupReport previous) {
+    return countCommits(previous)
+        .map(count -> Math.round(count * 1e9 / (timeNanos - previous.timeNanos)));
+  }
+
+  /** Returns the commits since {@code previous}, without the replicas that restarted. */
+  Optional<Long> countCommits(GroupReport previous) {
     LongStream.Builder counts = LongStream.builder();
     for (int index = 0; index < replicas.size(); index++) {
       if (replicas.get(index).isPresent() && previous.replicas.get(index).isPresent()) {
@@ -73,10 +96,7 @@ record GroupReport(
                 - previous.replicas.get(index).orElseThrow().getCommittedDecisionCount());
       }
     }
-    return Math.round(
-        selectMedian(counts.build().filter(count -> count >= 0))
-            * 1e9
-            / (timeNanos - previous.timeNanos));
+    return selectMedian(counts.build().filter(count -> count >= 0));
   }
 
   Stream<Evidence> streamEvidence() {
@@ -87,8 +107,8 @@ record GroupReport(
         ledger.filter(LedgerStatus::hasEvidence).map(LedgerStatus::getEvidence).stream());
   }
 
-  private static long selectMedian(LongStream values) {
+  private static Optional<Long> selectMedian(LongStream values) {
     long[] sorted = values.sorted().toArray();
-    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+    return sorted.length == 0 ? Optional.empty() : Optional.of(sorted[(sorted.length - 1) / 2]);
   }
 }

@@ -2,6 +2,7 @@ package dev.fenceline.gateway.status;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.evidence.ForkDetector;
@@ -12,7 +13,9 @@ import dev.fenceline.protocol.wire.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The body of {@code GET /v1/status}. */
 final class StatusJson {
@@ -39,7 +42,9 @@ final class StatusJson {
       groups.add(
           group.put(
               "commits_per_second",
-              previous.isEmpty() ? null : report.computeCommitRate(previous.get(report.group()))));
+              previous.isEmpty()
+                  ? null
+                  : report.computeCommitRate(previous.get(report.group())).orElse(null)));
       listAlarms(report).forEach(alarms::add);
     }
     json.putArray("hot_resources")
@@ -51,26 +56,34 @@ final class StatusJson {
   }
 
   private static ObjectNode formatGroup(GroupReport report, boolean isForked) {
-    long sequence = report.computeMedian(ReplicaStatus::getCommittedSequence);
+    Optional<Long> epoch = report.findMedian(ReplicaStatus::getEpoch);
+    Optional<Long> sequence = report.findMedian(ReplicaStatus::getCommittedSequence);
     ObjectNode json =
         Json.MAPPER
             .createObjectNode()
             .put("group", report.group())
             .put("health", report.getHealth(isForked).name())
-            .put("epoch", report.computeMedian(ReplicaStatus::getEpoch))
-            .put("leader_index", report.getLeaderIndex())
-            .put("committed_sequence", sequence)
-            .put("order_latency_p50_ms", report.selectDetails().getOrderLatencyP50Us() / 1000.0)
-            .put("order_latency_p99_ms", report.selectDetails().getOrderLatencyP99Us() / 1000.0)
+            .put("epoch", epoch.orElse(null))
+            .put("leader_index", epoch.map(Quorums::getLeaderIndex).orElse(null))
+            .put("committed_sequence", sequence.orElse(null))
+            .put(
+                "order_latency_p50_ms",
+                convertLatency(report.selectDetails().getOrderLatencyP50Us()))
+            .put(
+                "order_latency_p99_ms",
+                convertLatency(report.selectDetails().getOrderLatencyP99Us()))
             .put(
                 "provisional_entry_count",
-                report.computeMedian(ReplicaStatus::getProvisionalEntryCount))
-            .put("reservation_count", report.computeMedian(ReplicaStatus::getReservationCount))
+                report.findMedian(ReplicaStatus::getProvisionalEntryCount).orElse(null))
+            .put(
+                "reservation_count",
+                report.findMedian(ReplicaStatus::getReservationCount).orElse(null))
             .put(
                 "consumer_lag_blocks",
                 report
                     .ledger()
-                    .map(status -> Math.max(0, sequence - status.getSequence()))
+                    .flatMap(
+                        ledger -> sequence.map(head -> Math.max(0, head - ledger.getSequence())))
                     .orElse(null));
     ArrayNode states = json.putArray("replica_states");
     report
@@ -78,6 +91,11 @@ final class StatusJson {
         .forEach(
             replica -> states.add(replica.map(status -> status.getState().name()).orElse("DOWN")));
     return json;
+  }
+
+  /** A replica reports 0 if it has no recent sample. */
+  private static @Nullable Double convertLatency(int micros) {
+    return micros == 0 ? null : micros / 1000.0;
   }
 
   private static List<String> listAlarms(GroupReport report) {

@@ -42,6 +42,7 @@ final class StatusPoller implements AutoCloseable {
   private final ClusterDirectory directory;
   private final Principal principal;
   private final ForkDetector forks;
+  private final ConsumerAlarms consumerAlarms;
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("status-poller").daemon().factory());
@@ -56,6 +57,7 @@ final class StatusPoller implements AutoCloseable {
     this.directory = directory;
     this.principal = principal;
     ClusterConfig config = directory.getConfig();
+    consumerAlarms = new ConsumerAlarms(config);
     forks =
         new ForkDetector(
             new CertificateVerifier(config, Ed25519Keyring.createVerifier(config)), _ -> {});
@@ -105,6 +107,7 @@ final class StatusPoller implements AutoCloseable {
         .distinct()
         .forEach(forks::observeEvidence);
     status = StatusJson.formatStatus(directory.getConfig(), reports, previous, forks);
+    consumerAlarms.updateAlarms(reports, previous).forEach(status.withArrayProperty("alarms")::add);
     pollEndNanos = System.nanoTime();
     var _ = executor.schedule(this::closeIfIdle, IDLE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
   }

@@ -1,19 +1,19 @@
 import { createDecisionLink } from "./decision.js";
-import { createElement, createTable, formatNumber, setContent } from "./elements.js";
+import { createElement, createTable, formatNumber, getElement, setContent } from "./elements.js";
 
 /**
  * @typedef {object} Group
  * @property {number} group
  * @property {"HEALTHY" | "DEGRADED" | "NO_QUORUM" | "FORKED"} health
- * @property {number} epoch
- * @property {number} leader_index
+ * @property {number | null} epoch
+ * @property {number | null} leader_index
  * @property {string[]} replica_states
- * @property {number} committed_sequence
+ * @property {number | null} committed_sequence
  * @property {number | null} commits_per_second
- * @property {number} order_latency_p50_ms
- * @property {number} order_latency_p99_ms
- * @property {number} provisional_entry_count
- * @property {number} reservation_count
+ * @property {number | null} order_latency_p50_ms
+ * @property {number | null} order_latency_p99_ms
+ * @property {number | null} provisional_entry_count
+ * @property {number | null} reservation_count
  * @property {number | null} consumer_lag_blocks
  *
  * @typedef {import("./decision.js").DecisionKey} DecisionKey
@@ -29,6 +29,7 @@ import { createElement, createTable, formatNumber, setContent } from "./elements
  */
 
 const MAX_TABLE_ROWS = 8;
+const MAX_NAMED_REPLICAS = 21;
 const HEALTH = {
   FORKED: { rank: 0, label: "forked", className: "bad" },
   NO_QUORUM: { rank: 1, label: "no quorum", className: "bad" },
@@ -43,6 +44,7 @@ export function renderCluster(status) {
   setContent("cluster-id", `cluster ${status.cluster_id}`);
   setContent("alarms", ...status.alarms.map((alarm) => createElement("li", "", `Alarm: ${alarm}`)));
   renderTotals(status.groups);
+  renderInactiveReplicas(status.groups);
   renderGroups(status.groups);
   renderContention(status);
   const links = status.recent_decisions.map(createDecisionLink);
@@ -64,22 +66,25 @@ function renderTotals(groups) {
   const worstHealth = groups
     .map((group) => HEALTH[group.health])
     .sort((a, b) => a.rank - b.rank)[0];
-  const hasRates = groups.some((group) => group.commits_per_second !== null);
+  /** @type {(getValue: (group: Group) => number | null) => string} */
+  const formatSum = (getValue) => {
+    const knownCount = computeSum((group) => Number(getValue(group) !== null));
+    const sum = formatNumber(knownCount > 0 ? computeSum((group) => getValue(group) ?? 0) : null);
+    return knownCount > 0 && knownCount < groups.length ? `≥ ${sum}` : sum;
+  };
+  const latencies = groups.flatMap((group) => group.order_latency_p99_ms ?? []);
   const unansweredCount = computeSum((group) => Number(group.consumer_lag_blocks === null));
   const worstLag = Math.max(...groups.map((group) => group.consumer_lag_blocks ?? 0));
   const totals = [
     ["Healthy groups", `${healthyCount} of ${groups.length}`, worstHealth.className],
     ["Replicas not active", formatNumber(inactiveCount)],
-    [
-      "Commits a second",
-      formatNumber(hasRates ? computeSum((group) => group.commits_per_second ?? 0) : null),
-    ],
+    ["Commits a second", formatSum((group) => group.commits_per_second)],
     [
       "Worst ordering p99",
-      `${formatNumber(Math.max(...groups.map((group) => group.order_latency_p99_ms)), 1)} ms`,
+      latencies.length > 0 ? `${formatNumber(Math.max(...latencies), 1)} ms` : "–",
     ],
-    ["Provisional entries", formatNumber(computeSum((group) => group.provisional_entry_count))],
-    ["Reservations", formatNumber(computeSum((group) => group.reservation_count))],
+    ["Provisional entries", formatSum((group) => group.provisional_entry_count)],
+    ["Reservations", formatSum((group) => group.reservation_count)],
     unansweredCount > 0
       ? ["Consumer lag unknown", `${unansweredCount} of ${groups.length}`, "warning"]
       : ["Worst consumer lag", `${formatNumber(worstLag)} blocks`],
@@ -98,6 +103,21 @@ function renderTotals(groups) {
 }
 
 /** @param {Group[]} groups */
+function renderInactiveReplicas(groups) {
+  const names = groups.flatMap(({ group, replica_states: states }) =>
+    states.flatMap((state, index) =>
+      state === "ACTIVE" ? [] : `replica-${group}-${index} (${state.toLowerCase()})`,
+    ),
+  );
+  const omittedCount = names.splice(MAX_NAMED_REPLICAS).length;
+  getElement("inactive-replicas").hidden = names.length === 0;
+  setContent(
+    "inactive-replicas",
+    `Not active: ${names.join(", ")}${omittedCount > 0 ? ` and ${omittedCount} more` : ""}.`,
+  );
+}
+
+/** @param {Group[]} groups */
 function renderGroups(groups) {
   setContent("group-grid", ...groups.map((group) => createGroupButton(group, groups)));
   const rows = [...groups];
@@ -105,7 +125,7 @@ function renderGroups(groups) {
     rows.sort(
       (a, b) =>
         HEALTH[a.health].rank - HEALTH[b.health].rank ||
-        b.order_latency_p99_ms - a.order_latency_p99_ms,
+        (b.order_latency_p99_ms ?? 0) - (a.order_latency_p99_ms ?? 0),
     );
   }
   rows.sort((a, b) => Number(b.group === selectedGroup) - Number(a.group === selectedGroup));
@@ -175,7 +195,11 @@ function renderGroups(groups) {
  * @returns {boolean}
  */
 function hasLeader(group) {
-  return group.health !== "NO_QUORUM" && group.replica_states[group.leader_index] === "ACTIVE";
+  return (
+    group.health !== "NO_QUORUM" &&
+    group.leader_index !== null &&
+    group.replica_states[group.leader_index] === "ACTIVE"
+  );
 }
 
 /**
@@ -188,10 +212,10 @@ function createGroupButton(group, groups) {
     "button",
     `group ${group.health}`,
     createElement("b", "", String(group.group)),
-    createElement("span", "muted", `e${group.epoch}`),
+    createElement("span", "muted", group.epoch === null ? "–" : `e${group.epoch}`),
     createReplicaMarks(group),
   );
-  button.title = `Group ${group.group}: ${HEALTH[group.health].label}, epoch ${group.epoch}`;
+  button.title = `Group ${group.group}: ${HEALTH[group.health].label}, epoch ${group.epoch ?? "unknown"}`;
   button.ariaLabel = button.title;
   button.ariaPressed = String(group.group === selectedGroup);
   button.dataset.key = String(group.group);
@@ -218,6 +242,12 @@ function createReplicaMarks(group) {
 
 /** @param {Status} status */
 function renderContention(status) {
+  const unansweredCount = status.groups.filter((group) => group.epoch === null).length;
+  /** @type {(claim: string) => string} */
+  const qualifyClaim = (claim) =>
+    unansweredCount === 0
+      ? claim
+      : `Unknown for ${unansweredCount} of ${status.groups.length} groups. None is reported.`;
   setContent(
     "hot-resources",
     createTable(
@@ -231,7 +261,7 @@ function renderContention(status) {
           getContent: (row) => formatNumber(row.hold_count),
         },
       ],
-      "No resource has rival holds.",
+      qualifyClaim("No resource has 8 or more provisional holds."),
     ),
   );
   setContent(
@@ -249,7 +279,7 @@ function renderContention(status) {
           getContent: (row) => formatNumber(row.age_ms / 1000, 1),
         },
       ],
-      "No reservation waits for its home group.",
+      qualifyClaim("No reservation waits for its home group."),
     ),
   );
 }

@@ -2,15 +2,16 @@ import { createElement, createTable, getElement, setContent } from "./elements.j
 
 /**
  * @typedef {{home: string, date: number, name: string}} DecisionKey
- * @typedef {{branch_id: string, feasibility: string, failure: string | null, epochs: Record<string, number>}} BranchRun
+ * @typedef {{branch_id: string, state: string, feasibility: string, failure: string | null, epochs: Record<string, number>}} BranchRun
  * @typedef {{time_ms: number, cause: string, branches: BranchRun[]}} Run
  * @typedef {{outcome: string, branch_id?: string, group: number, epoch: number, signers: number[]}} Certificate
- * @typedef {{reasons: string[], runs: Run[], certificate?: Certificate}} DecisionStatus
+ * @typedef {{outcome: string, reasons: string[], runs: Run[], certificate: Certificate | null}} DecisionStatus
  */
 
 /** @type {Record<string, string>} */
 const CAUSES = {
   LAUNCHED: "Launched",
+  ADDED: "Added",
   EPOCH_CHANGED: "Rerun after a leader change",
   EXPIRED: "Rerun after expiry",
 };
@@ -33,13 +34,25 @@ export function createDecisionLink(key) {
 }
 
 /** @param {DecisionStatus} decision */
-export function renderDecision({ reasons, runs, certificate }) {
+export function renderDecision({ outcome, reasons, runs, certificate }) {
   const summary = certificate
     ? ` in epoch ${certificate.epoch} of group ${certificate.group}, signed by replicas ${certificate.signers.join(", ")}.`
     : ".";
-  const branchIds = [
-    ...new Set(runs.flatMap((run) => run.branches.map((branch) => branch.branch_id))),
-  ];
+  const statesByBranchId = new Map(
+    runs.flatMap((run) => run.branches).map((branch) => [branch.branch_id, branch.state]),
+  );
+  /** @type {(branchId: string) => HTMLElement} */
+  const describeResult = (branchId) => {
+    if (certificate?.branch_id === branchId) {
+      return createElement("b", "good", "committed");
+    }
+    const state = outcome === "UNKNOWN" ? outcome : String(statesByBranchId.get(branchId));
+    return createElement(
+      "span",
+      "muted",
+      certificate && state !== "WITHDRAWN" ? "discarded" : state.toLowerCase(),
+    );
+  };
   /** @type {import("./elements.js").Column<string>[]} */
   const columns = [
     { title: "Branch", getContent: (id) => createElement("code", "", id.slice(0, 12)) },
@@ -47,14 +60,14 @@ export function renderDecision({ reasons, runs, certificate }) {
       title: `${CAUSES[run.cause]}, ${new Date(run.time_ms).toLocaleTimeString("en-GB")}`,
       getContent: (/** @type {string} */ id) => describeRun(runs, runIndex, id),
     })),
-    { title: "Result", getContent: (id) => describeResult(certificate, id) },
+    { title: "Result", getContent: describeResult },
   ];
   setContent(
     "decision",
-    createElement("p", "", createElement("b", "", certificate?.outcome ?? "UNDECIDED"), summary),
+    createElement("p", "", createElement("b", "", outcome), summary),
     ...reasons.map((reason) => createElement("p", "muted", reason)),
     createTable(
-      branchIds,
+      [...statesByBranchId.keys()],
       columns,
       "Branches are listed for recent launches on this gateway, and this is not one.",
     ),
@@ -82,16 +95,4 @@ function describeRun(runs, runIndex, branchId) {
     );
   });
   return createElement("span", "", ...epochs, branch.failure ?? branch.feasibility.toLowerCase());
-}
-
-/**
- * @param {Certificate | undefined} certificate
- * @param {string} branchId
- * @returns {HTMLElement}
- */
-function describeResult(certificate, branchId) {
-  if (certificate?.branch_id === branchId) {
-    return createElement("b", "good", "committed");
-  }
-  return createElement("span", "muted", certificate ? "discarded" : "provisional");
 }

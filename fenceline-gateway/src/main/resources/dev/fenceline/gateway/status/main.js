@@ -4,12 +4,26 @@ import { createElement, getElement, setContent } from "./elements.js";
 
 const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 30_000;
+const STALE_AGE_MS = 6000;
 const TOKEN_KEY = "fenceline-token";
 
 let isRefreshing = false;
+let refreshError = "";
 
-/** The query of the decision that is shown, until it has an outcome. */
-let decisionQuery = "";
+/**
+ * When the shown status arrived, on this browser's clock.
+ * @type {number | undefined}
+ */
+let updateTimeMs;
+
+/**
+ * The lookup that is repeated until it has an outcome or is refused.
+ * @type {{query: string, isRunning: boolean} | undefined}
+ */
+let activeLookup;
+
+/** An error that repeating the request would not resolve. */
+class RefusalError extends Error {}
 
 /**
  * @param {string} path
@@ -25,8 +39,8 @@ async function fetchJson(path) {
     sessionStorage.removeItem(TOKEN_KEY);
     throw new Error("the gateway does not accept this token");
   }
-  if (!response.ok) {
-    throw new Error(body.detail);
+  if (!response.ok && body.outcome !== "UNKNOWN") {
+    throw body.retryable ? new Error(body.detail) : new RefusalError(body.detail);
   }
   return body;
 }
@@ -40,39 +54,76 @@ async function refreshStatus() {
   try {
     const status = await fetchJson("/v1/status");
     renderCluster(status);
-    setContent("freshness", `Updated ${new Date(status.time_ms).toLocaleTimeString("en-GB")}`);
+    updateTimeMs = Date.now();
+    refreshError = "";
     getElement("content").hidden = false;
-    getElement("content").classList.remove("stale");
     void refreshDecision();
   } catch (error) {
-    setContent(
-      "freshness",
-      createElement("span", "bad", `Not updated: ${/** @type {Error} */ (error).message}`),
-    );
-    getElement("content").classList.add("stale");
+    refreshError = describeError(error);
     getElement("token-form").hidden = sessionStorage.getItem(TOKEN_KEY) !== null;
   } finally {
     isRefreshing = false;
+    renderFreshness();
   }
 }
 
-async function refreshDecision() {
-  const query = decisionQuery;
-  if (query === "") {
+function renderFreshness() {
+  if (updateTimeMs === undefined) {
+    const error = refreshError && createElement("span", "bad", `Not updated: ${refreshError}`);
+    setContent("freshness", error || (isRefreshing ? "Waiting for the gateway…" : ""));
     return;
   }
-  try {
-    const decision = await fetchJson(`/v1/status/decision?${query}`);
-    if (query === decisionQuery) {
-      renderDecision(decision);
-      decisionQuery = decision.certificate ? "" : query;
-    }
-  } catch (error) {
-    if (query === decisionQuery) {
-      setContent("decision", createElement("p", "bad", /** @type {Error} */ (error).message));
-      decisionQuery = "";
-    }
+  const ageMs = Date.now() - updateTimeMs;
+  const isStale = refreshError !== "" || ageMs > STALE_AGE_MS;
+  const warning = `Not updated for ${Math.round(ageMs / 1000)} s: ${refreshError || "the gateway has not answered"}`;
+  getElement("content").classList.toggle("stale", isStale);
+  setContent(
+    "freshness",
+    isStale
+      ? createElement("span", "bad", warning)
+      : `Updated ${new Date(updateTimeMs).toLocaleTimeString("en-GB")}`,
+  );
+}
+
+async function refreshDecision() {
+  const lookup = activeLookup;
+  if (lookup === undefined || lookup.isRunning) {
+    return;
   }
+  /** @type {(className: string, text: string) => void} */
+  const showMessage = (className, text) => {
+    if (lookup === activeLookup) setContent("decision", createElement("p", className, text));
+  };
+  const staleTimer = setTimeout(() => {
+    // An earlier UNDECIDED may no longer be true.
+    if (getElement("decision").querySelector("b")?.textContent === "UNDECIDED") {
+      showMessage("warning", "The outcome is unknown: the latest lookup has no answer yet.");
+    }
+  }, STALE_AGE_MS);
+  lookup.isRunning = true;
+  let isFinal = false;
+  try {
+    const decision = await fetchJson(`/v1/status/decision?${lookup.query}`);
+    if (lookup === activeLookup) renderDecision(decision);
+    isFinal = decision.certificate !== null;
+  } catch (error) {
+    isFinal = error instanceof RefusalError;
+    showMessage(
+      "bad",
+      `The outcome is unknown: ${describeError(error)}.${isFinal ? "" : " Retrying…"}`,
+    );
+  }
+  clearTimeout(staleTimer);
+  lookup.isRunning = false;
+  if (isFinal && lookup === activeLookup) activeLookup = undefined;
+}
+
+/** @type {(error: unknown) => string} */
+function describeError(error) {
+  const { name, message } = /** @type {Error} */ (error);
+  return name === "TimeoutError"
+    ? `the gateway did not answer in ${REQUEST_TIMEOUT_MS / 1000} s`
+    : message;
 }
 
 /**
@@ -94,10 +145,11 @@ addSubmitHandler("token-form", ({ token }) => {
   void refreshStatus();
 });
 addSubmitHandler("decision-form", (fields) => {
-  decisionQuery = new URLSearchParams(fields).toString();
+  activeLookup = { query: new URLSearchParams(fields).toString(), isRunning: false };
   setContent("decision", createElement("p", "muted", "Reading the outcome…"));
   void refreshDecision();
 });
 document.addEventListener("visibilitychange", refreshStatus);
 setInterval(refreshStatus, POLL_INTERVAL_MS);
+setInterval(renderFreshness, 1000);
 void refreshStatus();

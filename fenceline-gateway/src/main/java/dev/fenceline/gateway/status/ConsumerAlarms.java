@@ -1,0 +1,94 @@
+package dev.fenceline.gateway.status;
+
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.wire.ReplicaStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Finds stopped consumers in consecutive polls. Not thread-safe. */
+final class ConsumerAlarms {
+  /** A running consumer acknowledges new commits every 5 s. */
+  private static final Duration ACKNOWLEDGEMENT_TIMEOUT = Duration.ofSeconds(30);
+
+  private record Subscription(Principal consumer, int group) {}
+
+  /** The poll that first found an unacknowledged commit, and the consumer's position then. */
+  private record Backlog(long startNanos, long acknowledgedSequence) {}
+
+  private final ClusterConfig config;
+  private final Map<Subscription, Backlog> backlogs = new HashMap<>();
+
+  /** Consumers that acknowledge but answer no status request: programs other than the ledger. */
+  private final Set<Principal> customConsumers = new HashSet<>();
+
+  /** Consumers that have answered a status request. */
+  private final Set<Principal> ledgerShards = new HashSet<>();
+
+  ConsumerAlarms(ClusterConfig config) {
+    this.config = config;
+  }
+
+  /** Takes each poll, by group. {@code previous} is the poll before it, or empty. */
+  List<String> updateAlarms(List<GroupReport> reports, List<GroupReport> previous) {
+    List<String> alarms = new ArrayList<>();
+    Set<Integer> visitedGroups = new HashSet<>();
+    for (Principal consumer : config.getPrincipals(Principal.Role.CONSUMER)) {
+      List<Integer> unansweredGroups = new ArrayList<>();
+      List<Integer> stalledGroups = new ArrayList<>();
+      for (int group : config.getMember(consumer).consumedGroups()) {
+        GroupReport report = reports.get(group);
+        GroupReport earlier = previous.isEmpty() ? report : previous.get(group);
+        // Only a group's first consumer gets status requests.
+        if (visitedGroups.add(group) && checkAnswerMissing(consumer, report, earlier)) {
+          unansweredGroups.add(group);
+        } else if (checkStalled(consumer, report, earlier)) {
+          stalledGroups.add(group);
+        }
+      }
+      if (!unansweredGroups.isEmpty()) {
+        alarms.add(
+            "%s does not answer, so delivery may have stopped for the groups %s"
+                .formatted(consumer, unansweredGroups));
+      }
+      if (!stalledGroups.isEmpty()) {
+        alarms.add(
+            "%s has not acknowledged new commits for over %d s in the groups %s"
+                .formatted(consumer, ACKNOWLEDGEMENT_TIMEOUT.toSeconds(), stalledGroups));
+      }
+    }
+    return alarms;
+  }
+
+  private boolean checkAnswerMissing(Principal consumer, GroupReport report, GroupReport earlier) {
+    if (report.ledger().isPresent()) {
+      ledgerShards.add(consumer);
+      return false;
+    }
+    if (!earlier.listActive().isEmpty()
+        && report.getAcknowledgedSequence(consumer) > earlier.getAcknowledgedSequence(consumer)) {
+      customConsumers.add(consumer);
+    }
+    return ledgerShards.contains(consumer) || !customConsumers.contains(consumer);
+  }
+
+  private boolean checkStalled(Principal consumer, GroupReport report, GroupReport earlier) {
+    var subscription = new Subscription(consumer, report.group());
+    long sequence = report.getAcknowledgedSequence(consumer);
+    Backlog backlog = backlogs.get(subscription);
+    if (backlog != null && backlog.acknowledgedSequence() == sequence) {
+      return report.timeNanos() - backlog.startNanos() > ACKNOWLEDGEMENT_TIMEOUT.toNanos();
+    }
+    backlogs.remove(subscription);
+    if (report.countCommits(earlier).orElse(0L) > 0
+        && sequence <= earlier.computeMedian(ReplicaStatus::getCommittedSequence)) {
+      backlogs.put(subscription, new Backlog(report.timeNanos(), sequence));
+    }
+    return false;
+  }
+}

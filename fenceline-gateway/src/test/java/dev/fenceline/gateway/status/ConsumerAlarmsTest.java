@@ -1,0 +1,79 @@
+package dev.fenceline.gateway.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.config.ClusterGenerator;
+import dev.fenceline.protocol.config.ClusterLayout;
+import dev.fenceline.protocol.wire.ConsumerPosition;
+import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.ReplicaState;
+import dev.fenceline.protocol.wire.ReplicaStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ConsumerAlarmsTest {
+  private ConsumerAlarms alarms;
+  private List<GroupReport> previous = List.of();
+  private Optional<LedgerStatus> ledger = Optional.empty();
+
+  @BeforeEach
+  void createAlarms(@TempDir Path root) throws IOException {
+    alarms =
+        new ConsumerAlarms(
+            new ClusterGenerator(ClusterLayout.createLocal(1, 1, 1, 1, 7000), Map.of())
+                .writeTo(root)
+                .getConfig());
+  }
+
+  @Test
+  void reportsALedgerShardThatStopsAnswering() {
+    ledger = Optional.of(LedgerStatus.getDefaultInstance());
+    assertThat(pollGroup(0, 5, 4)).isEmpty();
+    ledger = Optional.empty();
+    assertThat(pollGroup(2, 5, 5))
+        .singleElement()
+        .asString()
+        .contains("consumer-0 does not answer");
+  }
+
+  @Test
+  void reportsAnotherConsumerOnlyWhileCommitsStayUnacknowledged() {
+    pollGroup(0, 5, 4);
+    assertThat(pollGroup(2, 5, 5)).isEmpty();
+    assertThat(pollGroup(100, 5, 5)).isEmpty();
+    assertThat(pollGroup(102, 6, 5)).isEmpty();
+    assertThat(pollGroup(133, 6, 5)).singleElement().asString().contains("has not acknowledged");
+    assertThat(pollGroup(135, 6, 6)).isEmpty();
+  }
+
+  /** Each block of the group holds one commit. */
+  private List<String> pollGroup(int timeSeconds, long sequence, long acknowledgedSequence) {
+    ReplicaStatus status =
+        ReplicaStatus.newBuilder()
+            .setState(ReplicaState.ACTIVE)
+            .setCommittedSequence(sequence)
+            .setCommittedDecisionCount(sequence)
+            .addConsumers(
+                ConsumerPosition.newBuilder().setAcknowledgedSequence(acknowledgedSequence))
+            .build();
+    List<GroupReport> reports =
+        List.of(
+            new GroupReport(
+                0,
+                TimeUnit.SECONDS.toNanos(timeSeconds),
+                Collections.nCopies(Quorums.GROUP_SIZE, Optional.of(status)),
+                ledger));
+    List<String> messages = alarms.updateAlarms(reports, previous);
+    previous = reports;
+    return messages;
+  }
+}
