@@ -7,6 +7,7 @@ import dev.fenceline.protocol.wire.BlockData;
 import dev.fenceline.protocol.wire.BlockPage;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,10 @@ final class BlockFetcher {
   private final NodeContext context;
   private final CertificateInbox inbox;
   private final List<Source> sources;
+
+  /** Empty unless {@link #admitPage} has refused the last page. */
+  private final BitSet sourcesWithoutProof = new BitSet();
+
   private long failureCount;
 
   /** The last block of a page whose certificate is for a later block. */
@@ -124,10 +129,13 @@ final class BlockFetcher {
     source.requestedSequence = 0;
     source.unansweredSequence = 0;
     source.discardedSequence = page.getIsDiscarded() ? page.getFromSequence() : 0;
+    if (page.getBlocksCount() == 0 && !page.getIsDiscarded() && isAnswerNeeded(peer)) {
+      sourcesWithoutProof.set(peer.index);
+    }
     long elapsedNanos = context.getNowNanos() - source.requestNanos;
     boolean hasAdvanced = false;
     try {
-      hasAdvanced = page.getBlocksCount() > 0 && applyPage(page);
+      hasAdvanced = page.getBlocksCount() > 0 && applyPage(peer, page);
     } finally {
       if (hasAdvanced) {
         source.failureNumber = 0;
@@ -146,7 +154,7 @@ final class BlockFetcher {
         && !source.isCoolingDown
         && peer.penaltyTicks == 0
         && (isUrgent || peer.claimAgeTicks > 1)
-        && (isMissing(peer.claimedProof) || isMissing(peer.claimedPrepared))
+        && (isMissing(peer.claimedProof) || isMissing(peer.claimedPrepared) || isAnswerNeeded(peer))
         && peer.connection.isConnected();
   }
 
@@ -186,7 +194,7 @@ final class BlockFetcher {
     source.isCoolingDown = true;
   }
 
-  private boolean applyPage(BlockPage page) throws InvalidMessageException {
+  private boolean applyPage(Peer peer, BlockPage page) throws InvalidMessageException {
     BlockCertificate certificate =
         page.hasCommitProof()
             ? BlockCertificate.parseCommitted(page.getCommitProof())
@@ -196,6 +204,9 @@ final class BlockFetcher {
       return false;
     }
     List<HashedBlock> blocks = verifyPage(page, certificate);
+    if (!admitPage(peer, page)) {
+      return false;
+    }
     ChainBlock tip = null;
     for (int index = 0; index < blocks.size(); index++) {
       HashedBlock hashed = blocks.get(index);
@@ -206,12 +217,35 @@ final class BlockFetcher {
         tip = context.chain.appendBlock(parent, hashed, content);
       }
     }
-    boolean isRepeated = tip != null && tip.equals(cursor);
+    boolean isRepeated = tip != null && tip.getSequence() < page.getFromSequence();
     cursor = page.getLinkDigestsCount() > 0 ? tip : null;
     if (tip != null && cursor == null) {
       context.chain.applyCertificate(tip, certificate);
     }
     return tip != null && (cursor == null || !isRepeated);
+  }
+
+  /**
+   * Returns whether a verified page fits in memory. A faulty source could leave out every commit
+   * proof, so above the limit a page without one is used only after 4 peers have sent none.
+   */
+  private boolean admitPage(Peer peer, BlockPage page) {
+    sourcesWithoutProof.set(peer.index);
+    if ((page.hasCommitProof() && page.getLinkDigestsCount() == 0)
+        || !isChainFull()
+        || sourcesWithoutProof.cardinality() >= Quorums.QUORUM - 1) {
+      sourcesWithoutProof.clear();
+    }
+    return sourcesWithoutProof.isEmpty();
+  }
+
+  private boolean isChainFull() {
+    return context.chain.getUncommittedByteCount() >= BlockLimits.FETCHED_BYTES;
+  }
+
+  /** Returns whether a refused page waits for the answer of {@code peer}. */
+  private boolean isAnswerNeeded(Peer peer) {
+    return !sourcesWithoutProof.isEmpty() && !sourcesWithoutProof.get(peer.index) && isChainFull();
   }
 
   private List<HashedBlock> verifyPage(BlockPage page, BlockCertificate certificate)
@@ -221,7 +255,12 @@ final class BlockFetcher {
       throw new InvalidMessageException("the page has too many blocks or link digests");
     }
     List<HashedBlock> blocks = new ArrayList<>();
+    long byteCount = 0;
     for (BlockData data : page.getBlocksList()) {
+      if (byteCount >= BlockLimits.PAGE_BYTES) {
+        throw new InvalidMessageException("the page continues after byteCount=" + byteCount);
+      }
+      byteCount += data.getSerializedSize();
       HashedBlock hashed = HashedBlock.parseBlock(data.getBlock());
       if (!blocks.isEmpty() && !hashed.block().getParentHash().equals(blocks.getLast().hash())) {
         throw new InvalidMessageException("the page's blocks do not form a chain");

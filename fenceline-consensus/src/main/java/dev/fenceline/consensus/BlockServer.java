@@ -15,7 +15,6 @@ final class BlockServer {
   static final int MAX_PAGE_BLOCKS = 64;
   static final int MAX_LINK_LENGTH = 1024;
 
-  private static final int MAX_PAGE_BYTES = 2 << 20;
   private static final int BUDGET_BYTES_PER_TICK = 16 << 20;
   private static final int REQUEST_COST_BYTES = 64 << 10;
 
@@ -98,7 +97,7 @@ final class BlockServer {
       if (entry != null && entry.proofPosition() != ConsensusLog.NO_POSITION) {
         provenSequence = sequence;
       }
-      if (byteCount >= MAX_PAGE_BYTES || sequence - fromSequence + 1 == MAX_PAGE_BLOCKS) {
+      if (byteCount >= BlockLimits.PAGE_BYTES || sequence - fromSequence + 1 == MAX_PAGE_BLOCKS) {
         return provenSequence > 0 ? provenSequence : sequence;
       }
     }

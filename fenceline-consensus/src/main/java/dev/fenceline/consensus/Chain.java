@@ -85,6 +85,15 @@ final class Chain {
     return block.equals(findBlock(block.hash));
   }
 
+  /** Returns the logged size of the uncommitted blocks, on every fork. */
+  long getUncommittedByteCount() {
+    long byteCount = 0;
+    for (ChainBlock block : uncommittedBlocks.values()) {
+      byteCount += block.getBody().location().byteCount();
+    }
+    return byteCount;
+  }
+
   /** Returns the executed, uncommitted blocks in order. */
   List<ChainBlock> getExecutedPath() {
     return executedPath;

@@ -18,23 +18,29 @@ final class ProposalQueue {
   static final int MAX_UNCOMMITTED_BLOCKS = 32;
 
   private static final int MAX_PENDING_COUNT = 64;
-  private static final int MAX_PENDING_BYTES = 32 << 20;
   private static final int ATTACHMENT_RESEND_TICKS = 3;
 
   private static final class PendingProposal {
     final HashedBlock hashed;
     final List<EpochReport> reports;
-    final int byteCount;
     final boolean isTimely;
     Application.@Nullable Content content;
     boolean hasRequestedAttachments;
     int ticksSinceRequest;
+    private long attachmentByteCount;
 
     PendingProposal(HashedBlock hashed, Proposal proposal, boolean isTimely) {
       this.hashed = hashed;
       this.reports = proposal.getReportsList();
-      this.byteCount = proposal.getSerializedSize();
       this.isTimely = isTimely;
+    }
+
+    /** Sums the attachments on demand, because most proposals leave the queue at once. */
+    long getByteCount() {
+      if (content != null && attachmentByteCount == 0) {
+        attachmentByteCount = content.getAttachments().stream().mapToLong(ByteString::size).sum();
+      }
+      return hashed.bytes().size() + attachmentByteCount;
     }
   }
 
@@ -99,11 +105,7 @@ final class ProposalQueue {
         && pending.content == null) {
       validateProposal(pending, proposal.getData().getAttachmentsList());
     }
-    // A replica that is catching up needs the newest proposals, and fetches the older blocks.
-    while (pendingProposals.size() > MAX_PENDING_COUNT
-        || getPendingByteCount() > MAX_PENDING_BYTES) {
-      pendingProposals.pollFirstEntry();
-    }
+    evictProposals();
   }
 
   /** Moves the proposals that are ready to the chain, and returns whether there were any. */
@@ -115,12 +117,15 @@ final class ProposalQueue {
       while (iterator.hasNext()) {
         if (acceptProposal(iterator.next())) {
           iterator.remove();
+        } else if (getPendingByteCount() > BlockLimits.PENDING_BYTES) {
+          break;
         }
       }
     } catch (InvalidMessageException exception) {
       pendingProposals.clear();
       throw exception;
     }
+    evictProposals();
     return acceptedSequence > previousSequence;
   }
 
@@ -131,6 +136,14 @@ final class ProposalQueue {
           && ++pending.ticksSinceRequest % ATTACHMENT_RESEND_TICKS == 0) {
         requestAttachments(pending);
       }
+    }
+  }
+
+  /** A replica that is catching up needs the newest proposals, and fetches the older blocks. */
+  private void evictProposals() {
+    while (pendingProposals.size() > MAX_PENDING_COUNT
+        || getPendingByteCount() > BlockLimits.PENDING_BYTES) {
+      pendingProposals.pollFirstEntry();
     }
   }
 
@@ -147,7 +160,10 @@ final class ProposalQueue {
     }
     boolean isFirst = parent != null && parent.rank.epoch() < block.getEpoch();
     long distance = block.getSequence() - context.chain.getCommitted().getSequence();
-    if (distance > MAX_UNCOMMITTED_BLOCKS && !isFirst) {
+    boolean isWindowFull =
+        distance > MAX_UNCOMMITTED_BLOCKS
+            || context.chain.getUncommittedByteCount() >= BlockLimits.UNCOMMITTED_BYTES;
+    if (isWindowFull && (!isFirst || hasAcceptedProposal())) {
       return false;
     }
     if (pending.content == null && !pending.hasRequestedAttachments) {
@@ -208,7 +224,7 @@ final class ProposalQueue {
   private long getPendingByteCount() {
     long byteCount = 0;
     for (PendingProposal pending : pendingProposals.values()) {
-      byteCount += pending.byteCount;
+      byteCount += pending.getByteCount();
     }
     return byteCount;
   }

@@ -192,7 +192,8 @@ final class Proposer {
     long uncertifiedCount = tip.getSequence() - context.chain.getHighest().getSequence();
     boolean isSaturated = !tip.isCertified && isTipLarge();
     return uncertifiedCount < (isSaturated ? pipelineDepth : 1)
-        && tip.getSequence() - context.chain.getCommitted().getSequence() < MAX_UNCOMMITTED_BLOCKS;
+        && tip.getSequence() - context.chain.getCommitted().getSequence() < MAX_UNCOMMITTED_BLOCKS
+        && context.chain.getUncommittedByteCount() < BlockLimits.UNCOMMITTED_BYTES;
   }
 
   private boolean isTipLarge() {

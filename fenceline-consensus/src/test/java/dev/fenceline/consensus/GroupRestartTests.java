@@ -63,6 +63,9 @@ final class GroupRestartTests {
     group.replicas.forEach(TestReplica::start);
 
     assertCommitsWithoutFaultyReplica(group);
+    assertThat(group.getReplica(4).disk.records.values())
+        .map(bytes -> ConsensusLog.parseRecord(0, bytes).getVoting().getRestartBoundariesCount())
+        .contains(1);
   }
 
   /** Returns a stopped group on copies of the current disk of replica 6. */
@@ -83,7 +86,7 @@ final class GroupRestartTests {
         (_, recipientIndex, message) -> recipientIndex == 0 ? keepRequests(message) : message;
     // The faulty replica answers first.
     for (int index = 1; index < group.replicas.size(); index++) {
-      group.extraDelayNanos[index] = 5 * MILLISECOND;
+      group.extraDelayNanos[index] = 20 * MILLISECOND;
     }
     return group;
   }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -27,28 +28,37 @@ final class RandomFaultTests {
 
   @Test
   void staysSafeAndRecoversUnderRandomFaults() {
+    runSeeds(RandomFaultTests::injectFault);
+  }
+
+  @Test
+  void staysSafeAndRecoversWhenDisksStallAndFaultySetChanges() {
+    runSeeds(RandomFaultTests::injectStorageFault);
+  }
+
+  @Test
+  void replaysSeedExactly() {
+    SafetyChecker first = runSchedule(7, RandomFaultTests::injectFault).checker;
+    SafetyChecker second = runSchedule(7, RandomFaultTests::injectFault).checker;
+    assertThat(second.getCommittedBlock(second.getCommittedSequence()))
+        .isEqualTo(first.getCommittedBlock(first.getCommittedSequence()));
+  }
+
+  private static void runSeeds(Consumer<TestGroup> injector) {
     long firstSeed = Long.getLong("consensus.firstSeed", 0);
     List<String> failures =
         LongStream.range(firstSeed, firstSeed + Long.getLong("consensus.seedCount", 200))
             .parallel()
-            .mapToObj(RandomFaultTests::findFailure)
+            .mapToObj(seed -> findFailure(seed, injector))
             .flatMap(Optional::stream)
             .limit(3)
             .toList();
     assertThat(failures).isEmpty();
   }
 
-  @Test
-  void replaysSeedExactly() {
-    SafetyChecker first = runSchedule(7).checker;
-    SafetyChecker second = runSchedule(7).checker;
-    assertThat(second.getCommittedBlock(second.getCommittedSequence()))
-        .isEqualTo(first.getCommittedBlock(first.getCommittedSequence()));
-  }
-
-  private static Optional<String> findFailure(long seed) {
+  private static Optional<String> findFailure(long seed, Consumer<TestGroup> injector) {
     try {
-      runSchedule(seed);
+      runSchedule(seed, injector);
       return Optional.empty();
     } catch (AssertionError | RuntimeException failure) {
       return Optional.of(
@@ -56,13 +66,11 @@ final class RandomFaultTests {
     }
   }
 
-  private static TestGroup runSchedule(long seed) {
+  private static TestGroup runSchedule(long seed, Consumer<TestGroup> injector) {
     TestGroup group = createGroup(seed);
     SplittableRandom random = group.random;
     for (int count = random.nextInt(3); count > 0; count--) {
-      TestReplica twin = new TestReplica(group, random.nextInt(Quorums.GROUP_SIZE));
-      group.replicas.add(twin);
-      group.checker.faultyIndexes.add(twin.index);
+      addTwin(group, random.nextInt(Quorums.GROUP_SIZE));
     }
     group.replicas.forEach(TestReplica::start);
     for (int count = 0; count < FAULT_COUNT; count++) {
@@ -70,7 +78,7 @@ final class RandomFaultTests {
           random.nextLong(random.nextBoolean() ? 10 * MILLISECOND : 700 * MILLISECOND);
       group.scheduleLoad(durationNanos, 15 * MILLISECOND, 0.9);
       group.runFor(durationNanos);
-      injectFault(group);
+      injector.accept(group);
     }
     endFaults(group);
     for (TestReplica replica : group.replicas) {
@@ -131,6 +139,42 @@ final class RandomFaultTests {
     }
   }
 
+  private static void injectStorageFault(TestGroup group) {
+    SplittableRandom random = group.random;
+    TestReplica replica = group.getReplica(random.nextInt(Quorums.GROUP_SIZE));
+    switch (random.nextInt(12)) {
+      case 0, 1 -> {
+        long durationNanos = random.nextLong(2 * SECOND);
+        group.replicas.stream()
+            .filter(_ -> random.nextInt(5) > 0)
+            .forEach(member -> member.stallDisk(durationNanos));
+      }
+      case 2 -> {
+        group.replicas.forEach(member -> restartAfterPowerLoss(member, random));
+        if (mayBecomeFaulty(group, replica)) {
+          replica.restartOn(TestDisk.createWiped());
+        }
+      }
+      case 3 -> {
+        if (random.nextInt(3) == 0
+            && !group.checker.faultyIndexes.contains(replica.index)
+            && mayBecomeFaulty(group, replica)) {
+          group.healNetwork();
+          addTwin(group, replica.index).restartOn(replica.disk.createCopy());
+        }
+      }
+      case 4, 5 -> endFaults(group);
+      default -> injectFault(group);
+    }
+  }
+
+  private static TestReplica addTwin(TestGroup group, int index) {
+    TestReplica twin = new TestReplica(group, index);
+    group.replicas.add(twin);
+    group.checker.faultyIndexes.add(index);
+    return twin;
+  }
+
   private static void restartAfterPowerLoss(TestReplica replica, SplittableRandom random) {
     replica.losePower(random.nextInt(3));
     replica.start();
@@ -168,14 +212,18 @@ final class RandomFaultTests {
             ((recipients >> recipientIndex) & 1) != 0 && isDropped.test(message) ? null : message;
   }
 
-  /** Wipes a disk, or rolls it back later, if the group then has at most 2 faulty members. */
-  private static void replaceDisk(TestGroup group, TestReplica replica) {
+  private static boolean mayBecomeFaulty(TestGroup group, TestReplica replica) {
     Set<Integer> faultyIndexes = new HashSet<>(group.checker.faultyIndexes);
     faultyIndexes.add(replica.index);
     group.replicas.stream()
         .filter(member -> member.disk.mayHaveLostRecords)
         .forEach(member -> faultyIndexes.add(member.index));
-    if (faultyIndexes.size() > Quorums.MAX_FAULTY) {
+    return faultyIndexes.size() <= Quorums.MAX_FAULTY;
+  }
+
+  /** Wipes a disk, or rolls it back later, if the group then has at most 2 faulty members. */
+  private static void replaceDisk(TestGroup group, TestReplica replica) {
+    if (!mayBecomeFaulty(group, replica)) {
       return;
     }
     if (group.random.nextInt(4) > 0) {

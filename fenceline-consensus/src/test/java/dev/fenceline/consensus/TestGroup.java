@@ -32,6 +32,7 @@ final class TestGroup {
   final ClusterConfig config;
   MessageFilter filter;
   BiPredicate<TestReplica, TestReplica> links;
+  ByteString attachmentPadding = ByteString.EMPTY;
   double lossProbability;
   long latencyNanos = MILLISECOND / 2;
   long syncNanos = MILLISECOND / 4;

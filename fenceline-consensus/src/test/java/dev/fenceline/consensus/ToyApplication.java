@@ -19,7 +19,7 @@ import java.util.Set;
 final class ToyApplication implements Application {
   private static final int CHECKPOINT_INTERVAL = 8;
 
-  private record ToyContent(List<Long> requests) implements Content {
+  private record ToyContent(List<Long> requests, ByteString padding) implements Content {
     @Override
     public ByteString getPayload() {
       ByteBuffer buffer = ByteBuffer.allocate(8 * requests.size());
@@ -29,7 +29,9 @@ final class ToyApplication implements Application {
 
     @Override
     public List<ByteString> getAttachments() {
-      return requests.stream().map(request -> ByteString.copyFromUtf8("part " + request)).toList();
+      return requests.stream()
+          .map(request -> ByteString.copyFromUtf8("part " + request).concat(padding))
+          .toList();
     }
   }
 
@@ -39,6 +41,7 @@ final class ToyApplication implements Application {
   boolean computesWrongReceipts;
   int rollbackCount;
   int snapshotCount;
+  int validationCount;
 
   private final TestReplica replica;
   private final List<Receipt> executed = new ArrayList<>();
@@ -98,12 +101,14 @@ final class ToyApplication implements Application {
     List<Long> requests = new ArrayList<>(arrivalNanosByRequest.keySet());
     requests.removeAll(proposedRequests);
     proposedRequests.addAll(requests);
-    return new ToyContent(requests);
+    return new ToyContent(requests, replica.group.attachmentPadding);
   }
 
   @Override
   public Validation validateBlock(Block block, List<ByteString> attachments, boolean isTrusted) {
-    ToyContent content = new ToyContent(parseRequests(block.getPayload()));
+    validationCount++;
+    ToyContent content =
+        new ToyContent(parseRequests(block.getPayload()), replica.group.attachmentPadding);
     if (!content.getPayload().equals(block.getPayload())) {
       return new Validation.Invalid("malformed payload");
     }

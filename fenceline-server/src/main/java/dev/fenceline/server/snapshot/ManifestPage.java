@@ -50,6 +50,12 @@ final class ManifestPage {
       accepted = page;
       sources = vouchers;
     }
+    if (accepted != null) {
+      // The page lives as long as its last pending chunk, which needs only the sources' versions.
+      manifests.replaceAll(
+          (index, version) ->
+              sources.contains(index) ? version : SnapshotManifest.getDefaultInstance());
+    }
     return isFirstQuorum;
   }
 

@@ -29,6 +29,9 @@ final class SnapshotDownload {
   private static final long CHUNK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_WRITING_CHUNKS = 8;
 
+  /** No chunk is requested or kept while this much waits for its check and its write. */
+  static final int MAX_WRITING_BYTES = 8 << 20;
+
   private static final class PendingChunk {
     final ManifestPage page;
     final int index;
@@ -65,6 +68,7 @@ final class SnapshotDownload {
   private StateStore.@Nullable Replacement replacement;
   private long lastProgressNanos;
   private int writingCount;
+  private long writingByteCount;
   private boolean isEnded;
 
   SnapshotDownload(
@@ -145,6 +149,11 @@ final class SnapshotDownload {
       return;
     }
     releaseSource(chunk);
+    if (writingByteCount >= MAX_WRITING_BYTES) {
+      // It is requested again when a write ends.
+      return;
+    }
+    writingByteCount += reply.getSerializedSize();
     chunk.isWriting = true;
     writingCount++;
     if (replacement == null) {
@@ -159,17 +168,19 @@ final class SnapshotDownload {
             isValid.set(
                 hasAllProofs
                     && ChunkCodec.writeChunk(reply, chunk.digest, verifier, partialRows, target)),
-        () -> onChunkChecked(senderIndex, reply.getFromKey(), chunk, isValid.get()));
+        () -> onChunkChecked(senderIndex, reply, chunk, isValid.get()));
   }
 
-  private void onChunkChecked(int source, ByteString fromKey, PendingChunk chunk, boolean isValid) {
+  private void onChunkChecked(
+      int source, SnapshotChunk reply, PendingChunk chunk, boolean isValid) {
     writingCount--;
+    writingByteCount -= reply.getSerializedSize();
     chunk.isWriting = false;
     if (isEnded) {
       return;
     }
     if (isValid) {
-      pendingChunks.remove(fromKey);
+      pendingChunks.remove(reply.getFromKey());
       lastProgressNanos = scheduler.getMonotonicNanos();
     } else {
       LOGGER.warn("replica index={} sent an invalid chunk of snapshot {}", source, sequence);
@@ -205,7 +216,7 @@ final class SnapshotDownload {
   }
 
   private void requestChunks() {
-    if (writingCount >= MAX_WRITING_CHUNKS) {
+    if (writingCount >= MAX_WRITING_CHUNKS || writingByteCount >= MAX_WRITING_BYTES) {
       return;
     }
     for (Map.Entry<ByteString, PendingChunk> entry : pendingChunks.entrySet()) {

@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
  * for. Deterministic, on the scheduler thread. docs/storage.md describes the protocol.
  */
 public final class SnapshotTransfer {
+  /** A download's unchecked chunks, one frame of 8 MiB above their limit, and 6 manifest pages. */
+  public static final int MAX_HELD_BYTES = SnapshotDownload.MAX_WRITING_BYTES + (10 << 20);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotTransfer.class);
   private static final long RESEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MIN_STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);

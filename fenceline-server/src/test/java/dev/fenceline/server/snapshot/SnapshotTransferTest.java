@@ -14,7 +14,11 @@ import dev.fenceline.protocol.wire.SnapshotManifest;
 import dev.fenceline.protocol.wire.SnapshotMessage;
 import dev.fenceline.protocol.wire.SnapshotRows;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +75,37 @@ class SnapshotTransferTest {
           return sender == 1 ? applyLie(Lie.WITHHELD_CHUNKS, message) : message;
         };
     assertInstallsLatestState(30);
+  }
+
+  @Test
+  void requestsAgainTheChunksThatArriveAboveItsMemoryLimit() {
+    ByteString result = ByteString.copyFrom(new byte[Limits.MAX_FRAGMENT_BYTES * 12]);
+    group = new SnapshotGroup(0);
+    group.storeCheckpoint(0, result);
+    group.runSeconds(1);
+    Map<SnapshotMessage, Integer> sendersByChunk = new LinkedHashMap<>();
+    SnapshotTransfer recipient = group.transfers.getFirst();
+    group.filter =
+        (sender, _, message) -> {
+          if (message.hasChunk()) {
+            sendersByChunk.put(message, sender);
+          }
+          return message.hasChunk() ? null : message;
+        };
+    recipient.requestSnapshot(0);
+    int keptCount = SnapshotDownload.MAX_WRITING_BYTES / Limits.MAX_FRAGMENT_BYTES;
+    group.runUntil(() -> sendersByChunk.size() == keptCount + 2, 30 * SECOND_NANOS);
+
+    Set<SnapshotMessage> laterMessages = new HashSet<>();
+    group.filter =
+        (_, _, message) -> {
+          laterMessages.add(message);
+          return message;
+        };
+    sendersByChunk.forEach((chunk, sender) -> recipient.onMessage(sender, chunk));
+    assertInstallsLatestState(30);
+    assertThat(sendersByChunk.keySet().stream().filter(laterMessages::contains).count())
+        .isEqualTo(2);
   }
 
   @Test
