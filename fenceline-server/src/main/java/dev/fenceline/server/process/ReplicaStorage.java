@@ -13,13 +13,13 @@ import java.nio.file.Path;
 import java.util.function.Consumer;
 
 /** The open data directory of a replica, with its log and its state. */
-record ReplicaStorage(DataDirectory directory, FileLog log, RocksStateStore store)
+public record ReplicaStorage(DataDirectory directory, FileLog log, RocksStateStore store)
     implements AutoCloseable {
   /** With a spare core, the sync thread pays for its wake-ups at a lower load. */
   private static final int MULTICORE_INLINE_SYNC_DIVISOR = 2;
 
-  static ReplicaStorage open(Path path, Environment environment, Consumer<Throwable> onFailure)
-      throws IOException {
+  public static ReplicaStorage open(
+      Path path, Environment environment, Consumer<Throwable> onFailure) throws IOException {
     ClusterConfig config = environment.config();
     Principal replica = environment.keyring().getPrincipal();
     DataDirectory directory = DataDirectory.open(path, config.clusterId(), replica);
