@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -38,11 +39,23 @@ final class Acceptor implements Session.Owner {
   }
 
   @Override
-  public void onAuthenticated(Session session, String peerName) {
-    unauthenticated.remove(session);
+  public void onHandshake(Session session, String peerName) {
     Principal peer = context.findMember(peerName);
     if (peer == null) {
       refuseSession(session, Names.quote(peerName), "it is not in the cluster file");
+    } else if (context.isGroupPeer(peer)) {
+      getGroupConnection.apply(peer).onHandshake(session, peerName);
+    }
+  }
+
+  /** Only now does it count, so that a revoked key cannot use up its successor's connections. */
+  @Override
+  public void onGreeting(Session session) {
+    unauthenticated.remove(session);
+    String peerName = Objects.requireNonNull(session.getPeerName());
+    Principal peer = context.findMember(peerName);
+    if (peer == null) {
+      session.close();
       return;
     }
     Set<Session> peerSessions = sessionsByPeer.computeIfAbsent(peer, key -> new HashSet<>());
@@ -54,17 +67,12 @@ final class Acceptor implements Session.Owner {
     peerSessions.add(session);
     session.addCloseListener(() -> peerSessions.remove(session));
 
-    if (context.isGroupPeer(peer)) {
-      getGroupConnection.apply(peer).onAuthenticated(session, peerName);
-    } else {
-
-      new InboundConnection(context, peer).onAuthenticated(session, peerName);
-    }
-  }
-
-  @Override
-  public void onGreeting(Session session) {
-    session.close();
+    Session.Owner connection =
+        context.isGroupPeer(peer)
+            ? getGroupConnection.apply(peer)
+            : new InboundConnection(context, peer);
+    session.setOwner(connection);
+    connection.onGreeting(session);
   }
 
   @Override
@@ -75,6 +83,9 @@ final class Acceptor implements Session.Owner {
   @Override
   public void onClosed(Session session) {
     unauthenticated.remove(session);
+    if (session.getPeerName() != null) {
+      context.logClosure(session.getPeerName(), session);
+    }
   }
 
   private void refuseSession(Session session, String peerName, String reason) {

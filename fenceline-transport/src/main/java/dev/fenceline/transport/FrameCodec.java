@@ -1,5 +1,6 @@
 package dev.fenceline.transport;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
@@ -15,36 +16,45 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The byte stream inside TLS. Each side first sends a greeting: the ASCII bytes {@code FNCL} and
- * the wire version. Each frame is then a length and a serialized {@link Frame}; a length of 0 is a
- * keepalive. Integers have 4 bytes and are big-endian.
+ * The byte stream inside TLS. Each side first sends a greeting: the ASCII bytes {@code FNCL}, the
+ * wire version and the signature of its {@link KeyProof}. Each frame is then a length and a
+ * serialized {@link Frame}; a length of 0 is a keepalive. Integers have 4 bytes and are big-endian.
  */
 final class FrameCodec {
   static final int VERSION = 2;
-  static final int GREETING_BYTES = 8;
+  private static final int GREETING_PREFIX_BYTES = 8;
+  static final int GREETING_BYTES = GREETING_PREFIX_BYTES + KeyProof.SIGNATURE_BYTES;
   static final int HEADER_BYTES = 4;
   private static final int MAGIC = 0x464e434c;
 
   private FrameCodec() {}
 
-  static byte[] encodeGreeting() {
-    return ByteBuffer.allocate(GREETING_BYTES).putInt(MAGIC).putInt(VERSION).array();
+  static byte[] encodeGreeting(ByteString signature) {
+    return ByteBuffer.allocate(GREETING_BYTES)
+        .putInt(MAGIC)
+        .putInt(VERSION)
+        .put(signature.toByteArray())
+        .array();
   }
 
-  /** Returns false if the greeting is incomplete. Throws if it is invalid. */
-  static boolean readGreeting(ByteBuf input) {
-    if (input.readableBytes() < GREETING_BYTES) {
-      return false;
+  /** Returns the greeting's signature, or null if it is incomplete. Throws if it is invalid. */
+  static @Nullable ByteString readGreeting(ByteBuf input) {
+    if (input.readableBytes() < GREETING_PREFIX_BYTES) {
+      return null;
     }
-    if (input.readInt() != MAGIC) {
+    if (input.getInt(input.readerIndex()) != MAGIC) {
       throw new CorruptedFrameException("the peer did not send the Fenceline greeting");
     }
-    int version = input.readInt();
+    int version = input.getInt(input.readerIndex() + Integer.BYTES);
     if (version != VERSION) {
       throw new CorruptedFrameException(
           "the peer uses wire version " + version + "; expected " + VERSION);
     }
-    return true;
+    if (input.readableBytes() < GREETING_BYTES) {
+      return null;
+    }
+    input.skipBytes(GREETING_PREFIX_BYTES);
+    return ByteString.copyFrom(input.readSlice(KeyProof.SIGNATURE_BYTES).nioBuffer());
   }
 
   static byte[] encodeFrame(Frame frame) {

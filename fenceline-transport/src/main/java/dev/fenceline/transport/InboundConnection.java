@@ -9,9 +9,7 @@ final class InboundConnection extends AbstractConnection {
   }
 
   @Override
-  public void onAuthenticated(Session session, String peerName) {
-    session.setOwner(this);
-  }
+  public void onHandshake(Session session, String peerName) {}
 
   @Override
   boolean isPeerServer() {
@@ -26,7 +24,7 @@ final class InboundConnection extends AbstractConnection {
 
   @Override
   public void onClosed(Session session) {
-    context.logClosure(peer, session);
+    context.logClosure(peer.toString(), session);
     if (getSession() != null) {
       detachSession();
     }

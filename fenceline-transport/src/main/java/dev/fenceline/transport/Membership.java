@@ -1,10 +1,13 @@
 package dev.fenceline.transport;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ClusterFileReader;
 import dev.fenceline.protocol.config.ConfigException;
+import dev.fenceline.protocol.crypto.Ed25519Keyring;
+import dev.fenceline.protocol.crypto.Keyring;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
@@ -14,13 +17,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The current members and their addresses. They follow changes to the cluster file, so that a
- * removed member is refused and a moved one is found without a restart.
+ * The current members, their keys and their addresses. They follow changes to the cluster file, so
+ * that a removed member or replaced key is refused and a moved one is found without a restart.
  */
 final class Membership {
   private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
 
-  private record Snapshot(ClusterConfig config, Map<String, Principal> principalsByName) {}
+  private record Snapshot(
+      ClusterConfig config, Keyring verifier, Map<String, Principal> principalsByName) {}
 
   private final Path clusterFile;
   private volatile Snapshot snapshot;
@@ -30,6 +34,16 @@ final class Membership {
     clusterFile = directory.getClusterFile();
     modifiedTime = readModifiedTime();
     snapshot = createSnapshot(directory.getConfig());
+  }
+
+  ClusterConfig getConfig() {
+    return snapshot.config();
+  }
+
+  /** Returns whether {@code name} is a member, and {@code signature} is from its current key. */
+  boolean isMemberSignature(String name, KeyProof proof, ByteString signature) {
+    Principal peer = findPrincipal(name);
+    return peer != null && proof.verifyPeerSignature(snapshot.verifier(), peer, signature);
   }
 
   @Nullable Principal findPrincipal(String name) {
@@ -70,6 +84,6 @@ final class Membership {
         .members()
         .keySet()
         .forEach(principal -> principalsByName.put(principal.toString(), principal));
-    return new Snapshot(config, principalsByName);
+    return new Snapshot(config, Ed25519Keyring.createVerifier(config), principalsByName);
   }
 }

@@ -56,7 +56,7 @@ public final class NettyNode implements Scheduler, Network, AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory(principal.toString(), true), EpollIoHandler.newFactory());
     eventLoop = eventLoopGroup.next();
-    context = new NodeContext(principal, eventLoop, tls, new Membership(directory));
+    context = new NodeContext(keyring, eventLoop, tls, new Membership(directory));
     environment = new Environment(directory.getConfig(), keyring, this, this, new SecureRandom());
   }
 

@@ -2,6 +2,7 @@ package dev.fenceline.transport;
 
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.limit.FrameLimits;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.FramePreparer;
@@ -52,6 +53,7 @@ final class NodeContext {
   final NodeLoop loop;
   InputQueue.@Nullable Worker worker;
   private final EventLoop eventLoop;
+  private final Keyring keyring;
   private final TlsContext tls;
   private final Membership membership;
   private final Set<Session> sessions = new HashSet<>();
@@ -60,8 +62,9 @@ final class NodeContext {
   private @Nullable Endpoint endpoint;
   private long nextWarningNanos = System.nanoTime();
 
-  NodeContext(Principal principal, EventLoop eventLoop, TlsContext tls, Membership membership) {
-    this.principal = principal;
+  NodeContext(Keyring keyring, EventLoop eventLoop, TlsContext tls, Membership membership) {
+    this.principal = keyring.getPrincipal();
+    this.keyring = keyring;
     this.eventLoop = eventLoop;
     this.tls = tls;
     this.membership = membership;
@@ -161,7 +164,14 @@ final class NodeContext {
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
     SslHandler tlsHandler = tls.createHandler(isClient, HANDSHAKE_EXECUTOR);
-    var session = new Session(loop, channel, tlsHandler, owner, this::logWarning);
+    var session =
+        new Session(
+            loop,
+            channel,
+            tlsHandler,
+            new PeerAuthenticator(keyring, tls, membership),
+            owner,
+            this::logWarning);
     channel.pipeline().addLast(tlsHandler, session);
     sessions.add(session);
     session.addCloseListener(() -> sessions.remove(session));
@@ -169,7 +179,7 @@ final class NodeContext {
   }
 
   /** Warns of protocol and identity errors. A peer that is merely down is not worth a warning. */
-  void logClosure(Principal peer, Session session) {
+  void logClosure(String peer, Session session) {
     Throwable failure = session.getFailure();
     if (failure instanceof DecoderException
         || failure instanceof SSLException
@@ -196,18 +206,14 @@ final class NodeContext {
     BLOCKING_EXECUTOR.execute(
         () -> {
           if (membership.reloadIfModified()) {
-            loop.execute(this::closeRemovedMembers);
+            loop.execute(this::applyClusterFile);
           }
         });
   }
 
-  private void closeRemovedMembers() {
-    for (Session session : List.copyOf(sessions)) {
-      String peerName = session.getPeerName();
-      if (peerName != null && findMember(peerName) == null) {
-        session.closeWithFailure(new PeerRefusedException("it was removed from the cluster file"));
-      }
-    }
+  private void applyClusterFile() {
+    List.copyOf(sessions).forEach(Session::closeUnlessMember);
+    getEndpoint().onClusterFileChanged(membership.getConfig());
   }
 
   private static Executor createExecutor(String name, int threadCount) {

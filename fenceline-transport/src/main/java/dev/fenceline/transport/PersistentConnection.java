@@ -57,8 +57,7 @@ final class PersistentConnection extends AbstractConnection {
   }
 
   @Override
-  public void onAuthenticated(Session session, String peerName) {
-    session.setOwner(this);
+  public void onHandshake(Session session, String peerName) {
     wasDialAuthenticated |= session.equals(dialedSession);
     if (!peerName.equals(peer.toString())) {
       session.closeWithFailure(
@@ -110,7 +109,7 @@ final class PersistentConnection extends AbstractConnection {
     } else {
       return;
     }
-    context.logClosure(peer, session);
+    context.logClosure(peer.toString(), session);
     scheduleRedial();
   }
 

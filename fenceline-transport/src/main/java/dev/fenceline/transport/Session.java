@@ -1,5 +1,6 @@
 package dev.fenceline.transport;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.limit.FrameLimits;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.SenderRole;
@@ -25,8 +26,9 @@ final class Session extends ByteToMessageDecoder {
   /** Receives a session's events. None is delivered inside {@link #send} or {@link #close}. */
   interface Owner {
     /** The peer has proved that it holds the certificate with {@code peerName}. */
-    void onAuthenticated(Session session, String peerName);
+    void onHandshake(Session session, String peerName);
 
+    /** The peer has also proved that it holds that member's key in the cluster file. */
     void onGreeting(Session session);
 
     void onFrame(Session session, Frame frame);
@@ -50,10 +52,10 @@ final class Session extends ByteToMessageDecoder {
   private final Channel channel;
   private final SslHandler tls;
   private final Consumer<String> warningLog;
+  private final PeerAuthenticator authenticator;
   private final List<Runnable> closeListeners = new ArrayList<>();
   private final List<byte[]> deferredFrames = new ArrayList<>();
   private Owner owner;
-  private @Nullable String peerName;
   private @Nullable ByteBuf output;
   private @Nullable Throwable failure;
   private @Nullable BufferBudget budget;
@@ -66,15 +68,21 @@ final class Session extends ByteToMessageDecoder {
   private boolean isInputPaused;
   private int ticksSinceRead;
   private int ticksSinceWrite;
-  private boolean hasPeerGreeted;
+  private @Nullable ByteString peerSignature;
   private boolean isClosed;
 
   Session(
-      NodeLoop loop, Channel channel, SslHandler tls, Owner owner, Consumer<String> warningLog) {
+      NodeLoop loop,
+      Channel channel,
+      SslHandler tls,
+      PeerAuthenticator authenticator,
+      Owner owner,
+      Consumer<String> warningLog) {
     this.warningLog = warningLog;
     this.loop = loop;
     this.channel = channel;
     this.tls = tls;
+    this.authenticator = authenticator;
     this.owner = owner;
     timeSlice = new TimeSlice(loop);
     channel
@@ -147,7 +155,7 @@ final class Session extends ByteToMessageDecoder {
 
   /** Returns the name in the peer's certificate, or null during the handshake. */
   @Nullable String getPeerName() {
-    return peerName;
+    return authenticator.getPeerName();
   }
 
   Channel getChannel() {
@@ -168,7 +176,7 @@ final class Session extends ByteToMessageDecoder {
   }
 
   void sendGreeting() {
-    enqueueBytes(FrameCodec.encodeGreeting());
+    enqueueBytes(FrameCodec.encodeGreeting(authenticator.createSignature()));
   }
 
   boolean send(Frame frame) {
@@ -246,10 +254,17 @@ final class Session extends ByteToMessageDecoder {
     }
   }
 
+  /** Checks the peer's greeting, if it has sent one, against the current cluster file. */
+  void closeUnlessMember() {
+    if (peerSignature != null && !authenticator.isMemberSignature(peerSignature)) {
+      closeWithFailure(new PeerRefusedException("its signing key is not in the cluster file"));
+    }
+  }
+
   void onTick() {
-    if (++ticksSinceRead >= (hasPeerGreeted ? READ_TIMEOUT_TICKS : SETUP_TIMEOUT_TICKS)) {
+    if (++ticksSinceRead >= (peerSignature != null ? READ_TIMEOUT_TICKS : SETUP_TIMEOUT_TICKS)) {
       closeWithFailure(new IOException("read timeout"));
-    } else if (hasPeerGreeted && ++ticksSinceWrite >= KEEPALIVE_TICKS && isWritable()) {
+    } else if (peerSignature != null && ++ticksSinceWrite >= KEEPALIVE_TICKS && isWritable()) {
       enqueueBytes(KEEPALIVE);
     }
   }
@@ -281,12 +296,16 @@ final class Session extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
-    if (!hasPeerGreeted && !isClosed) {
-      if (peerName == null || !FrameCodec.readGreeting(input)) {
+    if (peerSignature == null && !isClosed) {
+      ByteString signature = getPeerName() == null ? null : FrameCodec.readGreeting(input);
+      if (signature == null) {
         return;
       }
-      hasPeerGreeted = true;
-      owner.onGreeting(this);
+      peerSignature = signature;
+      closeUnlessMember();
+      if (!isClosed) {
+        owner.onGreeting(this);
+      }
     }
     ticksSinceRead = 0;
     while (!isClosed && input.isReadable() && tryContinueInput()) {
@@ -327,8 +346,7 @@ final class Session extends ByteToMessageDecoder {
       throws SSLPeerUnverifiedException {
     if (event instanceof SslHandshakeCompletionEvent completion && !isClosed) {
       if (completion.isSuccess()) {
-        peerName = TlsContext.getPeerName(tls.engine());
-        owner.onAuthenticated(this, peerName);
+        owner.onHandshake(this, authenticator.finishHandshake(tls.engine()));
       } else {
         closeWithFailure(completion.cause());
       }

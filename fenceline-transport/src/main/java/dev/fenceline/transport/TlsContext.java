@@ -24,7 +24,7 @@ final class TlsContext {
   private static final String PROTOCOL = "TLSv1.3";
   private static final String SUBJECT_PREFIX = "CN=";
 
-  private record Contexts(SslContext client, SslContext server) {}
+  private record Contexts(X509Certificate certificate, SslContext client, SslContext server) {}
 
   private final Contexts contexts;
 
@@ -38,6 +38,7 @@ final class TlsContext {
                   Pem.parseCertificate(checkIdentity(text, authority, principal));
               PrivateKey key = Pem.parsePrivateKey(text, "EC");
               return new Contexts(
+                  certificate,
                   createContext(
                       SslContextBuilder.forClient().keyManager(key, certificate), authority),
                   createContext(SslContextBuilder.forServer(key, certificate), authority));
@@ -52,6 +53,14 @@ final class TlsContext {
     // Session has one timeout for the handshake and the greeting together.
     handler.setHandshakeTimeoutMillis(0);
     return handler;
+  }
+
+  /** Call it after the handshake. */
+  KeyProof createKeyProof(SSLEngine engine) throws SSLPeerUnverifiedException {
+    return new KeyProof(
+        contexts.certificate(),
+        engine.getSession().getPeerCertificates()[0],
+        engine.getUseClientMode());
   }
 
   /** Returns the name in the peer's verified certificate, in the form of Principal.toString. */

@@ -3,21 +3,27 @@ package dev.fenceline.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.crypto.Ed25519Keyring;
+import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.crypto.Pem;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.InputFailures;
 import dev.fenceline.protocol.wire.Frame;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.security.KeyPair;
+import java.security.cert.Certificate;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -46,9 +52,10 @@ class AdmissionTest extends TransportFixture {
     assertThatThrownBy(
             () ->
                 exchangeGreetings(
-                    context
-                        .getSocketFactory()
-                        .createSocket(InetAddress.getLoopbackAddress(), getPort(REPLICA_0))))
+                    (SSLSocket)
+                        context
+                            .getSocketFactory()
+                            .createSocket(InetAddress.getLoopbackAddress(), getPort(REPLICA_0))))
         .isInstanceOfAny(SSLException.class, SocketException.class);
     assertThat(server.endpoint().connected).isEmpty();
   }
@@ -80,6 +87,50 @@ class AdmissionTest extends TransportFixture {
     assertClosed(socket);
     assertThatThrownBy(this::openAuthenticatedSocket).isInstanceOf(IOException.class);
     assertThat(server.endpoint().connected).hasSize(1);
+  }
+
+  @Test
+  void disconnectsAndRefusesTheOldKeysOfAMemberThatHasNewOnes() throws Exception {
+    TestNode server = startNode(REPLICA_0);
+    Keyring oldKeyring = directory.loadKeyring(COORDINATOR);
+    Socket oldSocket = openAuthenticatedSocket();
+
+    KeyPair newKeys = Ed25519Keyring.generateKeyPair();
+    Files.writeString(
+        directory.getSigningKeyFile(COORDINATOR), Pem.formatPrivateKey(newKeys.getPrivate()));
+    Files.writeString(
+        directory.getClusterFile(),
+        Files.readString(directory.getClusterFile())
+            .replace(
+                Digests.formatHex(directory.getConfig().getMember(COORDINATOR).publicKey()),
+                Digests.formatHex(Ed25519Keyring.encodePublicKey(newKeys.getPublic()))));
+
+    assertClosed(oldSocket);
+    SSLSocket socket = openTlsSocket();
+    ByteString oldSignature = createProof(socket).createSignature(oldKeyring);
+    assertThatThrownBy(() -> exchangeGreetings(socket, oldSignature))
+        .isInstanceOf(IOException.class);
+    assertThat(server.endpoint().connected).hasSize(1);
+    for (int count = 0; count < Acceptor.MAX_CONNECTIONS_PER_PRINCIPAL; count++) {
+      openTlsSocket().startHandshake();
+    }
+    directory = ClusterDirectory.open(directory.getRoot());
+    openAuthenticatedSocket();
+  }
+
+  @Test
+  void refusesASignatureThatWasMadeForAnotherPeer() throws Exception {
+    TestNode server = startNode(REPLICA_0);
+    SSLSocket socket = openTlsSocket();
+    ByteString signature =
+        new KeyProof(
+                createProof(socket).ownCertificate(),
+                Pem.parseCertificate(Files.readString(directory.getTlsFile(REPLICA_1))),
+                true)
+            .createSignature(directory.loadKeyring(COORDINATOR));
+
+    assertThatThrownBy(() -> exchangeGreetings(socket, signature)).isInstanceOf(IOException.class);
+    assertThat(server.endpoint().connected).isEmpty();
   }
 
   @ParameterizedTest
@@ -247,15 +298,36 @@ class AdmissionTest extends TransportFixture {
     return exchangeGreetings(openTlsSocket());
   }
 
-  private static Socket exchangeGreetings(Socket socket) throws IOException {
-    socket.setSoTimeout(SOCKET_TIMEOUT_MS);
-    socket.getOutputStream().write(FrameCodec.encodeGreeting());
-    if (!Arrays.equals(
-        socket.getInputStream().readNBytes(FrameCodec.GREETING_BYTES),
-        FrameCodec.encodeGreeting())) {
+  private Socket exchangeGreetings(SSLSocket socket) throws IOException {
+    return exchangeGreetings(
+        socket, createProof(socket).createSignature(directory.loadKeyring(COORDINATOR)));
+  }
+
+  private Socket exchangeGreetings(SSLSocket socket, ByteString signature) throws IOException {
+    socket.getOutputStream().write(FrameCodec.encodeGreeting(signature));
+    ByteString serverSignature =
+        FrameCodec.readGreeting(
+            Unpooled.wrappedBuffer(socket.getInputStream().readNBytes(FrameCodec.GREETING_BYTES)));
+    if (serverSignature == null) {
       throw new SocketException("the server closed the connection without a greeting");
     }
+    assertThat(
+            createProof(socket)
+                .verifyPeerSignature(
+                    Ed25519Keyring.createVerifier(directory.getConfig()),
+                    REPLICA_0,
+                    serverSignature))
+        .isTrue();
     return socket;
+  }
+
+  private static KeyProof createProof(SSLSocket socket) throws IOException {
+    socket.setSoTimeout(SOCKET_TIMEOUT_MS);
+    Certificate peerCertificate = socket.getSession().getPeerCertificates()[0];
+    Certificate[] ownCertificates = socket.getSession().getLocalCertificates();
+    // The JDK sends no certificate if the server does not list its authority.
+    return new KeyProof(
+        ownCertificates == null ? peerCertificate : ownCertificates[0], peerCertificate, true);
   }
 
   /** Fails with a timeout if the server neither closes nor resets the connection. */

@@ -30,6 +30,8 @@ public final class Digests {
     SNAPSHOT(10),
     PROOF(11),
     REPLICA_KEYS(12),
+    TLS_KEY(20),
+    GROUP_CONFIG(21),
     RELAYED_FRAME(13);
 
     private final byte tag;

@@ -16,6 +16,7 @@ import java.security.SignatureException;
 import java.security.spec.X509EncodedKeySpec;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,7 +42,7 @@ public final class Ed25519Keyring implements Keyring {
 
   private static final ByteString IDENTITY_POINT = ByteString.fromHex("01" + "00".repeat(31));
 
-  private final ClusterConfig config;
+  private final Map<Principal, ByteString> publicKeys = new HashMap<>();
   private final Principal principal;
   private final @Nullable Signature signer;
   private final Map<Domain, byte[]> messagePrefixes = new EnumMap<>(Domain.class);
@@ -55,13 +56,21 @@ public final class Ed25519Keyring implements Keyring {
   public Ed25519Keyring(
       ClusterConfig config, Principal principal, @Nullable PrivateKey privateKey) {
     AmazonCorrettoCryptoProvider.INSTANCE.assertHealthy();
-    this.config = config;
+    config.members().forEach((member, entry) -> publicKeys.put(member, entry.publicKey()));
     this.principal = principal;
     this.signer = privateKey == null ? null : createSigner(privateKey);
     for (Domain domain : Domain.values()) {
       ByteString tag = ByteString.copyFromUtf8(domain.getTag() + "\0");
       messagePrefixes.put(domain, tag.concat(config.clusterId()).toByteArray());
     }
+  }
+
+  private Ed25519Keyring(Ed25519Keyring original, Map<Principal, ByteString> addedKeys) {
+    principal = original.principal;
+    signer = original.signer;
+    messagePrefixes.putAll(original.messagePrefixes);
+    publicKeys.putAll(original.publicKeys);
+    publicKeys.putAll(addedKeys);
   }
 
   /** Returns a keyring that cannot sign, for offline verification. */
@@ -98,6 +107,11 @@ public final class Ed25519Keyring implements Keyring {
   }
 
   @Override
+  public Keyring withPublicKeys(Map<Principal, ByteString> addedKeys) {
+    return new Ed25519Keyring(this, addedKeys);
+  }
+
+  @Override
   public ByteString sign(Domain domain, ByteString message) {
     if (signer == null) {
       throw new IllegalStateException("this keyring has no private key");
@@ -120,7 +134,7 @@ public final class Ed25519Keyring implements Keyring {
     }
     Signature verifier = verifiers.get(signer);
     if (verifier == null) {
-      if (!config.members().containsKey(signer)) {
+      if (!publicKeys.containsKey(signer)) {
         return false;
       }
       verifier = verifiers.computeIfAbsent(signer, this::createMemberVerifier);
@@ -164,7 +178,8 @@ public final class Ed25519Keyring implements Keyring {
   }
 
   private Signature createMemberVerifier(Principal member) {
-    byte[] encoded = PUBLIC_KEY_PREFIX.concat(config.getMember(member).publicKey()).toByteArray();
+    byte[] encoded =
+        PUBLIC_KEY_PREFIX.concat(Objects.requireNonNull(publicKeys.get(member))).toByteArray();
     try {
       Signature signature = Signature.getInstance(ALGORITHM, AmazonCorrettoCryptoProvider.INSTANCE);
       signature.initVerify(

@@ -3,6 +3,7 @@ package dev.fenceline.protocol.crypto;
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
 import java.util.Locale;
+import java.util.Map;
 
 /**
  * Signs as one principal and verifies the signatures of all. The signed bytes are the domain's
@@ -19,6 +20,8 @@ public interface Keyring {
     SUSPECT,
     /** The operator accepts a restore of a group. */
     RESTORE,
+    /** The message names the TLS keys of both sides of a connection. */
+    CONNECTION,
     EPOCH_REPORT;
 
     public String getTag() {
@@ -27,6 +30,14 @@ public interface Keyring {
   }
 
   Principal getPrincipal();
+
+  /**
+   * Returns a keyring in which {@code publicKeys} add to or replace the members' keys. One that
+   * uses no keys returns itself.
+   */
+  default Keyring withPublicKeys(Map<Principal, ByteString> publicKeys) {
+    return this;
+  }
 
   ByteString sign(Domain domain, ByteString message);
 
