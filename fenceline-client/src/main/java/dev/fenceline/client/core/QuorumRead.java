@@ -250,8 +250,19 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
             result -> result.getRead().getRequestDigest().equals(digest),
             (result, certificate) ->
                 completeAnswer(result.getRead().getAnswer(), Optional.of(certificate)),
-            (failure, isCertified) -> fail(failure));
+            (failure, isCertified) -> onOrderedReadRefused(failure));
     context.getLink(group).submitter.submit(orderedRead);
+  }
+
+  /** Other requests can exhaust a block's budget, so the read is ordered again after a backoff. */
+  private void onOrderedReadRefused(FencelineException failure) {
+    if (failure.getCode() != FencelineException.Code.RESOURCE_EXHAUSTED) {
+      fail(failure);
+      return;
+    }
+    orderedRead = null;
+    retryDelayNanos = Math.min(Math.max(FIRST_RETRY_NANOS, 2 * retryDelayNanos), MAX_RETRY_NANOS);
+    orderAtNanos = context.getNowNanos() + retryDelayNanos;
   }
 
   private void completeAnswer(Answer answer, Optional<Certificate> certificate) {

@@ -3,18 +3,24 @@ package dev.fenceline.client.core;
 import static dev.fenceline.client.core.ScriptedGroup.QUORUM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.TimeWindow;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.OrderedRead;
 import dev.fenceline.protocol.wire.ReadResult;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.Result;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class ReadTest extends ScriptedTestBase {
@@ -72,6 +78,51 @@ final class ReadTest extends ScriptedTestBase {
     cluster.scheduler.advance(60);
     home.answerReads(createBalance(2), answering);
     assertThat(getResult(second).balance()).isEqualTo(2);
+  }
+
+  @Test
+  void ordersTheReadAgainIfItsBlockHasNoCapacity() {
+    var read = client.readResource(BERTH);
+    home.answerReads(createBalance(1), 0, 1, 2);
+    home.answerReads(createBalance(2), 3, 4, 5, 6);
+    ParsedBatch first = home.takeBatch();
+    Result.Builder refusal = Result.newBuilder();
+    refusal
+        .getRefusedBuilder()
+        .setBatchDigest(first.digest())
+        .getRefusalBuilder()
+        .setCode(ErrorCode.RESOURCE_EXHAUSTED);
+    home.reply(0, home.certify(first, refusal.build()));
+    assertThat(read).isNotDone();
+
+    cluster.scheduler.advance(60);
+
+    ParsedBatch second = home.takeBatch();
+    home.reply(
+        0, home.certify(second, createReadResult(second.requests().get(0).request().getRead(), 3)));
+    assertThat(getResult(read).balance()).isEqualTo(3);
+  }
+
+  @Test
+  void retainsABoundedSizeOfUnmatchedAnswers() {
+    var reads = Stream.generate(() -> client.readResource(BERTH)).limit(40).toList();
+    cluster.scheduler.advance(0);
+    List<WeakReference<ByteString>> answers =
+        home.takeFrames(6, Frame.KindCase.READ).stream().map(this::sendLargeAnswer).toList();
+
+    System.gc();
+
+    assertThat(answers).hasSize(40).filteredOn(answer -> answer.get() != null).hasSize(16);
+    home.answerReads(createBalance(7), 0, 1, 2, 3, 4, 5);
+    assertThat(reads).allMatch(read -> getResult(read).balance() == 7);
+  }
+
+  private WeakReference<ByteString> sendLargeAnswer(Frame request) {
+    ByteString answer = ByteString.copyFrom(new byte[4 << 20]);
+    Frame.Builder reply = Frame.newBuilder();
+    reply.getReadReplyBuilder().setRequestId(request.getRead().getRequestId()).setAnswer(answer);
+    home.deliver(6, reply);
+    return new WeakReference<>(answer);
   }
 
   @Test

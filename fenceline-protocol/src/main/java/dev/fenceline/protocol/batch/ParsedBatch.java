@@ -223,7 +223,8 @@ public record ParsedBatch(
     for (ParsedRequest request : requests) {
       if (REQUEST_LIMITS.isFieldForbidden(role, request.kind.getNumber())) {
         throw new RefusalException(
-            ErrorCode.PERMISSION_DENIED, sender + " may not send a " + request.kind + " request");
+            ErrorCode.PERMISSION_DENIED,
+            sender + " may not send a request of kind=" + request.kind);
       }
     }
   }

@@ -100,6 +100,13 @@ public final class CertificateVerifier {
 
   /** Verifies a proof and returns its first receipt. */
   public Receipt verifyProof(CommitProof proof) throws InvalidCertificateException {
+    if (proof.getReceiptsCount() > 1) {
+      // Anyone can lengthen a proof with its ancestors, so only the signed part is cached.
+      Receipt first = verifyReceiptChain(proof.getReceiptsList());
+      ByteString signedReceipt = proof.getReceipts(proof.getReceiptsCount() - 1);
+      verifyProof(proof.toBuilder().clearReceipts().addReceipts(signedReceipt).build());
+      return first;
+    }
     Receipt first;
     synchronized (verifiedProofs) {
       first = verifiedProofs.get(proof);

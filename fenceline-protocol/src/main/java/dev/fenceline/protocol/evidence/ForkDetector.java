@@ -31,6 +31,11 @@ public final class ForkDetector {
   private static final int DEFAULT_RECEIPT_WINDOW = 128;
   private static final int DEFAULT_OUTCOME_WINDOW = 4096;
 
+  /**
+   * A certificate with a very long proof, which its sender can choose, is compared but not kept.
+   */
+  private static final int MAX_RETAINED_CERTIFICATE_BYTES = 8 << 10;
+
   private final EvidenceVerifier evidenceVerifier;
   private final Consumer<Fork> onFork;
   private final int receiptWindow;
@@ -87,8 +92,11 @@ public final class ForkDetector {
     if (!verdict.hasOutcome()) {
       return;
     }
+    ByteString decision = verdict.getDecision().toByteString();
     byte[] known =
-        outcomes.putIfAbsent(verdict.getDecision().toByteString(), certificate.toByteArray());
+        certificate.getSerializedSize() > MAX_RETAINED_CERTIFICATE_BYTES
+            ? outcomes.get(decision)
+            : outcomes.putIfAbsent(decision, certificate.toByteArray());
     if (known != null) {
       compareOutcomes(known, certificate, verdict.getOutcome());
     } else if (outcomes.size() > outcomeWindow) {

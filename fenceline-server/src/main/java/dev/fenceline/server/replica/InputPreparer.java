@@ -21,7 +21,9 @@ import dev.fenceline.protocol.wire.PrepareCertificate;
 import dev.fenceline.protocol.wire.ReplicaSignature;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Submit;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Does the work on a frame that needs no state: it parses, hashes and verifies signatures, which
@@ -29,6 +31,9 @@ import java.util.List;
  * rejects the invalid input that this class skips.
  */
 final class InputPreparer {
+  /** Verifying early is optional, so it stops at a count that ordinary blocks stay below. */
+  private static final int MAX_PREVERIFIED_PROOFS = 256;
+
   private static final Parser<Block> BLOCK_PARSER = DiscardUnknownFieldsParser.wrap(Block.parser());
 
   private final Keyring keyring;
@@ -62,7 +67,7 @@ final class InputPreparer {
   private void prepareSubmit(Submit submit, InputParser.Prepared prepared)
       throws InvalidCertificateException {
     prepared.batch = parser.parseBatch(submit.getBatch());
-    verifyBatch(prepared.batch);
+    verifyBatches(List.of(prepared.batch));
   }
 
   private void prepareConsensus(ConsensusMessage message, InputParser.Prepared prepared)
@@ -82,9 +87,7 @@ final class InputPreparer {
     prepared.payload =
         parser.parsePayload(
             BLOCK_PARSER.parseFrom(message.getProposal().getData().getBlock()).getPayload(), false);
-    for (ParsedBatch batch : prepared.payload.batches()) {
-      verifyBatch(batch);
-    }
+    verifyBatches(prepared.payload.batches());
   }
 
   /** Skips the own vote, which consensus recognizes without a verification. */
@@ -102,35 +105,41 @@ final class InputPreparer {
     }
   }
 
-  /** Verifies the batch's signature, and the proofs that its requests carry from other groups. */
-  private void verifyBatch(ParsedBatch batch) throws InvalidCertificateException {
-    if (!batch.hasValidSignature(keyring)) {
-      throw new IllegalArgumentException("the batch lacks a valid signature of " + batch.sender());
+  /**
+   * Verifies the batches' signatures, and the proofs that their requests carry from other groups.
+   */
+  private void verifyBatches(List<ParsedBatch> batches) {
+    if (batches.stream().allMatch(batch -> batch.hasValidSignature(keyring))) {
+      verifyProofs(verifier, batches);
     }
-    verifyProofs(verifier, batch);
   }
 
   /** Verifies the proofs in a proposed block, so that its execution finds them in the cache. */
   static void preverifyProofs(CertificateVerifier verifier, BlockContent content) {
+    verifyProofs(verifier, content.batches());
+  }
+
+  private static void verifyProofs(CertificateVerifier verifier, List<ParsedBatch> batches) {
+    Set<CommitProof> proofs = new LinkedHashSet<>();
+    for (ParsedBatch batch : batches) {
+      for (ParsedBatch.ParsedRequest parsed : batch.requests()) {
+        if (proofs.size() >= MAX_PREVERIFIED_PROOFS) {
+          break;
+        }
+        if (parsed.getKind() == Request.KindCase.FINALIZE) {
+          proofs.add(parsed.request().getFinalize().getVerdict().getProof());
+        }
+        for (Certificate vote : parsed.getVotes()) {
+          proofs.add(vote.getProof());
+        }
+      }
+    }
     try {
-      for (ParsedBatch batch : content.batches()) {
-        verifyProofs(verifier, batch);
+      for (CommitProof proof : proofs) {
+        verifier.verifyProof(proof);
       }
     } catch (InvalidCertificateException _) {
       // The execution finds the same error.
-    }
-  }
-
-  private static void verifyProofs(CertificateVerifier verifier, ParsedBatch batch)
-      throws InvalidCertificateException {
-    for (ParsedBatch.ParsedRequest parsed : batch.requests()) {
-      Request request = parsed.request();
-      if (request.hasFinalize()) {
-        verifier.verifyProof(request.getFinalize().getVerdict().getProof());
-      }
-      for (Certificate vote : request.getCommit().getVotesList()) {
-        verifier.verifyProof(vote.getProof());
-      }
     }
   }
 }

@@ -22,12 +22,11 @@ import java.util.function.Predicate;
  * settled them, and so every block that the replica had commit-voted for, is committed.
  */
 final class ReadBarrier {
-  private static final long MAX_WAITING_BYTES_PER_PRINCIPAL = 32 << 20;
 
   /** Once all principals together hold this much, each is limited to its guaranteed bytes. */
-  static final long MAX_SHARED_WAITING_BYTES = 48 << 20;
+  static final long MAX_SHARED_WAITING_BYTES = 16 << 20;
 
-  static final long GUARANTEED_BYTES_PER_PRINCIPAL = 512 << 10;
+  static final long GUARANTEED_BYTES_PER_PRINCIPAL = 128 << 10;
 
   /** A request that waits at the barrier. */
   abstract static class Waiter {
@@ -69,11 +68,8 @@ final class ReadBarrier {
   }
 
   void checkCapacity(Principal principal) throws RefusalException {
-    long maxBytes =
-        totalWaitingBytes > MAX_SHARED_WAITING_BYTES
-            ? GUARANTEED_BYTES_PER_PRINCIPAL
-            : MAX_WAITING_BYTES_PER_PRINCIPAL;
-    if (waitingBytes.getOrDefault(principal, 0L) > maxBytes) {
+    if (totalWaitingBytes > MAX_SHARED_WAITING_BYTES
+        && waitingBytes.getOrDefault(principal, 0L) > GUARANTEED_BYTES_PER_PRINCIPAL) {
       throw new RefusalException(
           ErrorCode.RESOURCE_EXHAUSTED, principal + " has too many requests at the read barrier");
     }

@@ -13,7 +13,9 @@ import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.batch.Batches;
+import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.limit.FrameLimits;
 import dev.fenceline.protocol.runtime.Connection;
@@ -25,9 +27,11 @@ import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.Launch;
 import dev.fenceline.protocol.wire.OrderedRead;
+import dev.fenceline.protocol.wire.ReplicaSignature;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.ReserveRequest;
 import dev.fenceline.protocol.wire.SenderRole;
+import dev.fenceline.protocol.wire.SignedBatch;
 import dev.fenceline.protocol.wire.Submit;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -151,7 +155,7 @@ class ReplicaInputTest {
         List.of(
             createRecord(1, Limits.MAX_PART_BYTES + 1),
             createRecord(0, 100),
-            createRecord(Limits.MAX_EFFECTS_PER_BRANCH + 1, 100),
+            createRecord(EffectCursor.MAX_EFFECT_COUNT + 1, 100),
             createRecord(1, 100).substring(0, 99),
             ByteString.copyFrom(
                 Collections.nCopies(Limits.MAX_BRANCHES + 1, createRecord(1, 100))))) {
@@ -212,6 +216,49 @@ class ReplicaInputTest {
   }
 
   @Test
+  void refusesAFinalizeWithManyEmptySignaturesUnlessItsBlockIsCertified() {
+    Request.Builder request = Request.newBuilder();
+    request
+        .getFinalizeBuilder()
+        .getVerdictBuilder()
+        .getProofBuilder()
+        .addAllSignatures(Collections.nCopies(260_000, ReplicaSignature.getDefaultInstance()));
+    List<Request> requests = List.of(request.build());
+
+    expectRefusal("CommitProof.signatures has more than 5 elements", requests);
+
+    SignedBatch stored = createSubmit(COORDINATOR, requests, 0).getSubmit().getBatch();
+    assertThat(ParsedBatch.parseCertifiedBatch(cluster.getConfig(), 0, stored).requests())
+        .extracting(ParsedBatch.ParsedRequest::request)
+        .isEqualTo(requests);
+  }
+
+  @Test
+  void refusesABatchWhoseLegalCountsMultiply() {
+    Certificate.Builder vote = Certificate.newBuilder();
+    vote.getProofBuilder()
+        .addAllReceipts(Collections.nCopies(Limits.MAX_RECEIPTS_PER_PROOF, ByteString.EMPTY));
+    Request.Builder request = Request.newBuilder();
+    request.getFinalizeBuilder().setVerdict(vote);
+
+    expectRefusal(
+        "the limit for its size",
+        Collections.nCopies(Limits.MAX_REQUESTS_PER_BATCH, request.build()));
+  }
+
+  @Test
+  void refusesARequestOfAnotherRoleWithoutOrderingIt() {
+    Request.Builder request = Request.newBuilder();
+    request.getAdvanceClockBuilder();
+
+    RecordingConnection connection =
+        sendFrame(0, COORDINATOR, createSubmit(COORDINATOR, List.of(request.build()), 0));
+
+    assertThat(connection.frames.getFirst().getSubmitReply().getRefusal().getMessage())
+        .isEqualTo("coordinator-1 may not send a request of kind=ADVANCE_CLOCK");
+  }
+
+  @Test
   void sendsACommittedBatchsResultsOnlyToItsSender() {
     Frame submit = createSubmit(COORDINATOR, List.of(Request.getDefaultInstance()), 0);
     sendFrame(0, COORDINATOR, submit);
@@ -268,9 +315,15 @@ class ReplicaInputTest {
       cluster.getReplica(0, 0).getReplica().onFrame(connection, read.build());
     }
     assertThat(connection.frames)
-        .hasSizeBetween(400, 500)
+        .hasSizeBetween(700, 750)
         .allMatch(
             frame -> frame.getReadReply().getRefusal().getCode() == ErrorCode.RESOURCE_EXHAUSTED);
+    // Another principal still gets its guaranteed bytes, which hold 3 of these answers.
+    RecordingConnection other = new RecordingConnection(Principal.ofCoordinator(2));
+    for (int index = 0; index < 1000; index++) {
+      cluster.getReplica(0, 0).getReplica().onFrame(other, read.build());
+    }
+    assertThat(other.frames).hasSize(997);
     restoreNetwork.run();
     scenario.awaitCommit(pending);
   }
