@@ -10,6 +10,7 @@ import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.GroupFence;
+import dev.fenceline.protocol.wire.Request;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -56,7 +57,7 @@ final class AttemptGenerator {
         .getDecisionBuilder()
         .setHome(zonesByGroup.get(random.nextInt(zonesByGroup.size())))
         .setDate(date - date % granularity)
-        .setName("fuzz-" + random.nextInt(256));
+        .setName("fuzz-" + random.nextInt(1024));
     for (int fenceGroup : zonesByGroup.keySet()) {
       attempt.addFences(
           (base.getFencesCount() > 0 && random.nextInt(4) == 0
@@ -76,6 +77,31 @@ final class AttemptGenerator {
           .setDigest(Digests.computeDigest(Digests.Domain.PART, part));
     }
     return attempt.build();
+  }
+
+  /** Returns a commit or a reservation in {@code group} that is likely to be evaluated. */
+  Request generateRequest(int group, long epoch, List<ByteString> parts) {
+    Attempt attempt =
+        repairAttempt(
+            Attempt.newBuilder()
+                .setNonce(random.nextLong())
+                .setIsLast(random.nextBoolean())
+                .build(),
+            group,
+            epoch,
+            parts);
+    Request.Builder request = Request.newBuilder();
+    if (attempt.getDecision().getHome().equals(zonesByGroup.get(group))) {
+      request.getCommitBuilder().setAttempt(attempt.toByteString());
+    } else {
+      request.getReserveBuilder().setAttempt(attempt.toByteString());
+    }
+    return request.build();
+  }
+
+  /** Returns one of the few resources that all parts share, so that they conflict. */
+  String drawResource(int group) {
+    return zonesByGroup.get(group) + "/fuzz-" + random.nextInt(3);
   }
 
   /** Returns well-formed {@link PartRecords}, whose branch ids and resource hashes collide. */
@@ -107,16 +133,22 @@ final class AttemptGenerator {
   }
 
   private Effect generateEffect(int group) {
-    String resource = zonesByGroup.get(group) + "/fuzz-" + random.nextInt(3);
+    String resource = drawResource(group);
     String text = "x".repeat(drawCount(Limits.MAX_NAME_BYTES));
-    long start = Math.min(drawNumber(), Long.MAX_VALUE - 1);
-    return switch (random.nextInt(5)) {
-      case 0 -> new Effect.AcquireLease(resource, start, Math.max(start + 1, drawNumber()), text);
-      case 1 -> new Effect.ReleaseLease(resource, start, text);
-      case 2 ->
+    long start =
+        random.nextBoolean() ? random.nextInt(16) : Math.min(drawNumber(), Long.MAX_VALUE - 1);
+    return switch (random.nextInt(9)) {
+      case 0, 1, 2 ->
+          new Effect.AcquireLease(
+              resource,
+              start,
+              Math.max(start + 1, random.nextInt(4) == 0 ? drawNumber() : start),
+              text);
+      case 3 -> new Effect.ReleaseLease(resource, start, text);
+      case 4, 5, 6 ->
           new Effect.PostLedgerLine(
               resource, drawNumber(), random.nextBoolean() ? Long.MIN_VALUE : drawNumber(), text);
-      case 3 -> new Effect.ExternalCommand(resource, text);
+      case 7 -> new Effect.ExternalCommand(resource, text);
       default -> new Effect.ExpectVersion(resource, Math.max(0, drawNumber()));
     };
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import dev.fenceline.consensus.ConsensusEncoding;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.crypto.Digests;
@@ -16,10 +17,12 @@ import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.HistoryQuery;
 import dev.fenceline.protocol.wire.Launch;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.RelayKey;
 import dev.fenceline.protocol.wire.RelayRequest;
+import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.RequestBatch;
 import dev.fenceline.protocol.wire.SenderRole;
 import dev.fenceline.protocol.wire.SignedBatch;
@@ -73,6 +76,25 @@ final class FrameGenerator {
 
   Frame generateFrame(SenderRole role) {
     parts.clear();
+    // Reservations, claims and queued commits arise only from a run of valid requests.
+    if (role == SenderRole.COORDINATOR && random.nextInt(3) == 0) {
+      List<Request> requests =
+          List.of(
+              attempts.generateRequest(group, epoch, parts),
+              attempts.generateRequest(group, epoch, parts));
+      Submit submit =
+          Submit.newBuilder()
+              .setBatch(Batches.signBatch(keyring, group, requests).batch())
+              .addAllParts(parts)
+              .build();
+      corpus.addMessage(submit);
+      corpus.addMessage(
+          HistoryQuery.newBuilder()
+              .setResource(attempts.drawResource(group))
+              .setLimit(Limits.MAX_PAGE_SIZE)
+              .build());
+      return Frame.newBuilder().setSubmit(submit).build();
+    }
     int maxBytes =
         random.nextInt(LARGE_FRAME_PERIOD) == 0
             ? LARGE_FRAME_BYTES >> random.nextInt(5)

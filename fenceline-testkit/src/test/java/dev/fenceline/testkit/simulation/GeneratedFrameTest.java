@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * -Dfuzz.seeds=N} and {@code -Dfuzz.first=N} select more seeds.
  */
 class GeneratedFrameTest {
-  private static final int FRAME_COUNT = 1500;
+  private static final int FRAME_COUNT = 2500;
   private static final long FRAME_INTERVAL_NANOS = 2_000_000;
 
   /** After an invalid message, a replica ignores its sender for 10 ticks. */
@@ -81,6 +81,11 @@ class GeneratedFrameTest {
               new Effect.AcquireLease(Scenario.getBerth(1), round, round + 1, "honest"));
       scenario.awaitCommit(scenario.startCommit(0, "round-" + round, branch));
       assertThat(scenario.readHolders(1, round % 2)).hasSize(round + 1);
+      ClientNode reader = cluster.getCoordinator(1);
+      assertThat(scenario.awaitResult(reader.readOutcome(Scenario.createId("round-" + round))))
+          .isPresent();
+      scenario.awaitResult(reader.readHistory(Scenario.getBerth(0), 2));
+      scenario.awaitResult(reader.getClient().explainDecision(Scenario.createId("round-" + round)));
       cluster.runFor(Duration.ofMillis(500));
     }
 
