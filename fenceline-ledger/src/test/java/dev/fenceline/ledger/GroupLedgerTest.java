@@ -22,6 +22,7 @@ import dev.fenceline.protocol.wire.LeaseRecord;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
+import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.Outage;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ResourceAnswer;
@@ -181,6 +182,46 @@ final class GroupLedgerTest {
   }
 
   @Test
+  void opensTheSnapshotAndJournalOfTheFirstRelease() throws IOException {
+    copyReleasedDirectory();
+    Path segment = listSegments().getLast();
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[100] ^= 1;
+    Files.write(segment, bytes);
+    assertThatThrownBy(() -> openLedger(ONE_SEGMENT)).hasMessageContaining("fails its checksum");
+    bytes[100] ^= 1;
+    Files.write(segment, bytes);
+    Files.write(segment, Arrays.copyOf(bytes, 100), StandardOpenOption.APPEND);
+    for (int sequence = 12; sequence <= 14; sequence++) {
+      try (GroupLedger ledger = openLedger(ONE_SEGMENT)) {
+        applyThrough(ledger, sequence);
+        LedgerStatus status = ledger.getDurableState().getStatus();
+        assertThat(status.getRefusedCommandCount()).isEqualTo(12);
+        assertThat(status.getOutages(0).getReason()).isEqualTo("broken hoist");
+        assertThat(readBerth(ledger).getLeasesCount()).isEqualTo(sequence);
+        assertThat(readRecord(ledger)).flatMap(LedgerEntry::getResultsList).hasSize(sequence);
+      }
+    }
+  }
+
+  @Test
+  void recordsEachBranchOnceIfARestoreDividesAnEntryOfTheFirstRelease() throws IOException {
+    copyReleasedDirectory();
+    try (GroupLedger ledger = openLedger(ONE_SEGMENT)) {
+      List<ByteString> results =
+          readRecord(ledger).stream().flatMap(entry -> entry.getResultsList().stream()).toList();
+      Receipt receipt = Receipt.newBuilder().setSequence(8).setEpoch(1_000).build();
+      var block =
+          new VerifiedBlock(
+              new StreamBlock(receipt, receipt.toByteString(), results.subList(7, 12)), 5, null);
+      ledger.applyDelivery(new Delivery(List.of(block), block.getPosition()));
+      assertThat(readRecord(ledger)).flatMap(LedgerEntry::getResultsList).isEqualTo(results);
+      assertThat(readRecord(ledger)).flatMap(LedgerEntry::getRefusalsList).hasSize(12);
+      assertThat(readBerth(ledger).getBalance()).isEqualTo(12);
+    }
+  }
+
+  @Test
   void refusesToStartOnADamagedSnapshot() throws IOException {
     try (GroupLedger ledger = openLedger(SMALL_SEGMENTS)) {
       applyThrough(ledger, 100);
@@ -279,6 +320,18 @@ final class GroupLedgerTest {
 
   private GroupLedger openLedger(GroupLedger.Options options) throws IOException {
     return new GroupLedger(directory, 0, options, Runnable::run);
+  }
+
+  /**
+   * Release 0.1.0 wrote an outage, and 12 blocks in pairs, each with a lease, a line and a command.
+   */
+  private void copyReleasedDirectory() throws IOException {
+    directory = Files.createDirectory(directory.resolveSibling("released"));
+    try (var files = Files.newDirectoryStream(Path.of("src/test/resources/release-0.1.0"))) {
+      for (Path file : files) {
+        Files.copy(file, directory.resolve(file.getFileName()));
+      }
+    }
   }
 
   private List<Path> listSegments() throws IOException {

@@ -19,6 +19,7 @@ import dev.fenceline.gateway.status.BranchLog;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.json.JsonFields;
 import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.CommandState;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -207,14 +208,24 @@ public final class DecisionRoutes {
         .thenCompose(
             outcome -> {
               if (outcome.orElse(null) instanceof Outcome.Committed committed) {
-                return ledger.readCommandState(resource, id.toKey(), committed.commitTimestamp());
+                return ledger.readCommandState(
+                    resource, committed.decision().toKey(), committed.commitTimestamp());
               }
               throw new Problem(
                   409,
                   "NOT_COMMITTED",
                   "the decision is not committed, so none of its commands has run");
             })
-        .thenApply(answer -> Response.ofJson(200, ResultJson.formatCommandAnswer(answer)));
+        .thenApply(
+            answer -> {
+              if (answer.getState() == CommandState.COMMAND_NOT_FOUND) {
+                throw new Problem(
+                    404,
+                    "NO_SUCH_COMMAND",
+                    "the winning branch has no command on resource " + Names.quote(resource));
+              }
+              return Response.ofJson(200, ResultJson.formatCommandAnswer(answer));
+            });
   }
 
   private Decision getLaunch(DecisionId id, List<BranchId> branchIds) {
