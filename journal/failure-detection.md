@@ -70,3 +70,17 @@ One group at 150 decisions/s on an idle 8-core machine, with default settings an
 Only the first two handovers miss. Timestamps in a separate run showed every step slower the first time,
 not one wait, which points to code that had never run. On a machine with a load average of 30 to 70 the
 stalls were 176, 516 and 125 ms, and no run there changed leader without a fault.
+
+## Latency with two liars
+
+`bin/measure-liars BEHAVIORS 1 150 40` runs one group whose first two leaders lie, at 150 decisions/s for 40 s, and measures the
+last 20 s. These are three alternating rounds at `969b459`, before block pacing, on 7 cores of a busy AMD EPYC virtual machine, with
+`FENCELINE_JAVA_OPTIONS=-XX:TieredStopAtLevel=1`. Every run passed `check`, and `audit` raised no alarm.
+
+| behaviors | commit p99, ms | worst ratio to that round's healthy run |
+| --- | --- | --- |
+| `none` | 19.3, 18.7, 18.3 | |
+| `equivocate,pick_winner,hide_certificates,false_hints,stale_reads,false_replies,omit_results` | 23.3, 26.7, 19.3 | 1.4 |
+| `silent` | 21.1, 26.4, 21.3 | 1.4 |
+| `refuse_clients` | 24.1, 25.0, 25.6 | 1.4 |
+| `flood`, 20,000 votes/s from each liar, on the same cores | 33.3, 36.9, 37.2 | 2.03 |
