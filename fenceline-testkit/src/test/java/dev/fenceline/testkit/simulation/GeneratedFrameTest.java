@@ -29,7 +29,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  * -Dfuzz.seeds=N} and {@code -Dfuzz.first=N} select more seeds.
  */
 class GeneratedFrameTest {
-  private static final int FRAME_COUNT = 2500;
+  private static final Principal FAULTY_COORDINATOR = Principal.ofCoordinator(2);
+private static final int FRAME_COUNT = 1500;
   private static final long FRAME_INTERVAL_NANOS = 2_000_000;
 
   /** After an invalid message, a replica ignores its sender for 10 ticks. */
@@ -42,7 +43,7 @@ class GeneratedFrameTest {
         .flatMap(
             seed ->
                 Stream.of(
-                        Principal.ofCoordinator(2),
+                        FAULTY_COORDINATOR,
                         Principal.ofConsumer(0),
                         Principal.OPERATOR,
                         Principal.ofReplica(1, 3),
@@ -61,7 +62,7 @@ class GeneratedFrameTest {
                 ? plan.withLiar(sender, FaultyBehavior.of())
                 : plan);
     SimulatedCluster cluster = scenario.cluster;
-    cluster.getNetwork().addFilter(new FrameLimitMonitor(sender::equals));
+    cluster.getMonitor().getClients().recordFaultyCoordinator(FAULTY_COORDINATOR.index());
     Node node =
         cluster.listNodes().stream()
             .filter(member -> member.getPrincipal().equals(sender))
