@@ -13,7 +13,6 @@ import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.SenderRole;
 import dev.fenceline.testkit.byzantine.FaultyBehavior;
 import dev.fenceline.testkit.fuzz.FuzzingEndpoint;
-import dev.fenceline.testkit.simulation.invariant.FrameLimitMonitor;
 import dev.fenceline.testkit.simulation.world.SimulatedProcess;
 import java.time.Duration;
 import java.util.SplittableRandom;
@@ -30,7 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class GeneratedFrameTest {
   private static final Principal FAULTY_COORDINATOR = Principal.ofCoordinator(2);
-private static final int FRAME_COUNT = 1500;
+  private static final int FRAME_COUNT = 1500;
   private static final long FRAME_INTERVAL_NANOS = 2_000_000;
 
   /** After an invalid message, a replica ignores its sender for 10 ticks. */
