@@ -9,6 +9,7 @@ import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionRow;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -61,7 +62,8 @@ final class AttemptResolution {
     // A replica that knows the winning attempt's bytes, with its nonce, has not forged them.
     if (isDecided
         && (sender.role() != Principal.Role.REPLICA
-            || row.getOutcome().getAttemptId().equals(attempt.id()))) {
+            || row.getOutcome().getAttemptId().equals(attempt.id())
+            || Restores.findReconstructedWinner(row.getOutcome(), attempt) >= 0)) {
       return verdict.setOutcome(row.getOutcome());
     }
     Release release = state.decisions.findRelease(attempt, row);

@@ -10,9 +10,11 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.config.GroupConfigs;
 import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupConfig;
+import dev.fenceline.protocol.wire.Receipt;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +27,7 @@ final class Authorizer {
 
   private final ClusterConfig clusterFile;
   private final int group;
+  private final RestoreState restores;
   private final Map<String, Integer> terminalIndexes = new HashMap<>();
   private final Map<Principal, BitSet> grantedTerminalIndexes = new HashMap<>();
 
@@ -33,7 +36,9 @@ final class Authorizer {
 
   private CertificateVerifier verifier;
 
-  Authorizer(ClusterConfig clusterFile, int group, CertificateVerifier verifier) {
+  Authorizer(
+      ClusterConfig clusterFile, int group, CertificateVerifier verifier, RestoreState restores) {
+    this.restores = restores;
     this.clusterFile = clusterFile;
     this.config = clusterFile;
     this.group = group;
@@ -55,11 +60,26 @@ final class Authorizer {
     return GroupConfigs.listConsumers(config, group);
   }
 
+  /** Verifies a proof that a request carries, and returns its first receipt. */
+  Receipt verifyProof(CommitProof proof) throws RefusalException {
+    try {
+      return verifier.verifyProof(proof);
+    } catch (InvalidCertificateException exception) {
+      throw new RefusalException(
+          ErrorCode.INVALID_ARGUMENT, "the proof is invalid: " + exception.getMessage());
+    }
+  }
+
   /** Verifies a certificate that a request carries in {@code field}. */
   CertificateVerifier.CertifiedResult verifyCertificate(String field, Certificate certificate)
       throws RefusalException {
     try {
-      return verifier.verifyCertificate(certificate);
+      CertificateVerifier.CertifiedResult certified = verifier.verifyCertificate(certificate);
+      if (restores.isVoid(certified.receipt())) {
+        throw new InvalidCertificateException(
+            "a restore of group=" + certified.receipt().getGroup() + " has discarded its block");
+      }
+      return certified;
     } catch (InvalidCertificateException exception) {
       throw new RefusalException(
           ErrorCode.INVALID_ARGUMENT, field + " is invalid: " + exception.getMessage());

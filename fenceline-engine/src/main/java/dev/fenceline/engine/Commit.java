@@ -10,6 +10,7 @@ import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.QueuedCommitRow;
 import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.ResultOrigin;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -46,6 +47,9 @@ final class Commit implements ResidentRows.Source {
 
   /** False for a commit of rules version 1. */
   boolean hasLeaseOrigins;
+
+  /** Not empty while its next result repeats one of a lost block. */
+  List<ResultOrigin> origins = List.of();
 
   Commit(
       ByteString serializedDecision,
@@ -98,6 +102,18 @@ final class Commit implements ResidentRows.Source {
     return commit;
   }
 
+  Commit withPart(ResolvedPart otherPart) {
+    return new Commit(serializedDecision, decisionId, coordinator, branchId, timestamp, otherPart);
+  }
+
+  boolean hasEffectOn(Resource resource) {
+    return part.effects.stream().anyMatch(effect -> effect.resource.equals(resource));
+  }
+
+  DecisionKey parseDecision() {
+    return KeySpace.parseRow(DecisionKey.parser(), serializedDecision.toByteArray());
+  }
+
   /** Returns the serialized {@link Applied} result of the current block, and ends that block. */
   byte[] takeResult(MessageWriter writer) {
     long[] effectVersions = Objects.requireNonNull(versions);
@@ -114,15 +130,18 @@ final class Commit implements ResidentRows.Source {
         releasedEnds[releaseCount++] = CodedOutputStream.encodeZigZag64(effect.releasedLeaseEnd);
       }
     }
-    return writer
+    writer
         .putBytes(Applied.DECISION_FIELD_NUMBER, serializedDecision)
         .putBytes(Applied.BRANCH_ID_FIELD_NUMBER, branchId)
         .putNumber(Applied.COMMIT_TIMESTAMP_FIELD_NUMBER, timestamp)
         .putBytes(Applied.PART_FIELD_NUMBER, part.bytes)
         .putNumbers(Applied.VERSIONS_FIELD_NUMBER, effectVersions, effectVersions.length)
-        .putNumbers(Applied.RELEASED_LEASE_ENDS_FIELD_NUMBER, releasedEnds, releaseCount)
-        .putNumbers(Applied.LEASE_ORIGIN_OFFSETS_FIELD_NUMBER, originOffsets, originCount)
-        .takeAsField(Result.APPLIED_FIELD_NUMBER);
+        .putNumbers(Applied.RELEASED_LEASE_ENDS_FIELD_NUMBER, releasedEnds, releaseCount).putNumbers(Applied.LEASE_ORIGIN_OFFSETS_FIELD_NUMBER, originOffsets, originCount);
+    for (int index = 0; index < origins.size(); index++) {
+      writer.putBytes(Applied.ORIGINS_FIELD_NUMBER, origins.get(index).toByteArray());
+    }
+    origins = List.of();
+    return writer.takeAsField(Result.APPLIED_FIELD_NUMBER);
   }
 
   List<Long> listLeaseOrigins() {
@@ -135,7 +154,7 @@ final class Commit implements ResidentRows.Source {
   public QueuedCommitRow createRow() {
     QueuedCommitRow.Builder row =
         QueuedCommitRow.newBuilder()
-            .setDecision(KeySpace.parseRow(DecisionKey.parser(), serializedDecision.toByteArray()))
+            .setDecision(parseDecision())
             .setCoordinator(coordinator)
             .setBranchId(branchId)
             .setCommitTimestamp(timestamp)

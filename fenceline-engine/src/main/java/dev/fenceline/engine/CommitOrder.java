@@ -9,9 +9,9 @@ import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.wire.QueuedCommitRow;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
 /**
  * Applies commits to each resource in timestamp order. A commit changes the committed state at
@@ -30,7 +30,7 @@ final class CommitOrder {
   private final ResidentRows rows = new ResidentRows(KeySpace.QUEUED_COMMIT);
   private final MessageWriter writer = new MessageWriter();
   private final HistoryAppends historyAppends = new HistoryAppends();
-  private final Set<RowKey> queuedDecisionIds = new HashSet<>();
+  private final Map<RowKey, Commit> queuedCommits = new HashMap<>();
 
   /** The commits since the last {@link #appendApplied}, in execution order. */
   private final List<Commit> addedCommits = new ArrayList<>();
@@ -61,19 +61,35 @@ final class CommitOrder {
   }
 
   boolean isQueued(RowKey decisionId) {
-    return queuedDecisionIds.contains(decisionId);
+    return queuedCommits.containsKey(decisionId);
+  }
+
+  /** Returns the queued commits in timestamp order. */
+  List<Commit> listQueuedCommits() {
+    return queuedCommits.values().stream().sorted(BY_TIMESTAMP).toList();
   }
 
   /**
    * Commits an admitted part. The caller then drains each resource from which it removed a hold.
    */
   void addCommit(Commit commit) {
-    addedCommits.add(commit);
-    resources.commitPart(commit.part);
+    addCommit(commit, commit);
+  }
+
+  /**
+   * Commits only the chains of {@code commit} whose writes are the effects of {@code remainder}.
+   */
+  void addCommit(Commit commit, Commit remainder) {
+    addedCommits.add(remainder);
+    resources.commitPart(remainder.part);
+    boolean isWhole = remainder.part.effects.size() == commit.part.effects.size();
     for (ResolvedEffect effect : commit.part.effects) {
-      if (effect.isChainStart() && effect.hasWriteInChain()) {
+      if (effect.isChainStart()
+          && effect.hasWriteInChain()
+          && (isWhole || remainder.hasEffectOn(effect.resource))) {
         Contention contention = effect.resource.contention;
         if (contention == null
+            || !commit.origins.isEmpty()
             || (contention.queue.isEmpty() && commit.timestamp <= contention.getLowestProposal())) {
           applyChain(commit, effect);
         } else {
@@ -102,11 +118,26 @@ final class CommitOrder {
     while (contention != null
         && !contention.queue.isEmpty()
         && contention.queue.getLowestTimestamp() <= contention.getLowestProposal()) {
-      CommitQueue.QueuedChain queued = contention.queue.removeFirst();
-      queued.commit().queuedChains.clear(queued.chain().index);
-      applyChain(queued.commit(), queued.chain());
+      applyFirstQueued(resource);
     }
     resource.dropContentionIfEmpty();
+  }
+
+  /** Drains every resource that has a queued commit. */
+  void drainQueues() {
+    for (Commit commit : listQueuedCommits()) {
+      for (int index : commit.queuedChains.stream().toArray()) {
+        drainQueue(commit.part.effects.get(index).resource);
+      }
+    }
+  }
+
+  /** Applies the first commit in the queue of {@code resource}, and returns it. */
+  Commit applyFirstQueued(Resource resource) {
+    CommitQueue.QueuedChain queued = resource.getOrCreateContention().queue.removeFirst();
+    queued.commit().queuedChains.clear(queued.chain().index);
+    applyChain(queued.commit(), queued.chain());
+    return queued.commit();
   }
 
   /**
@@ -163,14 +194,14 @@ final class CommitOrder {
 
   private void trackCommit(Commit commit) {
     commit.isTracked = true;
-    queuedDecisionIds.add(commit.decisionId);
+    queuedCommits.put(commit.decisionId, commit);
     quotas.addUsage(commit.coordinator, Quotas.computeCost(commit.part));
   }
 
   private void completeCommit(Commit commit) {
     decisions.recordApplied(commit);
     if (commit.isTracked) {
-      queuedDecisionIds.remove(commit.decisionId);
+      queuedCommits.remove(commit.decisionId);
       quotas.addUsage(commit.coordinator, -Quotas.computeCost(commit.part));
       rows.deleteRow(commit.timestamp);
     }

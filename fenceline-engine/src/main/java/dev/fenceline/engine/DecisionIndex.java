@@ -155,7 +155,7 @@ final class DecisionIndex {
     return retention.isPruned(KeySpace.getNumber(decisionId.getBytes()));
   }
 
-  private void putRow(RowKey decisionId, byte[] value) {
+  void putRow(RowKey decisionId, byte[] value) {
     filter.addDecision(decisionId);
     dates.addDate(KeySpace.getNumber(decisionId.getBytes()));
     rows.putRow(decisionId, value);

@@ -197,7 +197,9 @@ public final class Engine implements StateMachine {
   }
 
   private Receipt createReceipt(BlockInput block, MerkleTree tree, int resultCount) {
-    return Receipt.newBuilder()
+    return state
+        .restores
+        .startReceipt()
         .setClusterId(state.config.clusterId())
         .setGroup(state.group)
         .setSequence(block.sequence())

@@ -27,6 +27,7 @@ final class GroupState {
   final int group;
 
   final ExecutionRules rules;
+  final RestoreState restores;
   final Authorizer authorizer;
   final GroupClock clock;
   final Retention retention;
@@ -76,7 +77,8 @@ final class GroupState {
         row.hasLastReceipt()
             ? ExecutionRules.restoreRules(row.getFormatVersion())
             : new ExecutionRules(RulesVersion.V1);
-    authorizer = new Authorizer(config, group, verifier);
+    restores = new RestoreState(group, reader, lastReceipt);
+    authorizer = new Authorizer(config, group, verifier, restores);
     byte[] configRow = reader.get(KeySpace.CONFIG.createKey(0));
     if (configRow != null) {
       groupConfig = KeySpace.parseRow(GroupConfig.parser(), configRow);
@@ -111,6 +113,7 @@ final class GroupState {
 
   void startBlock(StateMachine.BlockInput block) {
     rules.advanceVersion(block.rules());
+    restores.startBlock(block.restartEpoch(), lastReceipt, clock.getTimestamp());
     GroupConfig blockConfig = block.config();
     if (blockConfig != null) {
       authorizer.applyConfig(blockConfig);
@@ -150,6 +153,7 @@ final class GroupState {
       checkpoint.addChange(writer -> writer.put(KeySpace.CONFIG.createKey(0), configRow));
       isConfigChanged = false;
     }
+    restores.captureChanges(checkpoint);
     decisions.captureChanges(checkpoint);
     reservations.captureChanges(checkpoint);
     claims.captureChanges(checkpoint);

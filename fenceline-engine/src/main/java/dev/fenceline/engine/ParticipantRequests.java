@@ -7,6 +7,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.CandidateVote;
 import dev.fenceline.protocol.wire.Certificate;
@@ -86,7 +87,7 @@ final class ParticipantRequests {
     if (certified.receipt().getGroup() != state.group) {
       RowKey decisionId = DecisionIndex.createDecisionId(verdict.getDecision());
       if (verdict.hasOutcome()) {
-        settleDecision(decisionId, verdict.getOutcome());
+        settleDecision(decisionId, identifyAttempt(decisionId, verdict.getOutcome()));
       } else {
         releaseAttempt(decisionId, verdict);
       }
@@ -196,17 +197,35 @@ final class ParticipantRequests {
     return mismatch != null
         ? mismatch
         : state.admission.assessPart(part, decisionId, attempt.getCoordinator(), age);
+}
+
+  /** Completes an outcome that its restored home has reconstructed, with a matching reservation. */
+  private DecisionOutcome identifyAttempt(RowKey decisionId, DecisionOutcome outcome) {
+    ReservedDecision decision =
+        outcome.getAttemptId().isEmpty() ? state.reservations.findDecision(decisionId) : null;
+    if (decision == null) {
+      return outcome;
+    }
+    for (ReservedAttempt reserved : decision.attempts) {
+      int index = Restores.findReconstructedWinner(outcome, reserved.attempt());
+      // A rival that was reserved after the winner's Finalize has a higher proposal.
+      if (index >= 0
+          && reserved.parts().get(index) != null
+          && reserved.proposedTimestamp() < outcome.getCommitTimestamp()) {
+        return outcome.toBuilder()
+            .setAttemptId(reserved.attempt().id())
+            .setCandidateIndex(index)
+            .build();
+      }
+    }
+    return outcome;
   }
 
   private void settleDecision(RowKey decisionId, DecisionOutcome outcome) {
     state.clock.observeTimestamp(outcome.getCommitTimestamp());
     state.claims.removeClaim(decisionId);
     ReservedAttempt winner = state.reservations.findAttempt(decisionId, outcome.getAttemptId());
-    ReservedDecision decision = state.reservations.findDecision(decisionId);
-    List<Resource> releasedResources = new ArrayList<>();
-    while (decision != null && !decision.attempts.isEmpty()) {
-      releasedResources.addAll(state.reservations.removeReservation(decision.attempts.getLast()));
-    }
+    List<Resource> releasedResources = state.reservations.removeDecision(decisionId);
     long tombstoneExpiryMs = state.getMaximumExpiryMs();
     if (winner != null && outcome.getKind() == OutcomeKind.COMMITTED) {
       commitWinner(winner, outcome);

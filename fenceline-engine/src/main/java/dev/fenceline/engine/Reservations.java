@@ -99,6 +99,16 @@ final class Reservations {
     rows.putRow(reserved.proposedTimestamp(), reserved);
   }
 
+  /** Removes a decision's reservations, and returns the resources of {@link #removeReservation}. */
+  List<Resource> removeDecision(RowKey decisionId) {
+    ReservedDecision decision = decisions.get(decisionId);
+    List<Resource> resources = new ArrayList<>();
+    while (decision != null && !decision.attempts.isEmpty()) {
+      resources.addAll(removeReservation(decision.attempts.getLast()));
+    }
+    return resources;
+  }
+
   /** Removes a reservation, and returns the resources whose queues it may have blocked. */
   List<Resource> removeReservation(ReservedAttempt reserved) {
     long proposal = reserved.proposedTimestamp();

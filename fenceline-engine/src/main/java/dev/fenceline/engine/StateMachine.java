@@ -30,6 +30,7 @@ public interface StateMachine {
    * @param batches with verified signatures
    * @param parts each batch's {@link ParsedBatch#listRequiredParts}, concatenated, with verified
    *     digests and otherwise unchecked
+   * @param restartEpoch the restart epoch of the last restore; a new value suspends the group
    */
   record BlockInput(
       long sequence,
@@ -39,7 +40,8 @@ public interface StateMachine {
       List<ParsedBatch> batches,
       List<byte[]> parts,
       @Nullable GroupConfig config,
-      RulesVersion rules) {
+      RulesVersion rules,
+      long restartEpoch) {
     /** Creates the input of a new block that keeps the configuration. */
     public BlockInput(
         long sequence,
@@ -48,7 +50,7 @@ public interface StateMachine {
         ByteString blockHash,
         List<ParsedBatch> batches,
         List<byte[]> parts) {
-      this(sequence, epoch, timeMs, blockHash, batches, parts, null, RulesVersion.CURRENT);
+      this(sequence, epoch, timeMs, blockHash, batches, parts, null, RulesVersion.CURRENT, 0);
     }
   }
 

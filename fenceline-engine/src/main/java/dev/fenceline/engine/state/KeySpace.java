@@ -34,6 +34,8 @@ public enum KeySpace {
   REDO(11),
   /** One row, with number 0. */
   CONFIG(12),
+  /** One row, with number 0. */
+  RESTORE(15),
   /** By date and result location. The value is a serialized Applied result. */
   APPLIED_COPY(20);
 

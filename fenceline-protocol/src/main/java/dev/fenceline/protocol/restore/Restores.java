@@ -2,10 +2,14 @@ package dev.fenceline.protocol.restore;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Restore;
+import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.Result;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +84,32 @@ public final class Restores {
   public static boolean awaitsAcceptance(Receipt receipt) {
     return receipt.getRestoresCount() > 0
         && getLastRestore(receipt).getOperatorSignature().isEmpty();
+  }
+
+  /**
+   * Returns the index of the candidate of {@code attempt} that {@code outcome} commits, or -1. An
+   * outcome that was reconstructed from applied effects names its branch, but no attempt.
+   */
+  public static int findReconstructedWinner(DecisionOutcome outcome, ParsedAttempt attempt) {
+    for (int index = 0;
+        outcome.getAttemptId().isEmpty() && index < attempt.getCandidateCount();
+        index++) {
+      if (attempt.getBranchId(index).equals(outcome.getBranchId())) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  /** Returns the digest by which a {@code RestoreAnswer} names its request. */
+  public static ByteString computeRequestDigest(RestoreRequest request) {
+    return Digests.computeDigest(Digests.Domain.ORDERED_READ, request.toByteString());
+  }
+
+  /** Returns one line that identifies a restore. */
+  public static String describeRestore(int group, Restore restore) {
+    return "group=%d was restored from a backup with restart_epoch=%d, and has lost any block after sequence=%d"
+        .formatted(group, restore.getRestartEpoch(), restore.getKeptSequence());
   }
 
   /** Returns one line that tells a caller or an operator why {@code group} does not answer. */

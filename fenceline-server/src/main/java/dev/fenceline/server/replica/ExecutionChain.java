@@ -310,7 +310,7 @@ final class ExecutionChain {
         batches,
         source.parts(),
         source.config(),
-        source.rules());
+        source.rules(), source.restartEpoch());
   }
 
   private void storeCheckpoint(Checkpoint checkpoint, @Nullable CommitProof proof) {

@@ -1,0 +1,199 @@
+package dev.fenceline.engine;
+
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.CandidateStatus;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.Query;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+
+/** Applies the parts of lost commits in a suspended group. See docs/restore.md. */
+final class CommitImport {
+  /** An imported commit counts against no coordinator's quota. */
+  private static final int NO_COORDINATOR = -1;
+
+  /** No claim is older, so none blocks an imported commit. */
+  private static final long OLDEST_AGE = 0;
+
+  private final GroupState state;
+  private final Queries queries;
+
+  CommitImport(GroupState state, Queries queries) {
+    this.state = state;
+    this.queries = queries;
+  }
+
+  /**
+   * Repeats one lost {@link Applied} result: the same effects, with the same versions. It passes
+   * the reservations that the backup holds, since the lost blocks had settled those in its way.
+   */
+  void reinstateResult(Applied applied) throws RefusalException {
+    Commit commit = createCommit(applied);
+    if (applied.getVersionsCount() != commit.part.effects.size()
+        || applied.getOriginsCount() == 0) {
+      throw createRefusal("the result needs an origin, and one version for each effect");
+    }
+    List<ResolvedEffect> writes = listWrites(commit, index -> applied.getVersions(index) != 0);
+    if (isKept(commit, applied, writes)) {
+      return;
+    }
+    for (ResolvedEffect write : writes) {
+      if (applied.getVersions(write.index) != write.resource.version + 1) {
+        throw createRefusal(
+            "resource "
+                + Names.quote(write.resource.getName())
+                + " has version="
+                + write.resource.version
+                + ", which the result's version="
+                + applied.getVersions(write.index)
+                + " does not follow");
+      }
+    }
+    if (state.commitOrder.isQueued(commit.decisionId)) {
+      applyQueuedChains(applied, writes);
+      return;
+    }
+    ResolvedPart remainder = resolveEffects(commit, writes);
+    Feasibility.Failure failure = writes.isEmpty() ? null : Feasibility.findFailure(remainder);
+    if (failure != null) {
+      throw createRefusal("the result is infeasible: " + failure.reason());
+    }
+    commit.origins = applied.getOriginsList();
+    addCommit(commit, writes, remainder);
+  }
+
+  /**
+   * Commits the effects of a lost winner's part that no result covers, under the usual rules of
+   * admission and commit order. Returns false if there are none.
+   *
+   * @param minimumTimestamp the lowest commit timestamp that keeps the commit order
+   */
+  boolean completeCommit(Applied applied, long minimumTimestamp) throws RefusalException {
+    Commit commit = createCommit(applied);
+    Answer answer =
+        queries.answerQuery(
+            Principal.OPERATOR,
+            Query.newBuilder().setAppliedEffects(applied.getDecision()).build());
+    if (answer.hasRefusal()) {
+      throw createRefusal(answer.getRefusal().getMessage());
+    }
+    List<Applied> earlier = answer.getAppliedEffects().getAppliedList();
+    if (!earlier.isEmpty() && !earlier.getFirst().getPart().equals(applied.getPart())) {
+      throw createRefusal("the decision has applied another part");
+    }
+    List<ResolvedEffect> writes =
+        listWrites(
+            commit, index -> earlier.isEmpty() || earlier.getFirst().getVersions(index) == 0);
+    if (state.commitOrder.isQueued(commit.decisionId) || (writes.isEmpty() && !earlier.isEmpty())) {
+      return false;
+    }
+    if (commit.timestamp < minimumTimestamp) {
+      throw createRefusal("a commit with a later timestamp is already imported");
+    }
+    ResolvedPart remainder = resolveEffects(commit, writes);
+    if (!writes.isEmpty()) {
+      CandidateStatus status =
+          state
+              .admission
+              .assessPart(remainder, commit.decisionId, NO_COORDINATOR, OLDEST_AGE)
+              .getStatus();
+      if (status != CandidateStatus.RESERVED) {
+        throw createRefusal("its effects are " + status + " in the restored state");
+      }
+    }
+    addCommit(commit, writes, remainder);
+    return true;
+  }
+
+  private Commit createCommit(Applied applied) throws RefusalException {
+    state.authorizer.checkDecision(applied.getDecision());
+    RestoreRequests.checkTimestamp(applied.getCommitTimestamp());
+    try {
+      return new Commit(
+          applied.getDecision().toByteString(),
+          DecisionIndex.createDecisionId(applied.getDecision()),
+          NO_COORDINATOR,
+          applied.getBranchId(),
+          applied.getCommitTimestamp(),
+          state.resources.resolveTrustedPart(applied.getPart().toByteArray()));
+    } catch (IllegalArgumentException exception) {
+      throw new RefusalException(exception);
+    }
+  }
+
+  /** An entry of release 0.1.0's ledger can span the cut, and so repeat a kept result. */
+  private boolean isKept(Commit commit, Applied applied, List<ResolvedEffect> writes) {
+    return (state.commitOrder.isQueued(commit.decisionId)
+            || state.decisions.getRow(commit.decisionId).getAppliedLocationsCount() > 0)
+        && writes.stream()
+            .allMatch(write -> applied.getVersions(write.index) <= write.resource.version);
+  }
+
+  /** The backup holds the commit, and has only not applied it to these resources yet. */
+  private void applyQueuedChains(Applied applied, List<ResolvedEffect> writes)
+      throws RefusalException {
+    List<Resource> resources = writes.stream().map(write -> write.resource).distinct().toList();
+    for (Resource resource : resources) {
+      Contention contention = resource.contention;
+      if (contention == null
+          || contention.queue.isEmpty()
+          || contention.queue.getLowestTimestamp() != applied.getCommitTimestamp()) {
+        throw createRefusal(
+            "the commit is not the next on resource " + Names.quote(resource.getName()));
+      }
+    }
+    for (Resource resource : resources) {
+      state.commitOrder.applyFirstQueued(resource).origins = applied.getOriginsList();
+      resource.dropContentionIfEmpty();
+    }
+  }
+
+  /** The queues that the decision's reservations blocked wait for their own lost results. */
+  private void addCommit(Commit commit, List<ResolvedEffect> writes, ResolvedPart remainder) {
+    state.clock.observeTimestamp(commit.timestamp);
+    state.claims.removeClaim(commit.decisionId);
+    state.reservations.removeDecision(commit.decisionId).forEach(Resource::dropContentionIfEmpty);
+    // This adds its locations to the decision's row, which may have an outcome or earlier ones.
+    commit.isHome = true;
+    commit.admittedTimestamp = state.clock.issueTimestamp();
+    state.commitOrder.addCommit(commit, commit.withPart(new ResolvedPart(remainder.bytes, writes)));
+  }
+
+  /** Returns {@code writes} as a part of their own, or the commit's part if it has no write. */
+  private ResolvedPart resolveEffects(Commit commit, List<ResolvedEffect> writes)
+      throws RefusalException {
+    if (writes.isEmpty()) {
+      if (commit.part.effects.stream().anyMatch(ResolvedEffect::isWrite)) {
+        throw createRefusal("the result gives no write of its part a version");
+      }
+      return commit.part;
+    }
+    List<Effect> effects = PartCodec.decodePart(commit.part.bytes);
+    return state.resources.resolveTrustedPart(
+        PartCodec.encodePart(writes.stream().map(write -> effects.get(write.index)).toList()));
+  }
+
+  /** Selects whole chains: all writes on a resource, if {@code isSelected} holds for one. */
+  private static List<ResolvedEffect> listWrites(Commit commit, IntPredicate isSelected) {
+    List<ResolvedEffect> writes =
+        commit.part.effects.stream().filter(ResolvedEffect::isWrite).toList();
+    Set<Resource> resources =
+        writes.stream()
+            .filter(write -> isSelected.test(write.index))
+            .map(write -> write.resource)
+            .collect(Collectors.toSet());
+    return writes.stream().filter(write -> resources.contains(write.resource)).toList();
+  }
+
+  private static RefusalException createRefusal(String message) {
+    return new RefusalException(ErrorCode.INVALID_ARGUMENT, message);
+  }
+}

@@ -1,0 +1,199 @@
+package dev.fenceline.engine;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.DecisionRow;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.PartReference;
+import dev.fenceline.protocol.wire.ReinstatedResult;
+import dev.fenceline.protocol.wire.RestoreAnswer;
+import dev.fenceline.protocol.wire.RestoreInspection;
+import dev.fenceline.protocol.wire.RestoreProgress;
+import dev.fenceline.protocol.wire.RestoreRequest;
+import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.Verdict;
+import org.jspecify.annotations.Nullable;
+
+/** Executes the steps of the operator's acceptance of a restore. See docs/restore.md. */
+final class RestoreRequests {
+  private static final int MAX_SIGNATURE_BYTES = 64;
+  private static final long MAX_TIMESTAMP = 1L << 53;
+
+  private final GroupState state;
+  private final CommitImport commits;
+
+  RestoreRequests(GroupState state, Queries queries) {
+    this.state = state;
+    this.commits = new CommitImport(state, queries);
+  }
+
+  static void checkTimestamp(long timestamp) throws RefusalException {
+    checkArgument(
+        timestamp >= 0 && timestamp < MAX_TIMESTAMP,
+        "timestamp=" + Long.toUnsignedString(timestamp) + " is not below 2^53");
+  }
+
+  /** Returns the serialized reply, or null for an acknowledgement. */
+  @Nullable ByteString executeStep(Principal sender, RestoreRequest request)
+      throws RefusalException {
+    Authorizer.checkRole(sender.equals(Principal.OPERATOR), sender, "accept a restore");
+    switch (request.getStepCase()) {
+      case INSPECT -> {
+        return encodeAnswer(request, inspectState(request.getInspect()));
+      }
+      case VOID_LOST_BLOCKS ->
+          state.restores.voidLostBlocks(state.authorizer.verifyProof(request.getVoidLostBlocks()));
+      case ACCEPT -> {
+        int byteCount = request.getAccept().size();
+        checkArgument(
+            byteCount > 0 && byteCount <= MAX_SIGNATURE_BYTES,
+            "the signature has " + byteCount + " bytes");
+        state.restores.acceptRestore(request.getRestartEpoch(), request.getAccept());
+      }
+      default -> {
+        state.restores.checkImporting(request.getRestartEpoch());
+        return executeImportStep(request);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable ByteString executeImportStep(RestoreRequest request) throws RefusalException {
+    switch (request.getStepCase()) {
+      case IMPORT_OUTCOME -> {
+        return importOutcome(
+            request.getImportOutcome().getDecision(), request.getImportOutcome().getOutcome());
+      }
+      case RECORD_HEADS -> {
+        return encodeAnswer(
+            request,
+            RestoreAnswer.newBuilder()
+                .addAllReinstatedHeads(request.getRecordHeads().getHeadsList()));
+      }
+      case REINSTATE_RESULT -> reinstateResult(request.getReinstateResult());
+      case COMPLETE_COMMIT -> completeCommit(request.getCompleteCommit());
+      case RESUME_AFTER_TIMESTAMP -> {
+        checkTimestamp(request.getResumeAfterTimestamp());
+        state.clock.observeTimestamp(request.getResumeAfterTimestamp());
+        state.commitOrder.drainQueues();
+        state.restores.endSuspension();
+      }
+      default ->
+          throw new RefusalException(ErrorCode.INVALID_ARGUMENT, "the request has no known step");
+    }
+    return null;
+  }
+
+  private RestoreAnswer.Builder inspectState(RestoreInspection inspection) throws RefusalException {
+    RestoreAnswer.Builder answer = RestoreAnswer.newBuilder();
+    for (DecisionKey decision : inspection.getDecisionsList()) {
+      state.authorizer.checkDecision(decision);
+      RowKey decisionId = DecisionIndex.createDecisionId(decision);
+      answer.addHasPart(
+          state.reservations.findDecision(decisionId) != null
+              || state.commitOrder.isQueued(decisionId)
+              || state.decisions.getRow(decisionId).getAppliedLocationsCount() > 0);
+    }
+    for (Commit commit : state.commitOrder.listQueuedCommits()) {
+      if (commit.timestamp > inspection.getAfterTimestamp()
+          && answer.getQueuedPartsCount() < Limits.MAX_REQUESTS_PER_BATCH
+          && state.authorizer.checkDecision(commit.parseDecision()) == inspection.getHomeGroup()) {
+        answer
+            .addQueuedPartsBuilder()
+            .setDecision(commit.parseDecision())
+            .setBranchId(commit.branchId)
+            .setCommitTimestamp(commit.timestamp)
+            .getPartBuilder()
+            .setGroup(state.group)
+            .setDigest(Digests.computeDigest(Digests.Domain.PART, commit.part.bytes));
+      }
+    }
+    return answer.setReservationCount(
+        (int)
+            state.reservations.listAttempts().stream()
+                .filter(reserved -> reserved.attempt().homeGroup() == inspection.getHomeGroup())
+                .count());
+  }
+
+  private ByteString importOutcome(DecisionKey decision, DecisionOutcome imported)
+      throws RefusalException {
+    state.authorizer.checkHomeGroup(state.authorizer.checkDecision(decision));
+    checkArgument(
+        imported.getKind() != OutcomeKind.OUTCOME_KIND_UNSPECIFIED
+            && imported.getKind() != OutcomeKind.UNRECOGNIZED,
+        "the outcome has no known kind");
+    checkTimestamp(imported.getCommitTimestamp());
+    for (PartReference part : imported.getBranch().getPartsList()) {
+      checkArgument(
+          part.getGroup() >= 0 && part.getGroup() < state.config.groupCount(),
+          "the outcome names the unknown group=" + part.getGroup());
+    }
+    if (state.retention.isPruned(decision.getDate())) {
+      // The group refuses this date, so the decision cannot get another outcome.
+      return null;
+    }
+    RowKey decisionId = DecisionIndex.createDecisionId(decision);
+    DecisionRow.Builder row = state.decisions.getRow(decisionId).toBuilder();
+    if (!DecisionIndex.isDecided(row.build())) {
+      row.setOutcome(imported);
+      if (imported.getSequence() == 0) {
+        row.getOutcomeBuilder().setEpoch(state.epoch).setSequence(state.sequence);
+      }
+      state.decisions.putRow(decisionId, row.build().toByteArray());
+      state.claims.removeClaim(decisionId);
+      state.clock.observeTimestamp(imported.getCommitTimestamp());
+      imported.getBranch().getPartsList().stream()
+          .filter(part -> part.getGroup() != state.group)
+          .forEach(part -> state.retention.recordCommit(part.getGroup(), decision.getDate()));
+    }
+    return Results.encodeVerdict(
+        Verdict.newBuilder().setDecision(decision).setOutcome(row.getOutcome()));
+  }
+
+  private void reinstateResult(ReinstatedResult result) throws RefusalException {
+    RestoreProgress progress = state.restores.getProgress();
+    if (result.getIndex() > progress.getReinstatedCount()) {
+      throw new RefusalException(
+          ErrorCode.UNAVAILABLE,
+          "the result has index="
+              + result.getIndex()
+              + "; expected "
+              + progress.getReinstatedCount());
+    }
+    if (result.getIndex() == progress.getReinstatedCount()) {
+      checkArgument(
+          progress.getCompletedTimestamp() == 0,
+          "an earlier run has imported commits that follow every reinstated result");
+      commits.reinstateResult(result.getApplied());
+      state.restores.updateProgress().setReinstatedCount(result.getIndex() + 1);
+    }
+  }
+
+  private void completeCommit(Applied applied) throws RefusalException {
+    if (commits.completeCommit(applied, state.restores.getProgress().getCompletedTimestamp() + 1)) {
+      state.restores.updateProgress().setCompletedTimestamp(applied.getCommitTimestamp());
+    }
+  }
+
+  private ByteString encodeAnswer(RestoreRequest request, RestoreAnswer.Builder answer) {
+    answer
+        .setRequestDigest(Restores.computeRequestDigest(request))
+        .setProgress(state.restores.getProgress());
+    return Result.newBuilder().setRestore(answer).build().toByteString();
+  }
+
+  private static void checkArgument(boolean isValid, String message) throws RefusalException {
+    if (!isValid) {
+      throw new RefusalException(ErrorCode.INVALID_ARGUMENT, message);
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package dev.fenceline.engine;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.Restore;
+import dev.fenceline.protocol.wire.RestoreProgress;
+import dev.fenceline.protocol.wire.RestoreRow;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a group knows of restores: its own, which its receipts declare, and those of other groups.
+ * See docs/restore.md.
+ */
+final class RestoreState {
+  private final int group;
+  private final List<Restore> restores;
+  private final RestoreRow.Builder row;
+  private boolean isSuspended;
+  private boolean isRowChanged;
+
+  RestoreState(int group, StateReader reader, Receipt lastReceipt) {
+    this.group = group;
+    restores = new ArrayList<>(lastReceipt.getRestoresList());
+    isSuspended = lastReceipt.getIsSuspended();
+    byte[] value = reader.get(KeySpace.RESTORE.createKey(0));
+    row =
+        value == null
+            ? RestoreRow.newBuilder()
+            : KeySpace.parseRow(RestoreRow.parser(), value).toBuilder();
+  }
+
+  /** Suspends the group if the block after {@code lastReceipt} names a new restart epoch. */
+  void startBlock(long restartEpoch, Receipt lastReceipt, long lastTimestamp) {
+    if (restartEpoch <= Restores.getRestartEpoch(lastReceipt)) {
+      return;
+    }
+    Restore.Builder restore;
+    if (isSuspended) {
+      // The backup is from an unfinished import, which continues from the same cut.
+      restore = restores.removeLast().toBuilder().clearOperatorSignature();
+    } else {
+      restore = Restore.newBuilder().setKeptSequence(lastReceipt.getSequence());
+      if (lastReceipt.getSequence() > 0) {
+        restore.setKeptReceiptHash(
+            Digests.computeDigest(Digests.Domain.RECEIPT, lastReceipt.toByteArray()));
+      }
+      updateProgress().clear().setKeptTimestamp(lastTimestamp);
+    }
+    if (restores.size() == Restores.MAX_RESTORES_PER_RECEIPT) {
+      restores.removeFirst();
+    }
+    restores.add(restore.setRestartEpoch(restartEpoch).build());
+    isSuspended = true;
+  }
+
+  boolean isSuspended() {
+    return isSuspended;
+  }
+
+  /** Refuses a request whose result a lost block could contradict. */
+  void checkRequest(Request.KindCase kind) throws RefusalException {
+    if (isSuspended
+        && kind != Request.KindCase.RESTORE
+        && kind != Request.KindCase.CONFIG_VOTE
+        && kind != Request.KindCase.ADVANCE_CLOCK) {
+      throw new RefusalException(ErrorCode.RESTORE_PENDING, Restores.describeSuspension(group));
+    }
+  }
+
+  /** Records the operator's signature. A later one replaces it, as after a change of the key. */
+  void acceptRestore(long restartEpoch, ByteString signature) throws RefusalException {
+    for (int index = 0; index < restores.size(); index++) {
+      if (restores.get(index).getRestartEpoch() == restartEpoch) {
+        restores.set(
+            index, restores.get(index).toBuilder().setOperatorSignature(signature).build());
+        return;
+      }
+    }
+    throw new RefusalException(
+        ErrorCode.INVALID_ARGUMENT,
+        "group=" + group + " has no restore with restart_epoch=" + restartEpoch);
+  }
+
+  /** Throws unless the restore with {@code restartEpoch} is accepted and not yet resumed. */
+  void checkImporting(long restartEpoch) throws RefusalException {
+    if (!isSuspended
+        || restores.getLast().getRestartEpoch() != restartEpoch
+        || restores.getLast().getOperatorSignature().isEmpty()) {
+      throw new RefusalException(
+          ErrorCode.INVALID_ARGUMENT,
+          "group="
+              + group
+              + " is not suspended by an accepted restore with restart_epoch="
+              + restartEpoch);
+    }
+  }
+
+  void endSuspension() {
+    isSuspended = false;
+  }
+
+  RestoreProgress getProgress() {
+    return row.getProgress();
+  }
+
+  RestoreProgress.Builder updateProgress() {
+    isRowChanged = true;
+    return row.getProgressBuilder();
+  }
+
+  /** From now on, refuses the certificates of the blocks that {@code head} declares as lost. */
+  void voidLostBlocks(Receipt head) {
+    for (Restore restore : head.getRestoresList()) {
+      RestoreRow.VoidedBlocks voided =
+          RestoreRow.VoidedBlocks.newBuilder()
+              .setGroup(head.getGroup())
+              .setRestore(restore.toBuilder().clearKeptReceiptHash().clearOperatorSignature())
+              .build();
+      if (!row.getVoidedBlocksList().contains(voided)) {
+        row.addVoidedBlocks(voided);
+        isRowChanged = true;
+      }
+    }
+  }
+
+  /** Returns whether a restore of its group has discarded the block of {@code receipt}. */
+  boolean isVoid(Receipt receipt) {
+    for (int index = 0; index < row.getVoidedBlocksCount(); index++) {
+      RestoreRow.VoidedBlocks voided = row.getVoidedBlocks(index);
+      if (voided.getGroup() == receipt.getGroup()
+          && Restores.isLost(voided.getRestore(), receipt.getEpoch(), receipt.getSequence())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns a receipt that holds only the declaration of the restores. */
+  Receipt.Builder startReceipt() {
+    return Receipt.newBuilder().addAllRestores(restores).setIsSuspended(isSuspended);
+  }
+
+  void captureChanges(Checkpoint checkpoint) {
+    if (isRowChanged) {
+      byte[] value = row.build().toByteArray();
+      checkpoint.addChange(writer -> writer.put(KeySpace.RESTORE.createKey(0), value));
+      isRowChanged = false;
+    }
+  }
+}
