@@ -14,10 +14,15 @@ time in milliseconds needs no surviving state, and leader changes are far slower
 where a clock affects safety, so it is the operator's act and is checked against the backup's epoch and against
 earlier restores on the host.
 
-No restore can bring back commits that the backup lacks. The operator must type the last sequence, and a holder of
-a lost certificate reports a fork. A backup includes the log and not only a checkpoint, so that 3 survivors
+The operator must type the backup's last sequence; [lossy-restore.md](lossy-restore.md) covers the commits
+after it. A backup includes the log and not only a checkpoint, so that 3 survivors
 suffice for a restore without loss: every commit was prepared on 5 replicas.
 
 The backup takes hard links to RocksDB's files and checks that its manifest did not change meanwhile, which needs
 no cooperation from the running replica. The log is copied record by record. A file copy would read early
 segments before later ones, and the later headers would make a torn copy look like damage.
+
+File digests were at first the only check. They are computed from the source, so one flipped bit in a table passed
+both commands, and all 7 restored replicas exited when they first read it. Both commands now verify their own copy.
+RocksDB's `verifyChecksum` covers tables only, so a scan reads the blobs. A truncated RocksDB manifest opens
+without an error, as an older state, so the log must also hold every block from that state on.

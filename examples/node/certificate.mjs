@@ -76,6 +76,13 @@ function verifyBytes(cluster, base64) {
   const signers = verifySignatures(cluster, group, proof);
   verifyMerklePath(included, receipt);
   const result = new Message(included.getBytes(1));
+  const restore = receipt.listBytes(9).at(-1);
+  checkCondition(
+    restore === undefined ||
+      new Message(restore).getBytes(4).length > 0 ||
+      [1, 2, 3, 4, 5].every((number) => result.listBytes(number).length === 0),
+    "the receipt declares a restore without operator_signature",
+  );
   return {
     format_version: 1,
     cluster_id: receipt.getBytes(1).toString("hex"),

@@ -1,5 +1,6 @@
 package dev.fenceline.cli;
 
+import dev.fenceline.cli.audit.AuditCommand;
 import dev.fenceline.cli.bench.BenchCommand;
 import dev.fenceline.cli.bench.BenchmarkCommand;
 import dev.fenceline.cli.bench.DemoCommand;
@@ -12,7 +13,6 @@ import dev.fenceline.cli.ledger.LedgerCommand;
 import dev.fenceline.cli.replica.BackupCommand;
 import dev.fenceline.cli.replica.ReplicaCommand;
 import dev.fenceline.cli.replica.RestoreCommand;
-import dev.fenceline.cli.verify.AuditCommand;
 import dev.fenceline.cli.verify.CertificateCommand;
 import dev.fenceline.cli.verify.CheckCommand;
 import java.util.ArrayList;

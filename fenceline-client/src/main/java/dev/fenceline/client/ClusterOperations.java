@@ -5,6 +5,7 @@ import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.protocol.wire.RestoreRequest;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -27,6 +28,9 @@ public interface ClusterOperations {
 
   /** As the operator, resumes the pruning that a forward clock jump paused. */
   CompletableFuture<Void> resumePruning(int group, long pausedAtSequence);
+
+  /** As the operator, orders one step of the acceptance of a restore, and certifies its reply. */
+  CompletableFuture<Certificate> submitRestoreStep(int group, RestoreRequest step);
 
   /** As a consumer, records that every block up to {@code sequence} is durably processed. */
   CompletableFuture<Void> acknowledgeBlocks(int group, long sequence);

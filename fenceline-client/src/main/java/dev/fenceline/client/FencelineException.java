@@ -19,6 +19,8 @@ public final class FencelineException extends RuntimeException {
     /** A quota of the client or of the replicas is exhausted. */
     RESOURCE_EXHAUSTED(true),
     DISK_FULL(true),
+    /** A group was restored from a backup, and is suspended until the operator accepts that. */
+    RESTORE_PENDING(true),
     /** No quorum answered within the timeout. A commit reports this as {@link Outcome.Unknown}. */
     UNAVAILABLE(true);
 

@@ -9,8 +9,8 @@ import dev.fenceline.protocol.wire.Receipt;
 
 /** A prepare certificate or a commit proof, parsed but not necessarily verified. */
 sealed interface BlockCertificate {
-  /** Bounds the unknown fields with which a peer could pad what others log and relay. */
-  int MAX_BYTES = 1024;
+  /** Fits a receipt with 8 restores, and bounds the padding in what others log and relay. */
+  int MAX_BYTES = 2048;
 
   Rank rank();
 

@@ -55,6 +55,7 @@ final class BlockExecutor {
   private final Queries queries;
   private final HomeRequests home;
   private final ParticipantRequests participant;
+  private final RestoreRequests restores;
 
   /** Keeps the compiler from removing the prefetching reads. */
   @SuppressWarnings("unused")
@@ -65,6 +66,7 @@ final class BlockExecutor {
     this.queries = queries;
     this.home = new HomeRequests(state);
     this.participant = new ParticipantRequests(state);
+    this.restores = new RestoreRequests(state, queries);
   }
 
   ResultList executeRequests(StateMachine.BlockInput block) {
@@ -86,6 +88,11 @@ final class BlockExecutor {
           reads.add(request);
         } else {
           results.setReply(request.resultIndex, createReply(request));
+          if (request.parsed.getKind() == Request.KindCase.RESTORE
+              && state.restores.isSuspended()) {
+            // Reinstated results keep their original order, and are never merged.
+            appendApplied(results);
+          }
         }
       }
       // Only a reservation lets a later commit of the block precede these. They are still cached.
@@ -176,6 +183,7 @@ final class BlockExecutor {
     byte[][] parts = pending.parts;
     Request request = parsed.request();
     ParsedAttempt attempt = parsed.attempt();
+    state.restores.checkRequest(parsed.getKind());
     return switch (parsed.getKind()) {
       case COMMIT ->
           home.commitAttempt(sender, parsed, Objects.requireNonNull(pending.decisionId), parts);
@@ -188,6 +196,10 @@ final class BlockExecutor {
 
       case GET_WATERMARK ->
           participant.issueWatermark(sender, request.getGetWatermark().getHomeGroup());
+      case RESTORE ->
+          Objects.requireNonNullElseGet(
+              restores.executeStep(sender, request.getRestore()),
+              () -> Results.encodeAcknowledgement(pending.batch.digest(), pending.requestIndex));
       default -> {
         executeAcknowledgedRequest(sender, request);
         yield Results.encodeAcknowledgement(pending.batch.digest(), pending.requestIndex);
@@ -235,13 +247,14 @@ final class BlockExecutor {
   }
 
   private ByteString answerRead(Principal reader, OrderedRead read) throws RefusalException {
+    state.restores.checkRequest(Request.KindCase.READ);
     queries.createBarrier(reader, read.getQuery());
     return Result.newBuilder()
         .setRead(
             ReadResult.newBuilder()
                 .setRequestDigest(
                     Digests.computeDigest(Digests.Domain.ORDERED_READ, read.toByteString()))
-                .setAnswer(queries.answerQuery(reader, read.getQuery())))
+                .setAnswer(queries.answerOrderedQuery(reader, read.getQuery())))
         .build()
         .toByteString();
   }

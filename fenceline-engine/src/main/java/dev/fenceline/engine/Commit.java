@@ -103,7 +103,10 @@ final class Commit implements ResidentRows.Source {
   }
 
   Commit withPart(ResolvedPart otherPart) {
-    return new Commit(serializedDecision, decisionId, coordinator, branchId, timestamp, otherPart);
+    Commit copy =
+        new Commit(serializedDecision, decisionId, coordinator, branchId, timestamp, otherPart);
+    copy.hasLeaseOrigins = hasLeaseOrigins;
+    return copy;
   }
 
   boolean hasEffectOn(Resource resource) {
@@ -136,7 +139,8 @@ final class Commit implements ResidentRows.Source {
         .putNumber(Applied.COMMIT_TIMESTAMP_FIELD_NUMBER, timestamp)
         .putBytes(Applied.PART_FIELD_NUMBER, part.bytes)
         .putNumbers(Applied.VERSIONS_FIELD_NUMBER, effectVersions, effectVersions.length)
-        .putNumbers(Applied.RELEASED_LEASE_ENDS_FIELD_NUMBER, releasedEnds, releaseCount).putNumbers(Applied.LEASE_ORIGIN_OFFSETS_FIELD_NUMBER, originOffsets, originCount);
+        .putNumbers(Applied.RELEASED_LEASE_ENDS_FIELD_NUMBER, releasedEnds, releaseCount)
+        .putNumbers(Applied.LEASE_ORIGIN_OFFSETS_FIELD_NUMBER, originOffsets, originCount);
     for (int index = 0; index < origins.size(); index++) {
       writer.putBytes(Applied.ORIGINS_FIELD_NUMBER, origins.get(index).toByteArray());
     }

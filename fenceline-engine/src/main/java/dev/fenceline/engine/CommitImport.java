@@ -67,6 +67,11 @@ final class CommitImport {
       throw createRefusal("the result is infeasible: " + failure.reason());
     }
     commit.origins = applied.getOriginsList();
+    commit.hasLeaseOrigins =
+        applied.getLeaseOriginOffsetsCount() == commit.part.listLeaseEffects().size();
+    if (commit.hasLeaseOrigins) {
+      LeaseOrigins.restoreOrigins(commit.part, PartCodec.decodeLeaseOrigins(applied).iterator());
+    }
     addCommit(commit, writes, remainder);
   }
 
@@ -109,6 +114,9 @@ final class CommitImport {
         throw createRefusal("its effects are " + status + " in the restored state");
       }
     }
+    commit.hasLeaseOrigins = true;
+    commit.part.effects.forEach(effect -> effect.leaseOrigin = commit.timestamp);
+    LeaseOrigins.restoreOrigins(commit.part, PartCodec.decodeLeaseOrigins(applied).iterator());
     addCommit(commit, writes, remainder);
     return true;
   }

@@ -197,7 +197,7 @@ final class ParticipantRequests {
     return mismatch != null
         ? mismatch
         : state.admission.assessPart(part, decisionId, attempt.getCoordinator(), age);
-}
+  }
 
   /** Completes an outcome that its restored home has reconstructed, with a matching reservation. */
   private DecisionOutcome identifyAttempt(RowKey decisionId, DecisionOutcome outcome) {
@@ -221,10 +221,13 @@ final class ParticipantRequests {
     return outcome;
   }
 
-  private void settleDecision(RowKey decisionId, DecisionOutcome outcome) {
+  private void settleDecision(RowKey decisionId, DecisionOutcome outcome) throws RefusalException {
+    ReservedAttempt winner = state.reservations.findAttempt(decisionId, outcome.getAttemptId());
+    if (winner != null && findWinningPart(winner, outcome) != null) {
+      state.restores.checkNotSuspended();
+    }
     state.clock.observeTimestamp(outcome.getCommitTimestamp());
     state.claims.removeClaim(decisionId);
-    ReservedAttempt winner = state.reservations.findAttempt(decisionId, outcome.getAttemptId());
     List<Resource> releasedResources = state.reservations.removeDecision(decisionId);
     long tombstoneExpiryMs = state.getMaximumExpiryMs();
     if (winner != null && outcome.getKind() == OutcomeKind.COMMITTED) {
@@ -234,14 +237,21 @@ final class ParticipantRequests {
       GroupFence fence = Objects.requireNonNull(winner.attempt().findFence(state.group));
       tombstoneExpiryMs = Math.max(fence.getExpiryMs(), state.clock.getNowMs() + 1);
     }
-    releasedResources.forEach(state.commitOrder::drainQueue);
+    drainQueues(releasedResources);
     addTombstone(decisionId, ByteString.EMPTY, tombstoneExpiryMs);
+  }
+
+  private static @Nullable ResolvedPart findWinningPart(
+      ReservedAttempt winner, DecisionOutcome outcome) {
+    int index = outcome.getCandidateIndex();
+    return outcome.getKind() == OutcomeKind.COMMITTED && index >= 0 && index < winner.parts().size()
+        ? winner.parts().get(index)
+        : null;
   }
 
   private void commitWinner(ReservedAttempt winner, DecisionOutcome outcome) {
     int index = outcome.getCandidateIndex();
-    ResolvedPart part =
-        index >= 0 && index < winner.parts().size() ? winner.parts().get(index) : null;
+    ResolvedPart part = findWinningPart(winner, outcome);
     if (part != null) {
       Commit commit =
           Commit.createWinner(
@@ -256,12 +266,21 @@ final class ParticipantRequests {
     state.clock.observeTimestamp(verdict.getRelease().getTimestamp());
     ReservedAttempt reserved = state.reservations.findAttempt(decisionId, verdict.getAttemptId());
     if (reserved != null) {
-      state.reservations.removeReservation(reserved).forEach(state.commitOrder::drainQueue);
+      drainQueues(state.reservations.removeReservation(reserved));
     } else {
       addTombstone(
           new RowKey(verdict.getAttemptId().toByteArray()),
           encodeDeclinedVote(verdict.getDecision(), verdict.getAttemptId(), CANCELLED),
           state.getMaximumExpiryMs());
+    }
+  }
+
+  /**
+   * A suspended group ends losing reservations, but gives no version until its import has ended.
+   */
+  private void drainQueues(List<Resource> resources) {
+    if (!state.restores.isSuspended()) {
+      resources.forEach(state.commitOrder::drainQueue);
     }
   }
 

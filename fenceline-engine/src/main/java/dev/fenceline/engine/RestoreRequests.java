@@ -70,8 +70,7 @@ final class RestoreRequests {
   private @Nullable ByteString executeImportStep(RestoreRequest request) throws RefusalException {
     switch (request.getStepCase()) {
       case IMPORT_OUTCOME -> {
-        return importOutcome(
-            request.getImportOutcome().getDecision(), request.getImportOutcome().getOutcome());
+        return importOutcome(request);
       }
       case RECORD_HEADS -> {
         return encodeAnswer(
@@ -124,8 +123,9 @@ final class RestoreRequests {
                 .count());
   }
 
-  private ByteString importOutcome(DecisionKey decision, DecisionOutcome imported)
-      throws RefusalException {
+  private @Nullable ByteString importOutcome(RestoreRequest request) throws RefusalException {
+    DecisionKey decision = request.getImportOutcome().getDecision();
+    DecisionOutcome imported = request.getImportOutcome().getOutcome();
     state.authorizer.checkHomeGroup(state.authorizer.checkDecision(decision));
     checkArgument(
         imported.getKind() != OutcomeKind.OUTCOME_KIND_UNSPECIFIED
@@ -156,7 +156,10 @@ final class RestoreRequests {
           .forEach(part -> state.retention.recordCommit(part.getGroup(), decision.getDate()));
     }
     return Results.encodeVerdict(
-        Verdict.newBuilder().setDecision(decision).setOutcome(row.getOutcome()));
+        Verdict.newBuilder()
+            .setDecision(decision)
+            .setAttemptId(Restores.computeRequestDigest(request))
+            .setOutcome(row.getOutcome()));
   }
 
   private void reinstateResult(ReinstatedResult result) throws RefusalException {

@@ -68,10 +68,16 @@ final class RestoreState {
 
   /** Refuses a request whose result a lost block could contradict. */
   void checkRequest(Request.KindCase kind) throws RefusalException {
-    if (isSuspended
-        && kind != Request.KindCase.RESTORE
+    if (kind != Request.KindCase.RESTORE
+        && kind != Request.KindCase.FINALIZE
         && kind != Request.KindCase.CONFIG_VOTE
         && kind != Request.KindCase.ADVANCE_CLOCK) {
+      checkNotSuspended();
+    }
+  }
+
+  void checkNotSuspended() throws RefusalException {
+    if (isSuspended) {
       throw new RefusalException(ErrorCode.RESTORE_PENDING, Restores.describeSuspension(group));
     }
   }

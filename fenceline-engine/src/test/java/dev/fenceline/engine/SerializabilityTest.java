@@ -35,6 +35,10 @@ class SerializabilityTest {
       workload.runStep();
     }
     workload.resolveReservations();
+    checkWorkload(workload);
+  }
+
+  static void checkWorkload(RandomWorkload workload) {
 
     List<DecisionOutcome> commits =
         workload.outcomes.values().stream()

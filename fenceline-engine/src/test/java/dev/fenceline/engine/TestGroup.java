@@ -19,6 +19,7 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.CandidateVote;
 import dev.fenceline.protocol.wire.Certificate;
@@ -78,7 +79,9 @@ final class TestGroup {
   final Engine engine;
   final MemoryStateReader store = new MemoryStateReader();
   final List<Applied> appliedResults = new ArrayList<>();
+  final List<BlockResults> blockResults = new ArrayList<>();
   long epoch = 1;
+  long restartEpoch;
   long clockSkewMs;
   RulesVersion rules = RulesVersion.CURRENT;
 
@@ -87,6 +90,7 @@ final class TestGroup {
   private final MemoryStateReader shadowStore = new MemoryStateReader();
   private final ArrayDeque<Checkpoint> shadowCheckpoints = new ArrayDeque<>();
   private final List<StateMachine.BlockInput> redoLog = new ArrayList<>();
+  private final List<StateMachine.BlockInput> blocks = new ArrayList<>();
   private Engine shadow;
 
   TestGroup(TestCluster cluster, int group, SplittableRandom random) {
@@ -130,11 +134,27 @@ final class TestGroup {
             batches,
             parts,
             null,
-            rules);
+            rules,
+            restartEpoch);
+    return executeInput(block);
+  }
+
+  /** Returns the group as restarted from a backup of its first {@code keptSequence} blocks. */
+  TestGroup createRestored(long keptSequence) {
+    TestGroup restored = new TestGroup(cluster, group, random.split());
+    blocks.subList(0, (int) keptSequence).forEach(restored::executeInput);
+    restored.epoch = epoch + 1000;
+    restored.restartEpoch = restored.epoch;
+    return restored;
+  }
+
+  private List<Reply> executeInput(StateMachine.BlockInput block) {
     StateMachine.BlockOutput output = engine.executeBlock(block);
+    blocks.add(block);
+    blockResults.add(output.results());
     if (output.checkpoint() != null) {
       output.checkpoint().writeTo(store);
-      engine.onCheckpointStored(sequence);
+      engine.onCheckpointStored(block.sequence());
     }
     executeOnShadow(block, output);
     return createReplies(output);

@@ -7,6 +7,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Principal.Role;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +71,7 @@ final class StatusPrinter {
               .put("provisional_entry_count", status.getProvisionalEntryCount());
       putLocation(replica, report.replica());
     }
+    listAlarms().forEach(json.putArray("alarms")::add);
     ArrayNode ledgers = json.putArray("ledgers");
     for (Principal ledger : listMembers(Role.CONSUMER)) {
       putLocation(
@@ -79,6 +82,20 @@ final class StatusPrinter {
           ledger);
     }
     return json;
+  }
+
+  /** A host may see only its own replica of a group, so each alarm says how many report it. */
+  private List<String> listAlarms() {
+    Map<Integer, Integer> countsByGroup = new TreeMap<>();
+    reports.stream()
+        .filter(report -> report.status().filter(ReplicaStatus::hasPendingRestore).isPresent())
+        .forEach(report -> countsByGroup.merge(report.replica().group(), 1, Integer::sum));
+    return countsByGroup.entrySet().stream()
+        .map(
+            entry ->
+                "%s (reported by %d replicas)"
+                    .formatted(Restores.describeSuspension(entry.getKey()), entry.getValue()))
+        .toList();
   }
 
   private void putLocation(ObjectNode json, Principal principal) {
@@ -114,6 +131,7 @@ final class StatusPrinter {
           getAddress(report.replica()));
     }
     printRecoveryCauses(output);
+    listAlarms().forEach(alarm -> output.println("ALARM: " + alarm));
     if (Files.isDirectory(ClusterInitializer.getBundleRoot(directory.getRoot()))) {
       return;
     }

@@ -1,5 +1,6 @@
 package dev.fenceline.cli.decision;
 
+import dev.fenceline.cli.restore.AcceptRestoreCommand;
 import dev.fenceline.client.ClusterOperations;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.protocol.Principal;
@@ -18,9 +19,13 @@ import picocli.CommandLine.Option;
 /** The operator's commands for one group. */
 @Command(
     name = "group",
-    description = "Hand over a group's leadership, or resume its pruning.",
+    description = "Hand over a group's leadership, resume its pruning, or accept its restore.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {GroupCommand.Handover.class, GroupCommand.ResumePruning.class})
+    subcommands = {
+      GroupCommand.Handover.class,
+      GroupCommand.ResumePruning.class,
+      AcceptRestoreCommand.class
+    })
 public final class GroupCommand {
   @Command(
       name = "handover",

@@ -38,8 +38,7 @@ final class GroupRestart {
       names = "--accept-loss-after",
       paramLabel = "SEQUENCE",
       description =
-          "The backup's certified_sequence. It confirms that any later commit is lost, and that"
-              + " its certificate becomes evidence of a fork.")
+          "The backup's certified_sequence. It confirms that the replicas lose any later commit.")
   @Nullable Long acceptedSequence;
 
   @Option(

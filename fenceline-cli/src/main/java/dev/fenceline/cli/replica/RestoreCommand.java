@@ -71,6 +71,13 @@ public final class RestoreCommand implements Callable<Integer> {
           .getOut()
           .printf("Restore the group's other replicas with --epoch %d%n", epoch.getAsLong());
     }
+    if (epoch.isPresent()) {
+      spec.commandLine()
+          .getOut()
+          .printf(
+              "Once started, the group is suspended until you run: fenceline group accept-restore --group %d%n",
+              backup.group());
+    }
     return 0;
   }
 

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Posts one ledger line per decision, at up to 50 decisions a second, and records every result. Its
@@ -88,13 +89,26 @@ final class CommitLoad implements AutoCloseable {
     client.close();
   }
 
+  /** Repeats the call only while a restore suspends the group. */
+  private CompletableFuture<Outcome> commitDecision(DecisionId id) {
+    CompletableFuture<Outcome> call = client.commit(id, BRANCHES);
+    return call.handle((outcome, failure) -> String.valueOf(failure == null ? outcome : failure))
+        .thenCompose(
+            result ->
+                result.contains("RESTORE_PENDING")
+                    ? CompletableFuture.supplyAsync(
+                            () -> id, CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS))
+                        .thenCompose(this::commitDecision)
+                    : call);
+  }
+
   private void submitDecisions() {
     try {
       while (isRunning) {
         Thread.sleep(20);
         if (permits.tryAcquire()) {
           DecisionId id = client.createDecisionId(ZONE, "decision-" + calls.size());
-          calls.add(client.commit(id, BRANCHES).whenComplete((_, _) -> permits.release()));
+          calls.add(commitDecision(id).whenComplete((_, _) -> permits.release()));
         }
       }
     } catch (InterruptedException | RuntimeException exception) {

@@ -183,6 +183,9 @@ class RecoveryIT {
     cluster.start(REPLICAS);
     assertThat(cluster.getStatus())
         .allMatch(report -> report.status().orElseThrow().getEpoch() > Integer.MAX_VALUE);
+    assertThat(
+            runCommand(0, "group", "accept-restore", "--ignore-unreachable", "--timeout-ms=3000"))
+        .contains("UNREACHABLE: the external service", "Accepted");
   }
 
   @Test

@@ -3,11 +3,13 @@ package dev.fenceline.client.core;
 import dev.fenceline.client.ClusterOperations;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.ConsumerAcknowledgement;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.ResumePruningRequest;
 import java.time.Duration;
 import java.util.Map;
@@ -47,6 +49,12 @@ final class Operations implements ClusterOperations {
     checkAccess(group, Principal.Role.OPERATOR);
     var request = ResumePruningRequest.newBuilder().setPausedAtSequence(pausedAtSequence);
     return submitRequest(group, Request.newBuilder().setResumePruning(request));
+  }
+
+  @Override
+  public CompletableFuture<Certificate> submitRestoreStep(int group, RestoreRequest step) {
+    checkAccess(group, Principal.Role.OPERATOR);
+    return dispatcher.startCall(new RestoreCall(context, group, step));
   }
 
   @Override

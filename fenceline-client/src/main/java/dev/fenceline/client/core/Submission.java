@@ -3,6 +3,8 @@ package dev.fenceline.client.core;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.Refusal;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Result;
 import java.util.List;
@@ -76,7 +78,11 @@ final class Submission {
 
   void complete(int group, Result result, Certificate certificate) {
     if (result.hasRefused()) {
-      fail(RefusalTally.createFailure(group, result.getRefused().getRefusal()), true);
+      Refusal refusal = result.getRefused().getRefusal();
+      // A block that the restored group has lost may have executed the request.
+      fail(
+          RefusalTally.createFailure(group, refusal),
+          refusal.getCode() != ErrorCode.RESTORE_PENDING);
     } else if (isPending) {
       isPending = false;
       resultHandler.onResult(result, certificate);

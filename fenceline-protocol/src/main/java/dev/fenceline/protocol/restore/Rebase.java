@@ -56,7 +56,7 @@ public final class Rebase {
     }
     for (ByteString result : results) {
       ResultOrigin head = findOrigin(parseResult(result).getRestore().getReinstatedHeadsList());
-      if (head != null && head.getSequence() >= sequence) {
+      if (head != null && head.getSequence() >= sequence && head.getEpoch() >= epoch) {
         checkAcceptance(receipt);
         return results.size();
       }
@@ -73,12 +73,16 @@ public final class Rebase {
       return receipt.getSequence() <= sequence;
     }
     ResultOrigin origin = findOrigin(applied.getOriginsList());
+    if (origin != null && origin.getSequence() <= sequence) {
+      return true;
+    }
+    // A later block with an earlier epoch is from another history than the consumer's.
     if (origin == null
-        || (sequence < origin.getSequence()
-            && sequence >= origin.getSequence() - origin.getSequenceUncertainty())) {
+        || origin.getEpoch() < epoch
+        || origin.getSequence() - origin.getSequenceUncertainty() <= sequence) {
       throw createDivergence(receipt);
     }
-    return origin.getSequence() <= sequence;
+    return false;
   }
 
   /** Returns the entry for the latest history that had begun in the consumer's epoch. */

@@ -2,16 +2,21 @@ package dev.fenceline.protocol.restore;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.Result;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Interprets the restores that a receipt declares. See docs/restore.md. */
@@ -45,6 +50,19 @@ public final class Restores {
     for (Restore restore : head.getRestoresList()) {
       if (isLost(restore, epoch, sequence)) {
         return restore;
+      }
+    }
+    return null;
+  }
+
+  /** Returns a pending restore that 3 replicas report, so that one is honest, or else null. */
+  public static @Nullable Restore findPendingRestore(List<ReplicaStatus> statuses) {
+    Map<Long, Integer> countsByEpoch = new HashMap<>();
+    for (ReplicaStatus status : statuses) {
+      if (status.hasPendingRestore()
+          && countsByEpoch.merge(status.getPendingRestore().getRestartEpoch(), 1, Integer::sum)
+              >= Quorums.WEAK_QUORUM) {
+        return status.getPendingRestore();
       }
     }
     return null;

@@ -57,6 +57,10 @@ final class ReplicaMetrics {
         status.getOrderLatencyP99Us() / 1e6);
     scrape.addFlag(
         "pruning_paused", "1 after a forward clock jump.", status.getPruningPausedAtSequence() > 0);
+    scrape.addFlag(
+        "restore_pending",
+        "1 from a restore of the group until its acceptance.",
+        status.hasPendingRestore());
     long acknowledgedSequence =
         status.getConsumersList().stream()
             .mapToLong(ConsumerPosition::getAcknowledgedSequence)

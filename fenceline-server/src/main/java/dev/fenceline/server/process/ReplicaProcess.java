@@ -13,6 +13,7 @@ import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.server.replica.Replica;
 import dev.fenceline.server.replica.ReplicaObserver;
+import dev.fenceline.server.storage.RestartMarker;
 import dev.fenceline.server.storage.StateStore;
 import dev.fenceline.server.storage.StorageException;
 import dev.fenceline.transport.NettyNode;
@@ -127,6 +128,7 @@ public final class ReplicaProcess {
     EvidenceStore evidence =
         new EvidenceStore(storage.directory().getEvidencePath(), network.getEnvironment());
     List<Evidence> savedEvidence = evidence.loadEvidence();
+    long restartEpoch = RestartMarker.readEpoch(storage.directory());
     CompletableFuture<Replica> started = new CompletableFuture<>();
     network.start(
         environment -> {
@@ -140,6 +142,7 @@ public final class ReplicaProcess {
               && Runtime.getRuntime().availableProcessors() > 1) {
             network.enableWorker(preparer);
           }
+          node.replica.setRestartEpoch(restartEpoch);
           node.start.run();
           savedEvidence.forEach(node.replica::addEvidence);
           new HostLoadMonitor(environment.scheduler(), node.replica::recordHostLoad).takeSample();

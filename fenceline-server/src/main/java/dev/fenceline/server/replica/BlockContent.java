@@ -20,7 +20,8 @@ record BlockContent(
     List<ParsedBatch> batches,
     List<byte[]> parts,
     @Nullable GroupConfig config,
-    RulesVersion rules)
+    RulesVersion rules,
+    long restartEpoch)
     implements Application.Content {
   private static final Parser<BlockPayload> PARSER =
       DiscardUnknownFieldsParser.wrap(BlockPayload.parser());

@@ -26,10 +26,16 @@ final class BlockValidator {
   private final InputParser parser;
 
   private final RequestPool pool;
+  private final RestoreStatus restoreStatus;
   private final GroupConfig fileConfig;
 
   BlockValidator(
-      Environment environment, InputParser parser, RequestPool pool, GroupConfig fileConfig) {
+      Environment environment,
+      InputParser parser,
+      RequestPool pool,
+      GroupConfig fileConfig,
+      RestoreStatus restoreStatus) {
+    this.restoreStatus = restoreStatus;
     this.fileConfig = fileConfig;
     this.environment = environment;
     this.parser = parser;
@@ -53,6 +59,11 @@ final class BlockValidator {
       if (!isTrusted && rules != RulesVersion.CURRENT) {
         return new Application.Validation.Invalid("the block has the outdated rules " + rules);
       }
+      if (!isTrusted && payload.getRestartEpoch() != restoreStatus.getRestartEpoch()) {
+        return new Application.Validation.Invalid(
+            "the block has restart_epoch=%d; expected %d"
+                .formatted(payload.getRestartEpoch(), restoreStatus.getRestartEpoch()));
+      }
       List<ParsedBatch> batches = parsed.batches();
       List<byte[]> parts =
           attachments == null
@@ -66,7 +77,8 @@ final class BlockValidator {
         checkSignatures(batches);
       }
       return new Application.Validation.Valid(
-          new BlockContent(block.getPayload(), batches, parts, config, rules));
+          new BlockContent(
+              block.getPayload(), batches, parts, config, rules, payload.getRestartEpoch()));
     } catch (ConfigException exception) {
       // The block is certified, so the fault is in this replica's cluster file.
       throw exception;

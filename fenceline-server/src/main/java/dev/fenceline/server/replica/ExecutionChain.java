@@ -14,6 +14,7 @@ import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.GroupConfig;
+import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.server.storage.StateStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,7 +37,8 @@ final class ExecutionChain {
       ByteString hash,
       List<byte[]> parts,
       @Nullable GroupConfig config,
-      RulesVersion rules) {}
+      RulesVersion rules,
+      long restartEpoch) {}
 
   private record StartedBlock(BlockSource source, List<ParsedBatch> batches) {}
 
@@ -70,6 +72,7 @@ final class ExecutionChain {
   /** Values of the state machine before {@code startedBlock}, which are read without waiting. */
   private @Nullable GroupConfig startConfig;
 
+  private Receipt startReceipt = Receipt.getDefaultInstance();
   private long startClockOffsetMs;
 
   private long committedSequence;
@@ -108,6 +111,10 @@ final class ExecutionChain {
     return background.isRunning() ? startConfig : getEngine().getGroupConfig();
   }
 
+  Receipt getLastReceipt() {
+    return background.isRunning() ? startReceipt : getEngine().getLastReceipt();
+  }
+
   long getGroupClockMs(long wallClockMs) {
     return background.isRunning()
         ? wallClockMs + startClockOffsetMs
@@ -143,6 +150,7 @@ final class ExecutionChain {
   boolean startExecution(Block block, ByteString hash, BlockContent content, long wallClockMs) {
     StartedBlock started = createStartedBlock(block, hash, content);
     startConfig = engine.getGroupConfig();
+    startReceipt = engine.getLastReceipt();
     startClockOffsetMs = engine.getGroupClockMs(wallClockMs) - wallClockMs;
     int requestCount = 0;
     for (ParsedBatch batch : content.batches()) {
@@ -173,7 +181,13 @@ final class ExecutionChain {
               .formatted(block.getSequence(), getExecutedSequence()));
     }
     return new StartedBlock(
-        new BlockSource(block, hash, content.parts(), content.config(), content.rules()),
+        new BlockSource(
+            block,
+            hash,
+            content.parts(),
+            content.config(),
+            content.rules(),
+            content.restartEpoch()),
         content.batches());
   }
 
@@ -310,7 +324,8 @@ final class ExecutionChain {
         batches,
         source.parts(),
         source.config(),
-        source.rules(), source.restartEpoch());
+        source.rules(),
+        source.restartEpoch());
   }
 
   private void storeCheckpoint(Checkpoint checkpoint, @Nullable CommitProof proof) {

@@ -24,6 +24,7 @@ final class ReadService {
 
   private final Consensus consensus;
   private final ExecutionChain chain;
+  private final RestoreStatus restoreStatus;
   private final BackgroundExecution background;
   private final ReadBarrier readBarrier;
   private final Map<Principal, Integer> deferredReadCounts = new HashMap<>();
@@ -32,7 +33,9 @@ final class ReadService {
       Consensus consensus,
       ExecutionChain chain,
       BackgroundExecution background,
-      ReadBarrier readBarrier) {
+      ReadBarrier readBarrier,
+      RestoreStatus restoreStatus) {
+    this.restoreStatus = restoreStatus;
     this.consensus = consensus;
     this.chain = chain;
     this.background = background;
@@ -90,6 +93,7 @@ final class ReadService {
     void evaluate(StateMachine engine) {
       reply.clear();
       try {
+        restoreStatus.checkNotSuspended();
         barrier = engine.createBarrier(connection.getPeer(), request.getQuery());
       } catch (RefusalException exception) {
         barrier = StateMachine.Barrier.CLEARED;

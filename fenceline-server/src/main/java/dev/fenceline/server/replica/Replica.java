@@ -58,6 +58,7 @@ public final class Replica implements Endpoint, FramePreparer {
   private final SnapshotTransfer snapshots;
   private final BackgroundExecution background;
   private final ExecutionChain chain;
+  private final RestoreStatus restoreStatus;
   private final GroupConfig fileConfig;
   private final InputParser parser;
   private final InputPreparer preparer;
@@ -95,16 +96,18 @@ public final class Replica implements Endpoint, FramePreparer {
     snapshots = new SnapshotTransfer(environment, store, this::awaitExecution, _ -> loadSnapshot());
     chain =
         new ExecutionChain(environment, verifier, store, background, snapshots::onCheckpointStored);
+    restoreStatus = new RestoreStatus(self.group(), chain);
     pool = new RequestPool(self.group(), provisional);
     fileConfig = GroupConfigs.createConfig(environment.config(), self.group());
     parser = new InputParser(environment);
     preparer = new InputPreparer(environment);
-    validator = new BlockValidator(environment, parser, pool, fileConfig);
+    validator = new BlockValidator(environment, parser, pool, fileConfig, restoreStatus);
     consensus = new ConsensusNode(environment, log, new ConsensusListener());
     readBarrier = new ReadBarrier(environment, chain);
     submitService = new SubmitService(environment, parser, consensus, pool, chain, store);
     speculationService =
-        new SpeculationService(environment, consensus, chain, background, readBarrier, provisional);
+        new SpeculationService(
+            environment, consensus, chain, background, readBarrier, provisional, restoreStatus);
     streamService = new StreamService(environment, chain, store);
     resolver = new Resolver(environment, consensus, chain, submitService, verifier, forkDetector);
     relayService = new RelayService(environment, consensus, this::onFrame);
@@ -119,7 +122,8 @@ public final class Replica implements Endpoint, FramePreparer {
             submitService,
             speculationService,
             streamService,
-            handoverPolicy);
+            handoverPolicy,
+            restoreStatus);
     dispatcher =
         new FrameDispatcher(
             self,
@@ -128,12 +132,17 @@ public final class Replica implements Endpoint, FramePreparer {
             speculationService,
             submitService,
             resolver,
-            new ReadService(consensus, chain, background, readBarrier),
+            new ReadService(consensus, chain, background, readBarrier, restoreStatus),
             relayService,
             streamService,
             statusService,
             handoverPolicy,
             forkDetector);
+  }
+
+  /** Before {@link #start}, declares that the group was restarted from a backup in this epoch. */
+  public void setRestartEpoch(long restartEpoch) {
+    restoreStatus.setDirectoryRestartEpoch(restartEpoch);
   }
 
   /** Replays the log and starts recovery. */
@@ -229,7 +238,7 @@ public final class Replica implements Endpoint, FramePreparer {
     readBarrier.onTick(now);
     speculationService.onTick(now);
     submitService.dispatchBatches();
-    if (consensus.isLeader() && isConfigChangePending()) {
+    if (consensus.isLeader() && (isConfigChangePending() || restoreStatus.needsBlock())) {
       consensus.onRequestsPending();
     }
     streamService.servePolls();
@@ -317,7 +326,7 @@ public final class Replica implements Endpoint, FramePreparer {
   private final class ConsensusListener implements Application {
     @Override
     public boolean hasPendingRequests() {
-      return pool.hasQueuedBatches() || isConfigChangePending();
+      return pool.hasQueuedBatches() || restoreStatus.needsBlock() || isConfigChangePending();
     }
 
     @Override
@@ -328,7 +337,9 @@ public final class Replica implements Endpoint, FramePreparer {
     @Override
     public Content createContent(long blockEpoch) {
       synchronizeEpoch();
-      BlockContent content = pool.takeContent(isFileConfigApplied() ? null : fileConfig);
+      BlockContent content =
+          pool.takeContent(
+              isFileConfigApplied() ? null : fileConfig, restoreStatus.getRestartEpoch());
       schedulePreverification(content);
       return content;
     }

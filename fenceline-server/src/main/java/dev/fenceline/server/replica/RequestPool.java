@@ -206,10 +206,12 @@ final class RequestPool {
   }
 
   /** Takes the batches of the next block. They stay findable until they commit. */
-  BlockContent takeContent(@Nullable GroupConfig config) {
+  BlockContent takeContent(@Nullable GroupConfig config, long restartEpoch) {
     hasUrgentBatch = false;
     BlockPayload.Builder payload =
-        BlockPayload.newBuilder().setRulesVersion(RulesVersion.CURRENT.getCode());
+        BlockPayload.newBuilder()
+            .setRulesVersion(RulesVersion.CURRENT.getCode())
+            .setRestartEpoch(restartEpoch);
     if (config != null) {
       payload.setConfig(config);
     }
@@ -233,7 +235,7 @@ final class RequestPool {
       parts.addAll(pending.parts);
     }
     return new BlockContent(
-        payload.build().toByteString(), batches, parts, config, RulesVersion.CURRENT);
+        payload.build().toByteString(), batches, parts, config, RulesVersion.CURRENT, restartEpoch);
   }
 
   /** Lists up to {@code depth} of each source's oldest queued batches, the first of each first. */

@@ -60,6 +60,7 @@ final class SpeculationService {
 
   private final Consensus consensus;
   private final ExecutionChain chain;
+  private final RestoreStatus restoreStatus;
   private final ReadBarrier readBarrier;
   private final ProvisionalStore provisional;
   private final LaunchThrottle throttle;
@@ -78,7 +79,9 @@ final class SpeculationService {
       ExecutionChain chain,
       BackgroundExecution background,
       ReadBarrier readBarrier,
-      ProvisionalStore provisional) {
+      ProvisionalStore provisional,
+      RestoreStatus restoreStatus) {
+    this.restoreStatus = restoreStatus;
     this.environment = environment;
 
     this.consensus = consensus;
@@ -204,6 +207,7 @@ final class SpeculationService {
     if (!consensus.isActive()) {
       throw new RefusalException(ErrorCode.UNAVAILABLE, "the replica is recovering");
     }
+    restoreStatus.checkNotSuspended();
   }
 
   private void refuseLaunch(ReplyBuffer buffer, long launchId, RefusalException exception) {

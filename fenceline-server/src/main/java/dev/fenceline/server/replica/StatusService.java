@@ -10,6 +10,7 @@ import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.ReplicaState;
 import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.StatusRequest;
 import dev.fenceline.protocol.wire.WaitingReservation;
 
@@ -21,6 +22,7 @@ final class StatusService {
   private final Environment environment;
   private final Consensus consensus;
   private final ExecutionChain chain;
+  private final RestoreStatus restoreStatus;
   private final ProvisionalStore provisional;
   private final ForkDetector forkDetector;
   private final SubmitService submitService;
@@ -37,7 +39,9 @@ final class StatusService {
       SubmitService submitService,
       SpeculationService speculationService,
       StreamService streamService,
-      HandoverPolicy handoverPolicy) {
+      HandoverPolicy handoverPolicy,
+      RestoreStatus restoreStatus) {
+    this.restoreStatus = restoreStatus;
     this.environment = environment;
     this.consensus = consensus;
     this.chain = chain;
@@ -71,6 +75,10 @@ final class StatusService {
             .setRefusalCount(
                 submitService.getRefusalCount() + speculationService.getRefusalCount());
     submitService.addLatencies(status);
+    Restore pendingRestore = restoreStatus.findPendingRestore();
+    if (pendingRestore != null) {
+      status.setPendingRestore(pendingRestore);
+    }
     forkDetector.listForks().forEach(fork -> status.addEvidence(fork.evidence()));
     CommitProof head = chain.findProof(chain.getCommittedSequence());
     if (head != null) {

@@ -221,6 +221,7 @@ final class CallChecker {
     index
         .getGroup(receipt.getGroup())
         .addReceipt(
+            receipt.getEpoch(),
             receipt.getSequence(),
             Fingerprints.computeFingerprint(certificate.getProof().getReceipts(0)));
     outcome

@@ -5,6 +5,7 @@ import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -13,6 +14,7 @@ import dev.fenceline.protocol.wire.HistoryAnswer;
 import dev.fenceline.protocol.wire.HistoryQuery;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
 import dev.fenceline.protocol.wire.Verdict;
@@ -38,6 +40,7 @@ final class GroupCheck {
   private final LongArrayList receiptFingerprints = new LongArrayList();
   private long firstSequence = 1;
   private long lastSequence;
+  private Receipt head = Receipt.getDefaultInstance();
 
   /** These two hold most of the memory, and exist only during {@link #checkGroup}. */
   private @Nullable EffectReplay replay;
@@ -67,7 +70,10 @@ final class GroupCheck {
             : null;
     long deadlineNanos = System.nanoTime() + context.options().settleTimeout().toNanos();
     readNewBlocks();
-    while (lastSequence < history.lastCertifiedSequence && System.nanoTime() - deadlineNanos < 0) {
+    while (lastSequence < history.lastCertifiedSequence
+        && Restores.findLoss(head, history.lastCertifiedEpoch, history.lastCertifiedSequence)
+            == null
+        && System.nanoTime() - deadlineNanos < 0) {
       Thread.sleep(200);
       readNewBlocks();
     }
@@ -112,6 +118,7 @@ final class GroupCheck {
               "groups have pruned blocks; what depends on those is counted as skipped_as_pruned");
     }
     lastSequence = sequence;
+    head = block.receipt();
     receiptFingerprints.add(Fingerprints.computeFingerprint(block.receiptBytes()));
     context.report().addCount(CheckReport.Counter.BLOCKS, 1);
     for (ByteString result : block.results()) {
@@ -125,7 +132,7 @@ final class GroupCheck {
 
   private void addVerdict(Verdict verdict) {
     if (verdict.hasOutcome()
-        && outcomes.addOutcome(verdict, lastSequence, firstSequence)
+        && outcomes.addOutcome(verdict, head, firstSequence)
         && verdict.getOutcome().getKind() == OutcomeKind.COMMITTED) {
       parts.addCommit(verdict.getDecision(), verdict.getOutcome());
     }
@@ -197,8 +204,12 @@ final class GroupCheck {
   }
 
   private void checkReceipts() {
-    for (int index = 0; index < history.receipts.size(); index += 2) {
-      long sequence = history.receipts.getLong(index);
+    for (int index = 0; index < history.receipts.size(); index += 3) {
+      long sequence = history.receipts.getLong(index + 1);
+      if (Restores.findLoss(head, history.receipts.getLong(index), sequence) != null) {
+        // A restore has discarded the block. Its outcome must still be in the stream.
+        continue;
+      }
       if (sequence > lastSequence) {
         context
             .report()
@@ -208,7 +219,7 @@ final class GroupCheck {
                     .formatted(group, lastSequence, sequence));
       } else if (sequence >= firstSequence
           && receiptFingerprints.getLong((int) (sequence - firstSequence))
-              != history.receipts.getLong(index + 1)) {
+              != history.receipts.getLong(index + 2)) {
         context
             .report()
             .addViolation(

@@ -23,7 +23,7 @@ final class GroupHistory {
   /** The decisions whose home is this group. */
   final List<DecisionRecord> decisions = new ArrayList<>();
 
-  /** The sequence and the fingerprint of each certificate's receipt, interleaved. */
+  /** The epoch, the sequence and the fingerprint of each certificate's receipt, interleaved. */
   final LongArrayList receipts = new LongArrayList();
 
   final Map<String, List<ResourceRead>> resourceReads = new HashMap<>();
@@ -35,6 +35,9 @@ final class GroupHistory {
   /** The lowest version that a history read asked for and did not get, for each resource. */
   final Map<String, Long> omittedVersions = new HashMap<>();
 
+  /** The latest block that a certificate is for. */
+  long lastCertifiedEpoch;
+
   long lastCertifiedSequence;
   volatile boolean isTouched;
   private volatile boolean isSampleFull;
@@ -44,10 +47,15 @@ final class GroupHistory {
     decisions.add(decision);
   }
 
-  synchronized void addReceipt(long sequence, long fingerprint) {
+  synchronized void addReceipt(long epoch, long sequence, long fingerprint) {
+    receipts.add(epoch);
     receipts.add(sequence);
     receipts.add(fingerprint);
-    lastCertifiedSequence = Math.max(lastCertifiedSequence, sequence);
+    if (epoch > lastCertifiedEpoch
+        || (epoch == lastCertifiedEpoch && sequence > lastCertifiedSequence)) {
+      lastCertifiedEpoch = epoch;
+      lastCertifiedSequence = sequence;
+    }
   }
 
   void addChangedResource(String resource) {

@@ -2,9 +2,11 @@ package dev.fenceline.testkit.check;
 
 import dev.fenceline.ledger.state.CommitPosition;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Verdict;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -36,7 +38,8 @@ final class OutcomeLog {
   }
 
   /** Returns whether this verdict records the outcome, as opposed to repeating it. */
-  boolean addOutcome(Verdict verdict, long sequence, long firstSequence) {
+  boolean addOutcome(Verdict verdict, Receipt receipt, long firstSequence) {
+    long sequence = receipt.getSequence();
     DecisionKey key = verdict.getDecision();
     DecisionOutcome outcome = verdict.getOutcome();
     long fingerprint = Fingerprints.computeFingerprint(outcome);
@@ -47,7 +50,12 @@ final class OutcomeLog {
       }
       return false;
     }
-    if (outcome.getSequence() != sequence && outcome.getSequence() >= firstSequence) {
+    // A suspended group imports outcomes, which keep the sequence of their lost block.
+    boolean isRecorded = outcome.getSequence() == sequence || receipt.getIsSuspended();
+    boolean mayBePruned =
+        outcome.getSequence() < firstSequence
+            || (firstSequence > 1 && outcome.getEpoch() < Restores.getRestartEpoch(receipt));
+    if (!isRecorded && !mayBePruned) {
       addViolation(
           Promise.P1,
           key,
@@ -58,7 +66,7 @@ final class OutcomeLog {
       addViolation(Promise.P1, key, "commits parts that are not those of its branch_id");
     }
     compareWithHistory(key, outcome, fingerprint, outcomes.size() - 1);
-    return outcome.getSequence() == sequence;
+    return isRecorded;
   }
 
   /** Compares a replica group's answer to an outcome query with its stream. */

@@ -1,4 +1,4 @@
-package dev.fenceline.testkit.check.audit;
+package dev.fenceline.cli.audit;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -14,21 +14,23 @@ import dev.fenceline.protocol.evidence.EvidenceFiles;
 import dev.fenceline.protocol.evidence.EvidenceVerifier;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.evidence.ForkDetector;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.StreamPage;
 import dev.fenceline.protocol.wire.Verdict;
-import dev.fenceline.testkit.history.Call;
-import dev.fenceline.testkit.history.HistoryReader;
 import dev.fenceline.transport.NettyNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,15 +40,16 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Searches files, replicas and the external service for conflicting certificates. */
-public final class Auditor {
+final class Auditor {
   private static final int RECEIPT_WINDOW = 1 << 16;
   private static final int OUTCOME_WINDOW = 1 << 20;
   private static final int MAX_ANCESTOR_COUNT = 16_384;
-  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private final ClusterDirectory directory;
   private final Consumer<String> warnings;
@@ -56,11 +59,16 @@ public final class Auditor {
   /** For each group, the last proof of each source. Each is compared with every replica's chain. */
   private final Map<Integer, Map<String, CommitProof>> anchors = new HashMap<>();
 
+  private final Map<Integer, Restore> pendingRestores = new TreeMap<>();
+
+  /** The latest receipt that a replica of each group has proven. */
+  private final Map<Integer, Receipt> heads = new TreeMap<>();
+
   private long proofCount;
   private int replicaCount;
 
   /** {@code warnings} receives a line for each source that is invalid or does not answer. */
-  public Auditor(ClusterDirectory directory, Consumer<String> warnings) {
+  Auditor(ClusterDirectory directory, Consumer<String> warnings) {
     this.directory = directory;
     this.warnings = warnings;
     ClusterConfig config = directory.getConfig();
@@ -68,21 +76,30 @@ public final class Auditor {
     detector = new ForkDetector(verifier, _ -> {}, RECEIPT_WINDOW, OUTCOME_WINDOW);
   }
 
-  public List<Fork> listForks() {
+  List<Fork> listForks() {
     return detector.listForks();
   }
 
-  public long getProofCount() {
+  /** Returns the restore of each group that is suspended. */
+  Map<Integer, Restore> getPendingRestores() {
+    return pendingRestores;
+  }
+
+  Collection<Receipt> listHeads() {
+    return heads.values();
+  }
+
+  long getProofCount() {
     return proofCount;
   }
 
   /** Returns the number of replicas that answered. */
-  public int getReplicaCount() {
+  int getReplicaCount() {
     return replicaCount;
   }
 
   /** Reads the evidence files of the cluster directory and of its members' data directories. */
-  public void searchSavedEvidence() throws IOException {
+  void searchSavedEvidence() throws IOException {
     List<Path> parents = new ArrayList<>(List.of(directory.getRoot()));
     directory
         .getConfig()
@@ -100,12 +117,12 @@ public final class Auditor {
     }
   }
 
-  public void addEvidenceFile(Path file) throws IOException, InvalidCertificateException {
+  void addEvidenceFile(Path file) throws IOException, InvalidCertificateException {
     detector.observeEvidence(
         EvidenceFiles.loadFork(file, new EvidenceVerifier(verifier)).evidence());
   }
 
-  public void addCertificate(String source, Certificate certificate) {
+  void addCertificate(String source, Certificate certificate) {
     try {
       Verdict verdict = verifier.verifyCertificate(certificate).result().getVerdict();
       addProof(source, certificate.getProof());
@@ -115,25 +132,8 @@ public final class Auditor {
     }
   }
 
-  public void searchHistory(Path file) throws IOException {
-    try (HistoryReader reader = new HistoryReader(file)) {
-      for (Call call = reader.readCall(); call != null; call = reader.readCall()) {
-        Certificate certificate =
-            switch (call) {
-              case Call.Commit commit -> commit.outcome().certificate();
-              case Call.Abort abort -> abort.outcome().certificate();
-              case Call.ReadOutcome read -> read.outcome().certificate();
-              default -> null;
-            };
-        if (certificate != null) {
-          addCertificate(file.toString(), certificate);
-        }
-      }
-    }
-  }
-
   /** Compares the service's positions and the replicas' chains, and tells them of any fork. */
-  public void searchCluster(Principal principal) {
+  void searchCluster(Principal principal) {
     try (NettyNode node = new NettyNode(directory, principal);
         LedgerClient ledger = new LedgerClient(directory, principal, TIMEOUT)) {
       ReplicaProbe probe = node.start(environment -> new ReplicaProbe(environment, TIMEOUT));
@@ -183,20 +183,28 @@ public final class Auditor {
   private void searchGroup(ReplicaProbe probe, int group) {
     Map<Principal, CompletableFuture<Optional<ReplicaStatus>>> statuses = new LinkedHashMap<>();
     listReplicas(group).forEach(replica -> statuses.put(replica, probe.readStatus(replica)));
-    Map<Principal, Long> heads = new LinkedHashMap<>();
+    Map<Principal, Long> headSequences = new LinkedHashMap<>();
     statuses.forEach(
         (replica, future) ->
             future
                 .join()
                 .ifPresentOrElse(
-                    status -> heads.put(replica, addStatus(replica, status)),
+                    status -> headSequences.put(replica, addStatus(replica, status)),
                     () -> warnings.accept(replica + " does not answer")));
+    Receipt head = heads.getOrDefault(group, Receipt.getDefaultInstance());
+    Restore pending =
+        head.getIsSuspended()
+            ? Restores.getLastRestore(head)
+            : Restores.findPendingRestore(
+                statuses.values().stream().flatMap(status -> status.join().stream()).toList());
+    if (pending != null) {
+      pendingRestores.put(group, pending);
+    }
     Map<ByteString, CommitProof> distinctAnchors = new LinkedHashMap<>();
-    anchors
-        .getOrDefault(group, Map.of())
-        .values()
+    anchors.getOrDefault(group, Map.of()).values().stream()
+        .filter(proof -> !isLost(head, parseReceipt(proof)))
         .forEach(proof -> distinctAnchors.put(proof.getReceipts(0), proof));
-    heads.forEach(
+    headSequences.forEach(
         (replica, headSequence) -> {
           for (CommitProof anchor : distinctAnchors.values()) {
             if (!detector.isForked(group)
@@ -214,9 +222,16 @@ public final class Auditor {
   private long addStatus(Principal replica, ReplicaStatus status) {
     replicaCount++;
     status.getEvidenceList().forEach(detector::observeEvidence);
-    return status.hasHead() && addProof(replica.toString(), status.getHead())
-        ? getSequence(status.getHead())
-        : 0;
+    if (!status.hasHead() || !addProof(replica.toString(), status.getHead())) {
+      return 0;
+    }
+    Receipt head = parseReceipt(status.getHead());
+    heads.merge(
+        head.getGroup(),
+        head,
+        BinaryOperator.maxBy(
+            Comparator.comparingLong(Receipt::getEpoch).thenComparingLong(Receipt::getSequence)));
+    return head.getSequence();
   }
 
   /** Follows a replica's receipts from the anchor's block to a proof. Returns false if it fails. */
@@ -257,9 +272,17 @@ public final class Auditor {
     }
   }
 
+  private static boolean isLost(Receipt head, Receipt receipt) {
+    return Restores.findLoss(head, receipt.getEpoch(), receipt.getSequence()) != null;
+  }
+
   private static long getSequence(CommitProof verifiedProof) {
+    return parseReceipt(verifiedProof).getSequence();
+  }
+
+  private static Receipt parseReceipt(CommitProof verifiedProof) {
     try {
-      return Receipt.parseFrom(verifiedProof.getReceipts(0)).getSequence();
+      return Receipt.parseFrom(verifiedProof.getReceipts(0));
     } catch (InvalidProtocolBufferException exception) {
       throw new IllegalStateException("a verified receipt is malformed", exception);
     }

@@ -1,13 +1,17 @@
-package dev.fenceline.cli.verify;
+package dev.fenceline.cli.audit;
 
 import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.cli.PrincipalOption;
+import dev.fenceline.cli.restore.LossSurvey;
+import dev.fenceline.cli.verify.CertificateFiles;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.evidence.EvidenceFiles;
 import dev.fenceline.protocol.evidence.Fork;
-import dev.fenceline.testkit.check.audit.Auditor;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.Receipt;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -25,26 +29,14 @@ import picocli.CommandLine.Spec;
     name = "audit",
     description = {
       "Search replicas, the external service and files for conflicting certificates.",
-      "Evidence is saved in D/evidence and sent to the forked group's replicas and its consumer. Exits with 1 if a group has forked."
+      "Evidence is saved in D/evidence and sent to the forked group's replicas and its consumer. Exits with 1 if a group has forked.",
+      "It also exits with 1 if a restored group awaits acceptance, and lists what others hold of its loss."
     })
 public final class AuditCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
   @Mixin DirectoryOption directoryOption;
   @Mixin PrincipalOption principalOption;
-
-  @Option(
-      names = "--history",
-      arity = "1..*",
-      paramLabel = "FILE",
-      description = "Also search these histories.")
-  List<Path> historyFiles = new ArrayList<>();
-
-  @Option(
-      names = "--certificate",
-      arity = "1..*",
-      paramLabel = "FILE",
-      description = "Also compare these certificates.")
-  List<Path> certificateFiles = new ArrayList<>();
+  @Mixin CertificateFiles files;
 
   @Option(
       names = "--evidence",
@@ -74,7 +66,8 @@ public final class AuditCommand implements Callable<Integer> {
               + EvidenceFiles.saveFork(
                   directory.getRoot().resolve(EvidenceFiles.DIRECTORY_NAME), fork));
     }
-    if (!auditor.listForks().isEmpty()) {
+    printRestores(directory, auditor, output);
+    if (!auditor.listForks().isEmpty() || !auditor.getPendingRestores().isEmpty()) {
       return 1;
     }
     if (!isOffline && auditor.getReplicaCount() == 0) {
@@ -98,15 +91,39 @@ public final class AuditCommand implements Callable<Integer> {
       }
     }
     auditor.searchSavedEvidence();
-    for (Path file : certificateFiles) {
-      try {
-        auditor.addCertificate(file.toString(), CertificateCommand.readCertificate(file));
-      } catch (InvalidCertificateException exception) {
-        throw new IOException(file + " is not a certificate: " + exception.getMessage(), exception);
+    files.visitCertificates(auditor::addCertificate);
+  }
+
+  private void printRestores(ClusterDirectory directory, Auditor auditor, PrintWriter output) {
+    for (Receipt head : auditor.listHeads()) {
+      if (head.getRestoresCount() > 0
+          && !auditor.getPendingRestores().containsKey(head.getGroup())) {
+        output.println(
+            "Accepted: "
+                + Restores.describeRestore(head.getGroup(), Restores.getLastRestore(head)));
       }
     }
-    for (Path file : historyFiles) {
-      auditor.searchHistory(file);
+    auditor
+        .getPendingRestores()
+        .forEach(
+            (group, restore) -> {
+              output.println("ALARM: " + Restores.describeRestore(group, restore));
+              printLoss(directory, group, output);
+              output.println(
+                  "  The group is suspended until the operator runs: fenceline group accept-restore --group "
+                      + group);
+            });
+  }
+
+  private void printLoss(ClusterDirectory directory, int group, PrintWriter output) {
+    if (!principalOption.selectPrincipal(directory).equals(Principal.OPERATOR)) {
+      output.println("  Listing the loss needs the operator's key.");
+      return;
+    }
+    try {
+      LossSurvey.printLoss(directory, group, files, Auditor.TIMEOUT, output);
+    } catch (IOException exception) {
+      output.println("  The loss cannot be listed: " + exception.getMessage());
     }
   }
 }

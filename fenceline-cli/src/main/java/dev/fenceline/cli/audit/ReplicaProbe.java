@@ -1,4 +1,4 @@
-package dev.fenceline.testkit.check.audit;
+package dev.fenceline.cli.audit;
 
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.runtime.Connection;

@@ -1,0 +1,128 @@
+package dev.fenceline.cli.restore;
+
+import dev.fenceline.cli.DirectoryOption;
+import dev.fenceline.cli.restore.RestoreSession.Inspection;
+import dev.fenceline.cli.verify.CertificateFiles;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.Restore;
+import dev.fenceline.protocol.wire.RestoreRequest;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** Ends the suspension of a group that was restored from a backup. */
+@Command(
+    name = "accept-restore",
+    description = {
+      "Accept a group's restore: import the lost decisions that survive in the external service, in other groups and in the given files, and resume the group.",
+      "It is safe to run again after an interruption. Needs the operator's key."
+    })
+public final class AcceptRestoreCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+  @Mixin DirectoryOption directoryOption;
+  @Mixin CertificateFiles files;
+
+  @Option(names = "--group", required = true, paramLabel = "G", description = "The group.")
+  int group;
+
+  @Option(
+      names = "--ignore-unreachable",
+      description =
+          "Resume even if a group or a consumer cannot be asked. A decision that only it holds can then get a second winner, and such a consumer stops.")
+  boolean ignoresUnreachable;
+
+  @Option(
+      names = "--timeout-ms",
+      paramLabel = "MS",
+      description = "For each request. Default: ${DEFAULT-VALUE}.")
+  long timeoutMs = 20_000;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterDirectory directory = directoryOption.open();
+    int groupCount = directory.getConfig().groupCount();
+    if (group < 0 || group >= groupCount) {
+      throw new ParameterException(
+          spec.commandLine(), "--group=%d; expected 0 to %d".formatted(group, groupCount - 1));
+    }
+    if (timeoutMs <= 0) {
+      throw new ParameterException(
+          spec.commandLine(), "--timeout-ms=" + timeoutMs + " is not positive");
+    }
+    PrintWriter output = spec.commandLine().getOut();
+    try (RestoreSession session = new RestoreSession(directory, Duration.ofMillis(timeoutMs))) {
+      Inspection restored = session.inspectGroup(group);
+      if (restored.receipt().getRestoresCount() == 0) {
+        throw new IOException("group=" + group + " has not been restored from a backup");
+      }
+      output.println(Restores.describeRestore(group, restored.getRestore()));
+      if (restored.receipt().getIsSuspended()) {
+        acceptLoss(directory, session, restored);
+        output.printf("Accepted the restore. Group %d has resumed.%n", group);
+      } else {
+        repeatAcceptance(session, restored);
+        output.printf("The restore is already accepted, and group %d has resumed.%n", group);
+      }
+    }
+    return 0;
+  }
+
+  private void acceptLoss(ClusterDirectory directory, RestoreSession session, Inspection restored)
+      throws IOException {
+    try (LossReport report = new LossReport(directory, "accept", group, restored.getRestore())) {
+      LostDecisions lost =
+          new LossSurvey(session, restored, report).collectLoss(files, /* voidsLostBlocks= */ true);
+      boolean mayResume = report.isComplete() || ignoresUnreachable;
+      if (mayResume) {
+        signRestores(session, restored);
+        spec.commandLine().getErr().println("Importing the lost decisions...");
+        new LossImport(session, restored).runImport(lost, report);
+      }
+      report.printSummary(spec.commandLine().getOut());
+      if (!mayResume) {
+        throw new IOException(
+            "group="
+                + group
+                + " stays suspended, because a holder is unreachable; start it and run this command again, or add --ignore-unreachable");
+      }
+    }
+  }
+
+  /**
+   * Reaches the groups that an earlier run ignored, and signs again with a replaced operator key.
+   */
+  private void repeatAcceptance(RestoreSession session, Inspection restored) throws IOException {
+    if (!files.isEmpty()) {
+      spec.commandLine()
+          .getErr()
+          .println("warning: the files are not imported, because the group has already resumed");
+    }
+    signRestores(session, restored);
+    for (int otherGroup : session.listOtherGroups(group)) {
+      session.voidLostBlocks(otherGroup, restored);
+    }
+  }
+
+  private void signRestores(RestoreSession session, Inspection restored) throws IOException {
+    Keyring keyring = session.verifier.getKeyring();
+    for (Restore restore : restored.receipt().getRestoresList()) {
+      if (!Restores.isAccepted(keyring, group, restore)) {
+        RestoreSession.awaitResult(
+            session.submitStep(
+                group,
+                RestoreRequest.newBuilder()
+                    .setRestartEpoch(restore.getRestartEpoch())
+                    .setAccept(Restores.signAcceptance(keyring, group, restore))));
+      }
+    }
+  }
+}

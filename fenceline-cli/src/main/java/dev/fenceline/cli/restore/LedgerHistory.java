@@ -1,0 +1,182 @@
+package dev.fenceline.cli.restore;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.client.ledger.LedgerClient;
+import dev.fenceline.client.stream.InvalidPageException;
+import dev.fenceline.client.stream.PageVerifier;
+import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.LedgerEntry;
+import dev.fenceline.protocol.wire.LedgerRecordPage;
+import dev.fenceline.protocol.wire.LedgerRecordQuery;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Restore;
+import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.ResultOrigin;
+import dev.fenceline.protocol.wire.StreamPage;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and verifies the blocks after a restore's cut that the external service has recorded. */
+final class LedgerHistory implements AutoCloseable {
+  /**
+   * The results of one block, or the applied effects of one entry that release 0.1.0 recorded.
+   *
+   * @param isLost false for a block of the group's new history
+   * @param isCertified false for an entry of release 0.1.0, which has no receipts
+   * @param isContiguous false after a gap in the record; {@code results} then has only verdicts
+   */
+  record RecordedBlock(
+      ResultOrigin origin,
+      List<Result> results,
+      boolean isLost,
+      boolean isCertified,
+      boolean isContiguous) {}
+
+  /** Receives the blocks in order. */
+  interface Visitor {
+    void visitBlock(RecordedBlock block) throws IOException;
+  }
+
+  private final LedgerClient ledger;
+  private final CertificateVerifier verifier;
+
+  LedgerHistory(LedgerClient ledger, CertificateVerifier verifier) {
+    this.ledger = ledger;
+    this.verifier = verifier;
+  }
+
+  /** Throws at the first block that is unavailable, invalid or does not continue the kept ones. */
+  void visitBlocks(int group, Restore restore, Visitor visitor) throws IOException {
+    if (!ledger.isConsumed(group)) {
+      return;
+    }
+    if (RestoreSession.awaitResult(ledger.readStatus(group)).hasRewind()) {
+      throw new IOException("it is still changing to the new history of group=" + group);
+    }
+    Reader reader = new Reader(group, restore, visitor);
+    LedgerRecordQuery.Builder query =
+        LedgerRecordQuery.newBuilder()
+            .setIncludeBlocks(true)
+            .setFromSequence(restore.getKeptSequence() + 1);
+    LedgerRecordPage page;
+    do {
+      page = RestoreSession.awaitResult(ledger.readRecordPage(group, query.build()));
+      if (page.getFirstRetainedSequence() > query.getFromSequence()) {
+        reader.skipPrunedBlocks(page.getFirstRetainedSequence() - 1);
+      }
+      for (LedgerEntry entry : page.getEntriesList()) {
+        reader.addEntry(entry);
+      }
+      query.setFromSequence(page.getNextSequence());
+    } while (page.getHasMore());
+    if (reader.prunedSequence > 0) {
+      throw new IOException(
+          "its record is pruned through sequence="
+              + reader.prunedSequence
+              + ", so later blocks supply only outcomes");
+    }
+    if (reader.pages.getUnprovenBlockCount() > 0) {
+      throw new IOException("no proof covers its blocks after sequence=" + reader.sequence);
+    }
+  }
+
+  @Override
+  public void close() {
+    ledger.close();
+  }
+
+  private final class Reader {
+    private final Restore restore;
+    private final Visitor visitor;
+    private final PageVerifier pages;
+    private long sequence;
+    private long prunedSequence;
+
+    /** The receipt hash of block {@code sequence}; null after an entry without receipts. */
+    private @Nullable ByteString receiptHash;
+
+    Reader(int group, Restore restore, Visitor visitor) {
+      this.restore = restore;
+      this.visitor = visitor;
+      pages = new PageVerifier(verifier, group);
+      sequence = restore.getKeptSequence();
+      receiptHash = restore.getKeptReceiptHash();
+    }
+
+    void skipPrunedBlocks(long lastSequence) {
+
+      sequence = lastSequence;
+      prunedSequence = lastSequence;
+      receiptHash = null;
+    }
+
+    void addEntry(LedgerEntry entry) throws IOException {
+      long newBlockCount = entry.getSequence() - sequence - pages.getUnprovenBlockCount();
+      if (newBlockCount <= 0) {
+        return;
+      }
+      if (entry.getBlocksCount() == 0) {
+        ResultOrigin origin =
+            ResultOrigin.newBuilder()
+                .setSequence(entry.getSequence())
+                .setSequenceUncertainty(newBlockCount - 1)
+                .setEpoch(restore.getRestartEpoch() - 1)
+                .build();
+        visitBlock(origin, entry.getResultsList(), true, false);
+        sequence = entry.getSequence();
+        receiptHash = null;
+        return;
+      }
+      int firstIndex = (int) Math.max(0, entry.getBlocksCount() - newBlockCount);
+      StreamPage.Builder page =
+          StreamPage.newBuilder()
+              .addAllBlocks(entry.getBlocksList().subList(firstIndex, entry.getBlocksCount()));
+      if (entry.hasProof()) {
+        page.setProof(entry.getProof());
+      }
+      try {
+        for (StreamBlock block : pages.addPage(page.build(), sequence)) {
+          addProvenBlock(block);
+        }
+      } catch (InvalidPageException exception) {
+        throw new IOException("its record is invalid: " + exception.getMessage(), exception);
+      }
+    }
+
+    private void addProvenBlock(StreamBlock block) throws IOException {
+      Receipt receipt = block.receipt();
+      if (receiptHash != null && !receiptHash.equals(receipt.getParentReceiptHash())) {
+        throw new IOException(
+            "its block with sequence="
+                + receipt.getSequence()
+                + " does not descend from the last kept block");
+      }
+      sequence = receipt.getSequence();
+      receiptHash = Digests.computeDigest(Digests.Domain.RECEIPT, block.receiptBytes());
+      ResultOrigin origin =
+          ResultOrigin.newBuilder()
+              .setRestartEpoch(Restores.getRestartEpoch(receipt))
+              .setEpoch(receipt.getEpoch())
+              .setSequence(sequence)
+              .build();
+      visitBlock(
+          origin, block.results(), Restores.isLost(restore, receipt.getEpoch(), sequence), true);
+    }
+
+    private void visitBlock(
+        ResultOrigin origin, List<ByteString> results, boolean isLost, boolean isCertified)
+        throws IOException {
+      boolean isContiguous = prunedSequence == 0;
+      List<Result> parsed =
+          results.stream()
+              .map(StreamBlock::parseResult)
+              .filter(result -> isContiguous || result.hasVerdict())
+              .toList();
+      visitor.visitBlock(new RecordedBlock(origin, parsed, isLost, isCertified, isContiguous));
+    }
+  }
+}

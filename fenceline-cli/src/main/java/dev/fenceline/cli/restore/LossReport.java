@@ -1,0 +1,187 @@
+package dev.fenceline.cli.restore;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.Restore;
+import dev.fenceline.protocol.wire.WinnerPart;
+import dev.fenceline.server.storage.DurableFiles;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** Lists in a JSON Lines file what each holder has of a restore's loss, and prints a summary. */
+final class LossReport implements Closeable {
+  /** What a line says about a decision. */
+  enum Finding {
+    OUTCOME,
+    EFFECTS,
+    /** Effects in a record of release 0.1.0, which no certificate covers. */
+    UNCERTIFIED_EFFECTS,
+    /** The decision has committed, but its effects in the restored group cannot be reinstated. */
+    MISSING_EFFECTS
+  }
+
+  private static final int FORMAT_VERSION = 1;
+  private static final int MAX_PRINTED_DECISIONS = 20;
+
+  private final Path file;
+  private final Writer writer;
+  private final Map<String, Map<Finding, Long>> countsByHolder = new LinkedHashMap<>();
+  private final List<String> notes = new ArrayList<>();
+  private long missingCount;
+  private boolean isComplete = true;
+
+  /** Replaces the file of {@code command} for this restore. */
+  LossReport(ClusterDirectory directory, String command, int group, Restore restore)
+      throws IOException {
+    file =
+        Files.createDirectories(directory.getRoot().resolve("restores"))
+            .resolve("group-%d-%d-%s.jsonl".formatted(group, restore.getRestartEpoch(), command));
+    writer = Files.newBufferedWriter(file);
+    writeLine(
+        createLine("restore")
+            .put("format_version", FORMAT_VERSION)
+            .put("group", group)
+            .put("restart_epoch", restore.getRestartEpoch())
+            .put("kept_sequence", restore.getKeptSequence())
+            .put("kept_receipt_hash", Digests.formatHex(restore.getKeptReceiptHash())));
+  }
+
+  void addOutcome(String holder, DecisionKey decision, DecisionOutcome outcome) {
+    countFinding(holder, Finding.OUTCOME);
+    writeLine(
+        createLine(Finding.OUTCOME, decision, outcome.getBranchId(), outcome.getCommitTimestamp())
+            .put("outcome", outcome.getKind().name())
+            .put("holder", holder));
+  }
+
+  void addEffects(String holder, Finding finding, WinnerPart part) {
+    countFinding(holder, finding);
+    writeLine(
+        createLine(finding, part.getDecision(), part.getBranchId(), part.getCommitTimestamp())
+            .put("group", part.getPart().getGroup())
+            .put("holder", holder));
+  }
+
+  void addMissingEffects(WinnerPart part, String cause) {
+    DecisionKey decision = part.getDecision();
+    writeLine(
+        createLine(Finding.MISSING_EFFECTS, decision, part.getBranchId(), part.getCommitTimestamp())
+            .put("cause", cause));
+    if (++missingCount <= MAX_PRINTED_DECISIONS) {
+      notes.add(
+          "MISSING EFFECTS: home=%s date=%d name=%s has committed, but %s"
+              .formatted(
+                  Names.quote(decision.getHome()),
+                  decision.getDate(),
+                  Names.quote(decision.getName()),
+                  cause));
+    }
+  }
+
+  void addReservations(String holder, int reservationCount) {
+    if (reservationCount > 0) {
+      writeLine(createLine("reservations").put("holder", holder).put("count", reservationCount));
+      notes.add(
+          "%s has %d reservations that wait for the restored group"
+              .formatted(holder, reservationCount));
+    }
+  }
+
+  /** Records that {@code holder} may have more of the loss than this report shows. */
+  void addUnreachable(String holder, String cause) {
+    isComplete = false;
+    writeLine(createLine("unreachable").put("holder", holder).put("cause", cause));
+    notes.add("UNREACHABLE: " + holder + ": " + cause);
+  }
+
+  boolean isComplete() {
+    return isComplete;
+  }
+
+  void printSummary(PrintWriter output) {
+    if (countsByHolder.isEmpty()) {
+      output.println("  No holder that was reached has a lost decision.");
+    }
+    countsByHolder.forEach(
+        (holder, counts) -> {
+          long uncertifiedCount = counts.getOrDefault(Finding.UNCERTIFIED_EFFECTS, 0L);
+          output.printf(
+              "  %s holds %d outcomes and %d parts of lost commits%s%n",
+              holder,
+              counts.getOrDefault(Finding.OUTCOME, 0L),
+              counts.getOrDefault(Finding.EFFECTS, 0L) + uncertifiedCount,
+              uncertifiedCount == 0
+                  ? ""
+                  : ", of which release 0.1.0 recorded "
+                      + uncertifiedCount
+                      + " without a certificate");
+        });
+    notes.forEach(note -> output.println("  " + note));
+    if (missingCount > MAX_PRINTED_DECISIONS) {
+      output.printf("  MISSING EFFECTS: %d decisions in all%n", missingCount);
+    }
+    output.println("  Each decision is listed in " + file);
+  }
+
+  @Override
+  public void close() throws IOException {
+    writer.close();
+  }
+
+  /** Makes the lines so far durable. */
+  void syncFile() throws IOException {
+    writer.flush();
+    DurableFiles.syncFile(file);
+  }
+
+  private void countFinding(String holder, Finding finding) {
+    countsByHolder
+        .computeIfAbsent(holder, _ -> new EnumMap<>(Finding.class))
+        .merge(finding, 1L, Long::sum);
+  }
+
+  /** The exception is unchecked, so that no caller takes it for the failure of a holder. */
+  private void writeLine(ObjectNode line) {
+    try {
+      writer.write(line + "\n");
+    } catch (IOException exception) {
+      throw new UncheckedIOException(
+          "cannot write " + file + ": " + exception.getMessage(), exception);
+    }
+  }
+
+  private static ObjectNode createLine(String type) {
+    return JsonNodeFactory.instance.objectNode().put("type", type);
+  }
+
+  private static ObjectNode createLine(
+      Finding finding, DecisionKey decision, ByteString branchId, long commitTimestamp) {
+    ObjectNode line =
+        createLine(finding.name().toLowerCase(Locale.ROOT))
+            .put("home", decision.getHome())
+            .put("date", decision.getDate())
+            .put("name", decision.getName())
+            .put("is_compensation", decision.getIsCompensation());
+    return branchId.isEmpty()
+        ? line
+        : line.put("branch_id", Digests.formatHex(branchId))
+            .put("commit_timestamp", commitTimestamp);
+  }
+}

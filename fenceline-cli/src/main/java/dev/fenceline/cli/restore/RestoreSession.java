@@ -1,0 +1,110 @@
+package dev.fenceline.cli.restore;
+
+import dev.fenceline.client.ClientOptions;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.ledger.LedgerClient;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Restore;
+import dev.fenceline.protocol.wire.RestoreAnswer;
+import dev.fenceline.protocol.wire.RestoreInspection;
+import dev.fenceline.protocol.wire.RestoreRequest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/** The operator's connections to the groups and to the external service. */
+final class RestoreSession implements AutoCloseable {
+  /** A fresh answer of a group, with the receipt and the proof of its block. */
+  record Inspection(RestoreAnswer answer, Receipt receipt, CommitProof proof) {
+    int getGroup() {
+      return receipt.getGroup();
+    }
+
+    Restore getRestore() {
+      return Restores.getLastRestore(receipt);
+    }
+  }
+
+  final ClusterConfig config;
+  final CertificateVerifier verifier;
+  final LedgerHistory ledgerHistory;
+  final GroupScanner scanner;
+  private final FencelineClient client;
+
+  /** {@code timeout} applies to each request. */
+  RestoreSession(ClusterDirectory directory, Duration timeout) {
+    config = directory.getConfig();
+    verifier = new CertificateVerifier(config, directory.loadKeyring(Principal.OPERATOR));
+    client =
+        FencelineClient.open(
+            directory.getRoot(), Principal.OPERATOR, ClientOptions.DEFAULTS.withTimeout(timeout));
+    ledgerHistory =
+        new LedgerHistory(new LedgerClient(directory, Principal.OPERATOR, timeout), verifier);
+    scanner = new GroupScanner(directory, timeout);
+  }
+
+  /** Waits for {@code future}, and converts its failure. */
+  static <T> T awaitResult(CompletableFuture<T> future) throws IOException {
+    try {
+      return future.join();
+    } catch (CompletionException exception) {
+      Throwable cause = Objects.requireNonNullElse(exception.getCause(), exception);
+      throw new IOException(cause.getMessage(), cause);
+    }
+  }
+
+  Inspection inspectGroup(int group) throws IOException {
+    return inspectGroup(group, RestoreInspection.newBuilder().setAfterTimestamp(Long.MAX_VALUE));
+  }
+
+  Inspection inspectGroup(int group, RestoreInspection.Builder inspection) throws IOException {
+    inspection.setNonce(ThreadLocalRandom.current().nextLong());
+    Certificate certificate =
+        awaitResult(submitStep(group, RestoreRequest.newBuilder().setInspect(inspection)));
+    try {
+      CertificateVerifier.CertifiedResult certified = verifier.verifyCertificate(certificate);
+      return new Inspection(
+          certified.result().getRestore(), certified.receipt(), certificate.getProof());
+    } catch (InvalidCertificateException exception) {
+      throw new IllegalStateException("the client returned an unverified certificate", exception);
+    }
+  }
+
+  /**
+   * Makes {@code group} refuse the certificates that the restores of {@code restored} discarded.
+   */
+  void voidLostBlocks(int group, Inspection restored) throws IOException {
+    if (restored.receipt().getRestoresCount() > 0) {
+      awaitResult(
+          submitStep(group, RestoreRequest.newBuilder().setVoidLostBlocks(restored.proof())));
+    }
+  }
+
+  CompletableFuture<Certificate> submitStep(int group, RestoreRequest.Builder step) {
+    return client.getOperations().submitRestoreStep(group, step.build());
+  }
+
+  List<Integer> listOtherGroups(int group) {
+    return IntStream.range(0, config.groupCount()).filter(other -> other != group).boxed().toList();
+  }
+
+  @Override
+  public void close() {
+    scanner.close();
+    ledgerHistory.close();
+    client.close();
+  }
+}

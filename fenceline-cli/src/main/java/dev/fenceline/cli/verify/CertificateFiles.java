@@ -1,0 +1,95 @@
+package dev.fenceline.cli.verify;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.testkit.history.Call;
+import dev.fenceline.testkit.history.HistoryReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The options that supply certificates, singly or in histories. */
+public final class CertificateFiles {
+  /** Receives an unverified certificate and the name of its file. */
+  public interface CertificateVisitor {
+    void visitCertificate(String source, Certificate certificate) throws IOException;
+  }
+
+  /** Receives a branch that a history names. {@code effects} is empty if the history omits them. */
+  public interface BranchVisitor {
+    void visitBranch(DecisionKey decision, ByteString branchId, List<Effect> effects);
+  }
+
+  private interface CallVisitor {
+    void visitCall(Path file, Call call) throws IOException;
+  }
+
+  @Option(
+      names = "--history",
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "Also search these histories.")
+  List<Path> historyFiles = new ArrayList<>();
+
+  @Option(
+      names = "--certificate",
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "Also use these certificates.")
+  List<Path> certificateFiles = new ArrayList<>();
+
+  public boolean isEmpty() {
+    return historyFiles.isEmpty() && certificateFiles.isEmpty();
+  }
+
+  public void visitCertificates(CertificateVisitor visitor) throws IOException {
+    for (Path file : certificateFiles) {
+      try {
+        visitor.visitCertificate(file.toString(), CertificateCommand.readCertificate(file));
+      } catch (InvalidCertificateException exception) {
+        throw new IOException(file + " is not a certificate: " + exception.getMessage(), exception);
+      }
+    }
+    visitCalls(
+        (file, call) -> {
+          Certificate certificate =
+              switch (call) {
+                case Call.Commit commit -> commit.outcome().certificate();
+                case Call.Abort abort -> abort.outcome().certificate();
+                case Call.ReadOutcome read -> read.outcome().certificate();
+                default -> null;
+              };
+          if (certificate != null) {
+            visitor.visitCertificate(file.toString(), certificate);
+          }
+        });
+  }
+
+  public void visitBranches(BranchVisitor visitor) throws IOException {
+    visitCalls(
+        (_, call) -> {
+          if (call instanceof Call.Commit commit) {
+            commit
+                .branches()
+                .forEach(
+                    branch ->
+                        visitor.visitBranch(commit.decision(), branch.id(), branch.effects()));
+          }
+        });
+  }
+
+  private void visitCalls(CallVisitor visitor) throws IOException {
+    for (Path file : historyFiles) {
+      try (HistoryReader reader = new HistoryReader(file)) {
+        for (Call call = reader.readCall(); call != null; call = reader.readCall()) {
+          visitor.visitCall(file, call);
+        }
+      }
+    }
+  }
+}

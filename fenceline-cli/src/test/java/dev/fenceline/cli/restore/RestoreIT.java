@@ -1,0 +1,302 @@
+package dev.fenceline.cli.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.cli.CommandResult;
+import dev.fenceline.cli.cluster.LocalCluster;
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.ClientOptions;
+import dev.fenceline.client.Compensation;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.client.delivery.Delivery;
+import dev.fenceline.client.delivery.EffectConsumer;
+import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.delivery.Subscription;
+import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.certificate.CertificateJson;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.server.storage.DurableFiles;
+import dev.fenceline.server.storage.backup.BackupManifest;
+import dev.fenceline.testkit.fixture.SampleBranch;
+import dev.fenceline.testkit.history.Call;
+import dev.fenceline.testkit.history.HistoryHeader;
+import dev.fenceline.testkit.history.HistoryWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restores groups of real processes from old backups, as docs/restore.md describes. */
+class RestoreIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Principal LEDGER = Principal.ofConsumer(0);
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path root;
+
+  private final List<Long> deliveredVersions = new CopyOnWriteArrayList<>();
+  private LocalCluster cluster;
+  private FencelineClient client;
+  private Subscription subscription;
+  private List<String> zones;
+  private int transferCount;
+
+  @Test
+  void reportsImportsAndDeliversTheLossOfRepeatedRestores() throws Exception {
+    try (LocalCluster started =
+        LocalCluster.initialize(
+            root.resolve("cluster"), 2, 1, 1, Map.of(Setting.MIN_FREE_DISK_BYTES, 0L))) {
+      cluster = started;
+      cluster.startWithoutGateway();
+      Path directory = cluster.getDirectory().getRoot();
+      zones =
+          IntStream.range(0, 2)
+              .mapToObj(group -> SampleBranch.findZone(cluster.getDirectory().getConfig(), group))
+              .toList();
+      try (FencelineClient opened =
+              FencelineClient.open(
+                  directory,
+                  Principal.ofCoordinator(0),
+                  ClientOptions.DEFAULTS.withTimeout(TIMEOUT));
+          EffectConsumer consumer = EffectConsumer.open(directory, Principal.OPERATOR)) {
+        client = opened;
+        subscription = consumer.subscribe(Position.createStart(0), this::recordVersions);
+        commitTransfers(4);
+        runCommand("backup", "--group=0", "--output", getBackup(0)).getOutput();
+        importFromTheExternalService();
+        importFromAnotherGroupAndFiles();
+      }
+    }
+  }
+
+  private void importFromTheExternalService() throws Exception {
+    Outcome.Committed first = commitBranch(0, "rival", createLease(0), createCommand(1, "first"));
+    DecisionId aborted = client.createDecisionId(zones.get(0), "aborted");
+    client.abort(aborted).join();
+    commitTransfers(40);
+    awaitDelivery();
+    restoreGroup(0);
+
+    CommandResult audit = runCommand("audit");
+    assertThat(audit.exitCode()).isEqualTo(1);
+    assertThat(audit.output())
+        .contains(
+            "ALARM: group=0 was restored",
+            "the external service holds 22 outcomes and 41 parts",
+            "group=1 holds 20 outcomes and 21 parts")
+        .doesNotContain("fork", "MISSING", "UNREACHABLE");
+    assertThat(runCommand("cluster", "status").output()).contains("ALARM: group=0 was restored");
+    await().atMost(TIMEOUT).until(() -> runCommand("external", "status").exitCode() == 1);
+    assertThatThrownBy(() -> commitBranch(0, "rival", createCommand(0, "second")))
+        .hasMessageContaining("RESTORE_PENDING");
+    assertThatThrownBy(() -> client.readOutcome(first.decision()).join())
+        .hasMessageContaining("RESTORE_PENDING");
+
+    cluster.stopMember(LEDGER);
+    CommandResult refused = runCommand("group", "accept-restore", "--group=0", "--timeout-ms=3000");
+    assertThat(refused.exitCode()).isEqualTo(1);
+    assertThat(refused.output()).contains("UNREACHABLE: the external service");
+    cluster.start(List.of(LEDGER));
+    assertThat(runCommand("group", "accept-restore", "--group=0").getOutput()).contains("Accepted");
+    assertThat(runCommand("group", "accept-restore", "--group=0").getOutput())
+        .contains("already accepted");
+
+    assertKeepsWinner(first);
+    assertThat(client.readOutcome(aborted).join()).containsInstanceOf(Outcome.Aborted.class);
+    assertThat(
+            client
+                .commit(
+                    client.createDecisionId(zones.get(0), "double-booking"),
+                    List.of(Branch.of(createLease(0))))
+                .join())
+        .isInstanceOf(Outcome.Rejected.class);
+    assertThat(client.compensate(first.decision()).join().status())
+        .isEqualTo(Compensation.Status.REVERSED);
+    commitTransfers(40);
+    assertHealthy();
+    await().atMost(TIMEOUT).until(() -> deliveredVersions.contains((long) transferCount));
+    assertThat(deliveredVersions)
+        .isEqualTo(LongStream.rangeClosed(1, transferCount).boxed().toList());
+  }
+
+  /** The same backup again, after commits that the external service has not received. */
+  private void importFromAnotherGroupAndFiles() throws Exception {
+    cluster.stopMember(LEDGER);
+    Outcome.Committed remote = commitBranch(0, "remote", createCommand(1, "first"));
+    Outcome.Committed certified = commitBranch(0, "certified", createCommand(0, "first"));
+    Outcome.Committed recorded = commitBranch(1, "recorded", createLease(100));
+    client.awaitApplied(remote).join();
+    Path certificate =
+        Files.writeString(
+            root.resolve("certificate.json"),
+            CertificateJson.formatCertificate(certified.certificate()).toString());
+    Path history = writeHistory(recorded, createLease(100));
+    restoreGroup(0);
+    cluster.start(List.of(LEDGER));
+
+    assertThat(
+            runCommand(
+                    "group",
+                    "accept-restore",
+                    "--group=0",
+                    "--certificate",
+                    certificate,
+                    "--history",
+                    history)
+                .getOutput())
+        .containsOnlyOnce("MISSING EFFECTS")
+        .contains("name=\"certified\" has committed, but no holder has its effects");
+    assertKeepsWinner(remote);
+    assertKeepsWinner(certified);
+    assertThat(client.readResource(zones.get(0) + "/berth").join().leases()).hasSize(1);
+    assertThatThrownBy(
+            () -> subscription.getTermination().get(TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+        .hasMessageContaining("does not cover this consumer's position");
+    commitTransfers(4);
+    assertHealthy();
+  }
+
+  private void restoreGroup(int group) throws Exception {
+    List<Principal> replicas =
+        cluster.listMembers().stream().filter(member -> member.isReplicaOf(group)).toList();
+    cluster.kill(replicas);
+    for (Principal replica : replicas) {
+      DurableFiles.deleteRecursively(cluster.getDirectory().getDataDirectory(replica));
+    }
+    long sequence =
+        BackupManifest.readManifest(getBackup(group), client.getConfig().clusterId())
+            .certifiedSequence();
+    runCommand(
+            "restore",
+            "--group",
+            group,
+            "--input",
+            getBackup(group),
+            "--restart-group",
+            "--accept-loss-after",
+            sequence)
+        .getOutput();
+    cluster.start(replicas);
+  }
+
+  private void assertKeepsWinner(Outcome.Committed expected) {
+    Outcome rival =
+        client.commit(expected.decision(), List.of(Branch.of(createCommand(0, "second")))).join();
+    assertThat(rival)
+        .isInstanceOfSatisfying(
+            Outcome.Certified.class,
+            outcome ->
+                assertThat(
+                        StreamBlock.parseResult(outcome.certificate().getIncluded().getResult())
+                            .getVerdict()
+                            .getOutcome()
+                            .getBranchId())
+                    .isEqualTo(expected.branchId().bytes()));
+  }
+
+  private void assertHealthy() {
+    awaitDelivery();
+    await().atMost(TIMEOUT).untilAsserted(() -> runCommand("external", "status").getOutput());
+    assertThat(runCommand("audit").getOutput()).contains("Accepted: group=0", "No conflict");
+  }
+
+  private void awaitDelivery() {
+    for (String zone : zones) {
+      assertThat(client.readResource(zone + "/account").join().balance()).isEqualTo(transferCount);
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () ->
+                  runCommand("external", "read", zone + "/account")
+                          .parseOutput()
+                          .path("balance")
+                          .asInt()
+                      == transferCount);
+    }
+  }
+
+  /** Commits decisions that post to both groups, with alternating homes. */
+  private void commitTransfers(int commitCount) {
+    for (int index = 0; index < commitCount; index++) {
+      commitBranch(
+          index % 2,
+          "transfer-" + transferCount++,
+          zones.stream()
+              .map(zone -> new Effect.PostLedgerLine(zone + "/account", 1, 0, ""))
+              .toArray(Effect[]::new));
+    }
+  }
+
+  private Outcome.Committed commitBranch(int homeGroup, String name, Effect... effects) {
+    Outcome outcome =
+        client
+            .commit(
+                client.createDecisionId(zones.get(homeGroup), name), List.of(Branch.of(effects)))
+            .join();
+    assertThat(outcome).isInstanceOf(Outcome.Committed.class);
+    return (Outcome.Committed) outcome;
+  }
+
+  private Path writeHistory(Outcome.Committed committed, Effect effect) throws IOException {
+    Path file = root.resolve("history.jsonl");
+    ByteString branchId = committed.branchId().bytes();
+    try (HistoryWriter writer = new HistoryWriter(file, new HistoryHeader("run", 0, 0, false))) {
+      writer.writeCall(
+          new Call.Commit(
+              new Call.Span(0, 1, 2),
+              committed.decision().toKey(),
+              1,
+              List.of(new Call.Branch(branchId, List.of(effect))),
+              new Call.Outcome(
+                  Call.Status.COMMITTED,
+                  branchId,
+                  committed.commitTimestamp(),
+                  committed.certificate(),
+                  "")));
+    }
+    return file;
+  }
+
+  private void recordVersions(Delivery delivery) {
+    delivery.listBranches().stream()
+        .flatMap(branch -> branch.effects().stream())
+        .filter(delivered -> delivered.effect() instanceof Effect.PostLedgerLine)
+        .forEach(delivered -> deliveredVersions.add(delivered.version()));
+  }
+
+  private Effect createLease(long start) {
+    return new Effect.AcquireLease(zones.get(0) + "/berth", start, start + 10, "vessel");
+  }
+
+  private Effect createCommand(int group, String command) {
+    return new Effect.ExternalCommand(zones.get(group) + "/crane", command);
+  }
+
+  private Path getBackup(int group) {
+    return root.resolve("backup-" + group);
+  }
+
+  private CommandResult runCommand(Object... arguments) {
+    return CommandResult.runCommand(
+        Stream.concat(
+                Stream.of(arguments), Stream.of("--directory", cluster.getDirectory().getRoot()))
+            .toArray());
+  }
+}

@@ -1,0 +1,344 @@
+package dev.fenceline.engine;
+
+import static dev.fenceline.engine.TestCluster.acquireLease;
+import static dev.fenceline.engine.TestCluster.postLine;
+import static dev.fenceline.engine.TestCluster.releaseLease;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.doubles.DigestKeyring;
+import dev.fenceline.engine.TestGroup.Reply;
+import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.restore.Rebase;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.Attempt;
+import dev.fenceline.protocol.wire.BlockResults;
+import dev.fenceline.protocol.wire.CandidateStatus;
+import dev.fenceline.protocol.wire.ConsumerAcknowledgement;
+import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.ReleaseReason;
+import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.Restore;
+import dev.fenceline.protocol.wire.RestoreAnswer;
+import dev.fenceline.protocol.wire.RestoreInspection;
+import dev.fenceline.protocol.wire.RestoreRequest;
+import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.WatermarkRequest;
+import dev.fenceline.protocol.wire.WinnerPart;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class RestoreTest {
+  private static final String BERTH = "T01/z0/berth";
+  private static final String ACCOUNT = "T01/z0/account";
+  private static final String REMOTE_BERTH = "T01/z1/berth";
+  private static final String REMOTE_ACCOUNT = "T01/z1/account";
+  private static final Principal REMOTE_REPLICA = Principal.ofReplica(1, 0);
+
+  private final TestCluster cluster = new TestCluster();
+
+  @Test
+  void refusesEveryRequestUntilTheOperatorResumesTheGroup() {
+    cluster.commitEffects(postLine(ACCOUNT, 1));
+    Attempt lost = cluster.createAttempt(acquireLease(BERTH, 0, 10));
+    DecisionOutcome outcome = cluster.commitAttempt(lost).getOutcome();
+    TestRestore restore = new TestRestore(cluster, 0, 1);
+    Attempt rival =
+        cluster.createAttempt(lost.getDecision(), List.of(List.of(postLine(ACCOUNT, 5))));
+    Request.Builder read = Request.newBuilder();
+    read.getReadBuilder().getQueryBuilder().setOutcome(lost.getDecision());
+    TestGroup group = restore.group;
+    assertThat(
+            List.of(
+                cluster.commitAttempt(rival),
+                cluster.abortDecision(lost.getDecision()),
+                cluster.resolveAttempt(REMOTE_REPLICA, lost),
+                group.submitRequest(Principal.OPERATOR, read.build()),
+                group.submitRequest(
+                    REMOTE_REPLICA,
+                    Request.newBuilder()
+                        .setGetWatermark(WatermarkRequest.newBuilder().setHomeGroup(1))
+                        .build()),
+                group.submitRequest(
+                    Principal.ofConsumer(0),
+                    Request.newBuilder()
+                        .setAcknowledge(ConsumerAcknowledgement.newBuilder().setSequence(2))
+                        .build())))
+        .extracting(Reply::getErrorCode)
+        .containsOnly(ErrorCode.RESTORE_PENDING);
+    assertThat(
+            TestRestore.submitStep(group, restore.createStep().setResumeAfterTimestamp(0))
+                .getErrorCode())
+        .isEqualTo(ErrorCode.INVALID_ARGUMENT);
+
+    restore.importEverything();
+    assertThat(cluster.commitAttempt(rival).getOutcome()).isEqualTo(outcome);
+    assertThat(cluster.commitEffects(acquireLease(BERTH, 5, 15)).getKind())
+        .isEqualTo(OutcomeKind.REJECTED);
+  }
+
+  @Test
+  void repeatsNoStepAndSkipsNoResult() {
+    commitLines(3);
+    TestRestore restore = new TestRestore(cluster, 0, 0);
+    restore.acceptRestore();
+    restore.reinstateResults(1);
+    assertThat(TestRestore.submitStep(restore.group, restore.createReinstatement(2)).getErrorCode())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    RestoreRequest.Builder misnumbered = restore.createReinstatement(2);
+    misnumbered.getReinstateResultBuilder().setIndex(1);
+    assertThat(TestRestore.submitStep(restore.group, misnumbered).getErrorCode())
+        .isEqualTo(ErrorCode.INVALID_ARGUMENT);
+    restore.importEverything();
+    assertThat(restore.group.appliedResults).isEqualTo(restore.lostResults);
+    assertThat(restore.group.readResource(ACCOUNT).getBalance()).isEqualTo(3);
+  }
+
+  @Test
+  void ignoresTheStepsOfAnEarlierRestore() {
+    commitLines(1);
+    TestRestore first = new TestRestore(cluster, 0, 0);
+    first.importEverything();
+    TestRestore second = new TestRestore(cluster, 0, first.group.blockResults.size());
+    second.acceptRestore();
+    assertThat(
+            TestRestore.submitStep(second.group, first.createStep().setResumeAfterTimestamp(0))
+                .getErrorCode())
+        .isEqualTo(ErrorCode.INVALID_ARGUMENT);
+    assertThat(second.group.engine.getLastReceipt().getRestoresList()).hasSize(2);
+  }
+
+  @Test
+  void voidsTheVoteOfALostReservation() {
+    Attempt attempt = cluster.createAttempt(acquireLease(REMOTE_BERTH, 0, 10));
+    Reply lostVote = cluster.reserveAttempt(1, attempt);
+    TestRestore restore = new TestRestore(cluster, 1, 0);
+    assertThat(cluster.reserveAttempt(1, attempt).getErrorCode())
+        .isEqualTo(ErrorCode.RESTORE_PENDING);
+    restore.voidLostBlocks(cluster.getGroup(0));
+    assertThat(cluster.commitAttempt(attempt, lostVote).getReleaseReason())
+        .isEqualTo(ReleaseReason.INVALID_ATTEMPT);
+  }
+
+  @Test
+  void releasesAReservationWhoseVerdictNobodySupplied() {
+    Attempt attempt = cluster.createAttempt(acquireLease(REMOTE_BERTH, 0, 10));
+    Reply lostVerdict = cluster.commitAttempt(attempt, cluster.reserveAttempt(1, attempt));
+    TestRestore restore = new TestRestore(cluster, 0, 0);
+    restore.voidLostBlocks(cluster.getGroup(1));
+    restore.acceptRestore();
+    restore.resumeGroup();
+    assertThat(cluster.finalizeVerdict(1, lostVerdict).getErrorCode())
+        .isEqualTo(ErrorCode.INVALID_ARGUMENT);
+    cluster.finalizeVerdict(1, cluster.resolveAttempt(REMOTE_REPLICA, attempt));
+    assertThat(cluster.getGroup(1).engine.getReservationCount()).isZero();
+    assertThat(cluster.getGroup(1).appliedResults).isEmpty();
+  }
+
+  @Test
+  void appliesAReservationOnceFromAReconstructedOutcome() {
+    Attempt attempt = cluster.createAttempt(postLine(REMOTE_ACCOUNT, 7));
+    DecisionOutcome lost =
+        cluster.commitAttempt(attempt, cluster.reserveAttempt(1, attempt)).getOutcome();
+    TestRestore restore = new TestRestore(cluster, 0, 0);
+    restore.acceptRestore();
+    restore.importOutcome(
+        attempt.getDecision(),
+        lost.toBuilder().clearAttemptId().clearEpoch().clearSequence().build());
+    restore.resumeGroup();
+    Reply verdict = cluster.resolveAttempt(REMOTE_REPLICA, attempt);
+    cluster.finalizeVerdict(1, verdict);
+    assertThat(cluster.getGroup(1).readResource(REMOTE_ACCOUNT).getBalance()).isEqualTo(7);
+
+    cluster.timeMs += 60_000;
+    Attempt retry =
+        cluster.createAttempt(attempt.getDecision(), List.of(List.of(postLine(REMOTE_ACCOUNT, 7))));
+    assertThat(cluster.reserveAttempt(1, retry).listStatuses())
+        .containsExactly(CandidateStatus.RESERVED);
+    cluster.finalizeVerdict(1, verdict);
+    assertThat(cluster.getGroup(1).readResource(REMOTE_ACCOUNT).getBalance()).isEqualTo(7);
+  }
+
+  @Test
+  void listsACommitThatAnotherGroupHasOnlyQueued() {
+    cluster.reserveAttempt(1, cluster.createAttempt(postLine(REMOTE_ACCOUNT, 1)));
+    DecisionOutcome queued = cluster.commitRemotely(postLine(REMOTE_ACCOUNT, 2));
+    RestoreAnswer answer =
+        TestRestore.submitStep(
+                cluster.getGroup(1),
+                RestoreRequest.newBuilder().setInspect(RestoreInspection.getDefaultInstance()))
+            .result()
+            .getRestore();
+    assertThat(cluster.getGroup(1).appliedResults).isEmpty();
+    assertThat(answer.getQueuedPartsList())
+        .extracting(WinnerPart::getBranchId)
+        .containsExactly(queued.getBranchId());
+    assertThat(answer.getReservationCount()).isEqualTo(1);
+  }
+
+  @Test
+  void refusesACommitThatDependsOnAnUnknownOneAndAdvancesTheClock() {
+    cluster.commitEffects(acquireLease(BERTH, 0, 10));
+    long lostTimestamp = cluster.commitEffects(releaseLease(BERTH, 0)).getCommitTimestamp();
+    cluster.timeMs -= 10_000;
+    TestRestore restore = new TestRestore(cluster, 0, 0);
+    restore.acceptRestore();
+    assertThat(
+            TestRestore.submitStep(
+                    restore.group,
+                    restore.createStep().setCompleteCommit(restore.lostResults.get(1)))
+                .getErrorCode())
+        .isEqualTo(ErrorCode.INVALID_ARGUMENT);
+    restore.runStep(restore.createStep().setResumeAfterTimestamp(lostTimestamp));
+    assertThat(cluster.commitEffects(postLine(ACCOUNT, 1)).getCommitTimestamp())
+        .isGreaterThan(lostTimestamp);
+  }
+
+  @Test
+  void rebasesEachConsumerOntoItsNextVersionAcrossTwoRestores() throws Exception {
+    commitLines(4);
+    TestGroup original = cluster.getGroup(0);
+    TestRestore first = new TestRestore(cluster, 0, 1);
+    first.importEverything();
+    commitLines(2);
+    for (int keptSequence = 0; keptSequence < first.group.blockResults.size(); keptSequence++) {
+      cluster.groups.set(0, first.group);
+      TestRestore second = new TestRestore(cluster, 0, keptSequence);
+      second.importEverything();
+      commitLines(1);
+      checkConsumers(original, second.group);
+      checkConsumers(first.group, second.group);
+    }
+  }
+
+  @Test
+  void stopsAConsumerThatHoldsMoreThanTheImport() {
+    commitLines(3);
+    Receipt position = cluster.getGroup(0).engine.getLastReceipt();
+    TestRestore restore = new TestRestore(cluster, 0, 0);
+    restore.acceptRestore();
+    restore.reinstateResults(2);
+    restore.resumeGroup();
+    assertThatThrownBy(() -> listVersionsAfter(position, restore.group))
+        .isInstanceOf(Rebase.DivergenceException.class)
+        .hasMessageContaining("does not cover this consumer's position");
+  }
+
+  /** The backup and the end of the record fall amid reservations and partly applied commits. */
+  @ParameterizedTest
+  @MethodSource("dev.fenceline.engine.SerializabilityTest#listSeeds")
+  void matchesTheSerialModelAfterAnImport(long seed) {
+    RandomWorkload workload = new RandomWorkload(seed);
+    IntStream.range(0, 400).forEach(_ -> workload.runStep());
+    TestCluster restored = workload.cluster;
+    SplittableRandom random = new SplittableRandom(seed);
+    TestRestore restore =
+        new TestRestore(restored, 1, random.nextInt(restored.getGroup(1).blockResults.size()));
+    int keptCount = restore.group.appliedResults.size();
+    resolveReservations(restored, restore.group);
+    int recordedCount = random.nextInt(restore.lostResults.size() + 1);
+    restore.acceptRestore();
+    restore.reinstateResults(recordedCount);
+    assertThat(restore.group.appliedResults.stream().skip(keptCount))
+        .containsExactlyElementsOf(restore.lostResults.subList(0, recordedCount));
+    restore.importLostOutcomes();
+    Map<Long, Applied.Builder> parts = new TreeMap<>();
+    workload.outcomes.forEach(
+        (decision, outcome) ->
+            outcome.getBranch().getPartsList().stream()
+                .filter(part -> part.getGroup() == 1)
+                .forEach(
+                    part ->
+                        parts.put(
+                            outcome.getCommitTimestamp(),
+                            Applied.newBuilder()
+                                .setDecision(decision)
+                                .setBranchId(outcome.getBranchId())
+                                .setCommitTimestamp(outcome.getCommitTimestamp())
+                                .setPart(
+                                    ByteString.copyFrom(
+                                        restored.partsByDigest.get(part.getDigest()))))));
+    parts.values().forEach(part -> restore.runStep(restore.createStep().setCompleteCommit(part)));
+    restore.resumeGroup();
+
+    restored.groups.forEach(group -> resolveReservations(restored, group));
+    SerializabilityTest.checkWorkload(workload);
+  }
+
+  private static void resolveReservations(TestCluster restored, TestGroup group) {
+    restored.timeMs += 60_000;
+    for (StateMachine.Reservation reservation :
+        group.engine.listReservations(restored.timeMs, 0, 1000)) {
+      restored.finalizeVerdict(
+          group.group,
+          restored.resolveAttempt(
+              Principal.ofReplica(group.group, 0), reservation.attempt().attempt()));
+    }
+  }
+
+  private void commitLines(int commitCount) {
+    IntStream.range(0, commitCount).forEach(_ -> cluster.commitEffects(postLine(ACCOUNT, 1)));
+  }
+
+  /** Checks that a consumer at any block of {@code history} gets the later versions, each once. */
+  private static void checkConsumers(TestGroup history, TestGroup restored) throws Exception {
+    long version = 0;
+    for (BlockResults block : history.blockResults) {
+      version += listVersions(block.getResultsList()).size();
+      assertThat(listVersionsAfter(TestRestore.parseReceipt(block), restored))
+          .containsExactlyElementsOf(
+              LongStream.rangeClosed(version + 1, restored.readResource(ACCOUNT).getVersion())
+                  .boxed()
+                  .toList());
+    }
+  }
+
+  private static List<Long> listVersionsAfter(Receipt position, TestGroup group)
+      throws Rebase.DivergenceException {
+    Restore loss =
+        Restores.findLoss(
+            group.engine.getLastReceipt(), position.getEpoch(), position.getSequence());
+    Rebase rebase =
+        loss == null
+            ? null
+            : new Rebase(
+                new DigestKeyring(Principal.ofConsumer(0)),
+                position.getEpoch(),
+                position.getSequence());
+    List<Long> versions = new ArrayList<>();
+    int firstIndex = (int) (loss == null ? position.getSequence() : loss.getKeptSequence());
+    for (BlockResults block : group.blockResults.subList(firstIndex, group.blockResults.size())) {
+      int resultIndex =
+          rebase == null
+              ? 0
+              : rebase.findFirstNewResult(TestRestore.parseReceipt(block), block.getResultsList());
+      if (resultIndex != Rebase.NO_NEW_RESULT) {
+        rebase = null;
+        versions.addAll(
+            listVersions(block.getResultsList().subList(resultIndex, block.getResultsCount())));
+      }
+    }
+    return versions;
+  }
+
+  private static List<Long> listVersions(List<ByteString> results) {
+    return results.stream()
+        .map(bytes -> KeySpace.parseRow(Result.parser(), bytes.toByteArray()))
+        .flatMap(result -> result.getApplied().getVersionsList().stream())
+        .toList();
+  }
+}
