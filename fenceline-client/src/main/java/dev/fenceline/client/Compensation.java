@@ -23,11 +23,14 @@ public record Compensation(
   public enum Status {
     /** The leases and ledger lines are reversed, by this call or an earlier one. */
     REVERSED,
-    /** A reversing effect fails now. The decision can be compensated later. */
+    /**
+     * A reversing effect fails now, and no compensation is recorded. The decision can be
+     * compensated later.
+     */
     INFEASIBLE,
     /** The original is undecided, rejected or aborted. */
     NOT_COMMITTED,
-    /** The original has no lease and no ledger line. */
+    /** The original changed no lease and has no ledger line. */
     NOTHING_TO_REVERSE,
     /** A coordinator aborted the compensating decision, so the original is permanent. */
     ABORTED,

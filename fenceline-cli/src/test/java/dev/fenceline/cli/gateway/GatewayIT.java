@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -104,6 +105,50 @@ class GatewayIT {
                 + firstPage.get("next_version"));
     assertThat(firstPage.get("entries").findValuesAsText("name")).containsExactly("earlier");
     assertThat(secondPage.get("entries").findValuesAsText("name")).containsExactly("rivals");
+  }
+
+  @Test
+  void reportsAnotherWinnerAsAConflict() throws Exception {
+    ObjectNode loser = addBranch(createDecision("taken"), createLease("T01/quay-1/berth-e", 0, 1));
+    ObjectNode loserById = createDecision("taken");
+    loserById
+        .putArray("branch_ids")
+        .add(gateway.postJson("/v1/decisions/launch", loser, 200).at("/branches/0/branch_id"));
+    for (int count = 0; count < 2; count++) {
+      commitBranch("taken", createLease("T01/quay-1/berth-e", 1, 2));
+    }
+    for (ObjectNode request : List.of(loser, loserById)) {
+      JsonNode conflict = gateway.postJson("/v1/decisions/commit", request, 409);
+      assertThat(conflict.get("code").asText()).isEqualTo("OTHER_BRANCH_COMMITTED");
+      assertThat(conflict.get("outcome").asText()).isEqualTo("COMMITTED");
+      assertThat(conflict.at("/certificate/branch_id")).isEqualTo(conflict.get("branch_id"));
+    }
+  }
+
+  @Test
+  void findsYesterdaysDecisionWithAnImplicitDate() throws Exception {
+    ObjectNode winner =
+        addBranch(Json.MAPPER.createObjectNode(), createLease("T01/quay-2/berth-f", 0, 1));
+    ObjectNode loser =
+        addBranch(Json.MAPPER.createObjectNode(), createLease("T01/quay-2/berth-f", 1, 2));
+    ObjectNode request = createDecision("overnight").setAll(winner);
+    request.put("date", LocalDate.parse(today).minusDays(1).toString());
+    JsonNode first = gateway.postJson("/v1/decisions/commit", request, 200).get("decision");
+    assertThat(
+            gateway
+                .postJson("/v1/decisions/commit", request.put("date", "today"), 200)
+                .get("decision"))
+        .isEqualTo(first);
+
+    Path file = Files.writeString(root.resolve("overnight.json"), winner.toString());
+    Object[] command = {
+      "decision", "commit", "--directory", root, "--home=T01/quay-1", "--name=overnight", file
+    };
+    assertThat(runCommand(command).parseOutput().get("decision")).isEqualTo(first);
+    Files.writeString(file, loser.toString());
+    CommandResult conflict = runCommand(command);
+    assertThat(conflict.exitCode()).isEqualTo(1);
+    assertThat(conflict.errors()).contains("date=" + first.get("date"));
   }
 
   @Test
