@@ -139,6 +139,14 @@ class GatewayIT {
                 .postJson("/v1/decisions/commit", request.put("date", "today"), 200)
                 .get("decision"))
         .isEqualTo(first);
+    ObjectNode byId = createDecision("overnight").put("date", "today");
+    byId.putArray("branch_ids")
+        .add(gateway.postJson("/v1/decisions/launch", request, 200).at("/branches/0/branch_id"));
+    assertThat(gateway.postJson("/v1/decisions/commit", byId, 200).get("decision"))
+        .isEqualTo(first);
+    assertThat(gateway.postJson("/v1/decisions/commit", byId, 409).get("code").asText())
+        .as("equal effects are no conflict")
+        .isEqualTo("NOT_LAUNCHED");
 
     Path file = Files.writeString(root.resolve("overnight.json"), winner.toString());
     Object[] command = {

@@ -1,8 +1,10 @@
 package dev.fenceline.client.core;
 
 import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.HistoryPage;
 import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.effect.Effect;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -76,6 +78,12 @@ final class LeaseTracer {
         .readHistory(resource, fromVersion, Limits.MAX_PAGE_SIZE)
         .thenCompose(
             page -> {
+              if (page.isPruned()) {
+                throw new FencelineException(
+                    FencelineException.Code.DATE_OUT_OF_RETENTION,
+                    "version=%d of %s is past retention"
+                        .formatted(fromVersion, Names.quote(resource)));
+              }
               List<HistoryPage.Entry> entries = page.entries();
               entries.forEach(this::observeEntry);
               return page.hasMore()

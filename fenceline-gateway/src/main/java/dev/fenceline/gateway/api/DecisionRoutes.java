@@ -142,15 +142,28 @@ public final class DecisionRoutes {
         .readOutcome(id)
         .<Outcome>thenApply(
             outcome ->
-                outcome
-                    .orElseThrow(DecisionRoutes::createMissingLaunchProblem)
-                    .applyRanking(ranking))
+                applyRanking(
+                    id, ranking, outcome.orElseThrow(DecisionRoutes::createMissingLaunchProblem)))
         .exceptionallyCompose(
             failure ->
                 failure.getCause() instanceof FencelineException cause && cause.isRetryable()
                     ? CompletableFuture.completedFuture(unknown)
                     : CompletableFuture.failedFuture(failure))
         .completeOnTimeout(unknown, timeout.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /** With an implicit date, {@code ranking} may name the winner's effects under another date. */
+  private static Outcome applyRanking(
+      DecisionId id, List<BranchId> ranking, Outcome.Certified recorded) {
+    Outcome outcome = recorded.applyRanking(ranking);
+    if (id.isDateImplicit() && outcome instanceof Outcome.Conflict(var winner)) {
+      throw new Problem(
+          409,
+          "NOT_LAUNCHED",
+          "the launch has ended, and the decision with date=%d has committed branch %s; commit with branches to compare their effects with it"
+              .formatted(winner.decision().date(), winner.branchId()));
+    }
+    return outcome;
   }
 
   private CompletableFuture<Response> abortDecision(Request request) {
