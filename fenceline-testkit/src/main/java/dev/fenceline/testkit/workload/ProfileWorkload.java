@@ -159,7 +159,8 @@ public final class ProfileWorkload implements Workload {
         label.isEmpty() ? 0 : options.extraStartSeconds(),
         endSeconds,
         schedule,
-        new SplittableRandom(runHash).nextLong(1L << 32, 1L << 52),
+        // In the past, since the time until the year 9999 is too short to keep runs apart.
+        new SplittableRandom(runHash).nextLong(1L << 32, 1L << 52) - (1L << 53),
         isDisruptor ? Category.DISRUPTIVE : isHot ? Category.HOT : Category.ORDINARY);
   }
 
