@@ -24,10 +24,10 @@ public record Infeasibility(
             findWarning().map("; "::concat).orElse(""));
   }
 
-  /** Returns a warning if the effect has an ambiguous name, or a time past the year 9999. */
+  /** Returns a warning if a release finds no lease, and has an ambiguous name or time. */
   public Optional<String> findWarning() {
-    return effect instanceof Effect.ReleaseLease lease
-        ? InputRules.describeLease(lease.resource(), lease.start(), lease.holder())
-        : InputRules.describeResource(effect.resource());
+    return reason == FailureReason.LEASE_NOT_HELD
+        ? InputRules.describeRelease(effect)
+        : Optional.empty();
   }
 }

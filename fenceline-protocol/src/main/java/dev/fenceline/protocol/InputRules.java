@@ -2,6 +2,8 @@ package dev.fenceline.protocol;
 
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.ResourceAnswer;
+import dev.fenceline.protocol.wire.ResourceQuery;
 import java.util.List;
 import java.util.Optional;
 
@@ -27,12 +29,17 @@ public final class InputRules {
   /** Describes why no new decision can have {@code key}. */
   public static Optional<String> describeDecision(DecisionKey key) {
     return AmbiguousNames.describePath("home", key.getHome())
-        .or(() -> AmbiguousNames.describeName("decision name", key.getName()))
-        .or(() -> describeTime("date", key.getDate()));
+        .or(() -> AmbiguousNames.describeName("decision name", key.getName()));
   }
 
-  /** Describes why no new lease can have these fields. */
-  public static Optional<String> describeLease(String resource, long start, String holder) {
+  /** Describes why {@code effect}, if it is a release, can match no new lease. */
+  public static Optional<String> describeRelease(Effect effect) {
+    return effect instanceof Effect.ReleaseLease lease
+        ? describeLease(lease.resource(), lease.start(), lease.holder())
+        : Optional.empty();
+  }
+
+  private static Optional<String> describeLease(String resource, long start, String holder) {
     return describeResource(resource)
         .or(() -> AmbiguousNames.describeName("holder", holder))
         .or(() -> describeTime("start", start));
@@ -41,6 +48,16 @@ public final class InputRules {
   /** Describes why no new resource can have this name. */
   public static Optional<String> describeResource(String resource) {
     return AmbiguousNames.describePath("resource", resource);
+  }
+
+  /** Describes the error in {@code query} if it is the likely cause of an empty answer. */
+  public static Optional<String> describeEmptyAnswer(ResourceQuery query, ResourceAnswer answer) {
+    if (answer.getLeasesCount() > 0 || answer.getHasMoreLeases()) {
+      return Optional.empty();
+    }
+    return describeResource(query.getResource())
+        .filter(error -> answer.getVersion() == 0)
+        .or(() -> describeTime("from", query.getFrom()));
   }
 
   /** Throws if {@code error} is present. */

@@ -4,12 +4,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.cli.PrincipalOption;
 import dev.fenceline.client.ledger.LedgerClient;
+import dev.fenceline.protocol.InputRules;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
 import java.time.Duration;
 import java.util.Objects;
@@ -67,6 +70,13 @@ public final class ExternalServiceCommand {
       LedgerRecordPage page;
       do {
         page = client.readRecordPage(group, query.build()).join();
+        if (Math.max(1, query.getFromSequence()) < page.getFirstRetainedSequence()) {
+          printLine(
+              Json.MAPPER
+                  .createObjectNode()
+                  .put("type", "pruned")
+                  .put("sequence", page.getFirstRetainedSequence() - 1));
+        }
         page.getEntriesList()
             .forEach(entry -> LedgerJson.formatEntry(entry).forEach(this::printLine));
         query.setFromSequence(page.getNextSequence());
@@ -92,7 +102,9 @@ public final class ExternalServiceCommand {
             .setLeaseLimit(Limits.MAX_PAGE_SIZE)
             .build();
     try (LedgerClient client = openClient(directoryOption.open(), principalOption)) {
-      printLine(LedgerJson.formatResource(client.readResource(query).join()));
+      ResourceAnswer answer = client.readResource(query).join();
+      InputRules.throwIfPresent(InputRules.describeEmptyAnswer(query, answer));
+      printLine(LedgerJson.formatResource(answer));
     }
   }
 
@@ -108,6 +120,7 @@ public final class ExternalServiceCommand {
               description = "What planners are told.")
           String reason,
       @Parameters(paramLabel = "RESOURCE", description = "terminal/zone/name") String resource) {
+    InputRules.throwIfPresent(InputRules.describeResource(resource));
     setOutage(directoryOption.open(), resource, true, reason);
   }
 
@@ -134,6 +147,6 @@ public final class ExternalServiceCommand {
   }
 
   private void printLine(JsonNode line) {
-    spec.commandLine().getOut().println(line);
+    spec.commandLine().getOut().println(Json.formatLine(line));
   }
 }

@@ -49,10 +49,15 @@ final class BranchEncoder {
 
   /** Validates the key of a decision that the principal acts on, and returns its home group. */
   int routeDecision(DecisionKey decision) {
-    checkTerminalSpelling(decision.getHome());
-    ParsedAttempt.checkDecision(config, decision);
+    checkDecision(decision);
     byte[] home = decision.getHome().getBytes(StandardCharsets.UTF_8);
     return routeZone(home, home.length);
+  }
+
+  void checkDecision(DecisionKey decision) {
+    checkTerminalSpelling(decision.getHome());
+    InputRules.throwIfPresent(InputRules.describeTime("date", decision.getDate()));
+    ParsedAttempt.checkDecision(config, decision);
   }
 
   /** Returns the group of a zone or resource that the principal reads. */
@@ -75,9 +80,11 @@ final class BranchEncoder {
     splitter.clear();
     byte[] partIndexes = new byte[branch.effects().size()];
     int effectIndex = 0;
+    boolean hasAmbiguousRelease = false;
     for (Effect effect : branch.effects()) {
       if (isNewInput) {
         InputRules.checkEffect(effect, branch.effects());
+        hasAmbiguousRelease |= InputRules.describeRelease(effect).isPresent();
       }
       byte[] resource = effect.resource().getBytes(StandardCharsets.UTF_8);
       int zoneLength = PartWriter.findZoneLength(resource);
@@ -89,6 +96,7 @@ final class BranchEncoder {
       partIndexes[effectIndex++] = (byte) writerIndex;
     }
     var encoded = new EncodedBranch(decision, splitter.createParts(partIndexes), partIndexes);
+    encoded.hasAmbiguousRelease = hasAmbiguousRelease;
     if (encoded.parts.size() == Limits.MAX_GROUPS_PER_ATTEMPT
         && encoded.findPart(homeGroup) == null) {
       throw createSpanException(homeGroup, branch);

@@ -74,6 +74,9 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
   /** Once the home group has blocked the decision, each attempt renews the claim there. */
   private boolean isBlockedAtHome;
 
+  /** Set once every branch has failed, and none because of an ambiguous release. */
+  private boolean areReleasesChecked;
+
   CommitCall(
       ClientContext context, LiveDecision decision, List<EncodedBranch> ranking, Duration timeout) {
     super(context, timeout);
@@ -137,13 +140,15 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
             context, decision.homeGroup, firstOpenIndex > 0 || ageProof != null, attemptCount == 0);
     if (!decision.getHomeLaunch().isAcknowledged()) {
       awaitLaunch(decision.getHomeLaunch());
-    } else if (!selection.selectCandidates(ranking.subList(firstOpenIndex, ranking.size()))) {
+    } else if (!selection.selectCandidates(listEligibleBranches())) {
       awaitLaunch(selection.getMissingLaunch());
     } else if (probeStalledGroups(selection)) {
       startAttemptIfReady();
     } else {
       areStalledGroupsProbed = false;
-      boolean isLast = firstOpenIndex + selection.getCandidates().size() == ranking.size();
+      boolean isLast =
+          firstOpenIndex + selection.getCandidates().size() == ranking.size()
+              && !needsReleaseCheck(ranking.size() - 1);
       boolean isLate = attemptCount > 0 || missingLaunch != null || selection.hasExtraRound();
       missingLaunch = null;
       attemptCount++;
@@ -174,8 +179,7 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
     AttemptRun ended = takeAttempt();
     lastRelease = release;
     addFailures(release.getFailuresList());
-    if (firstOpenIndex == ranking.size()) {
-      fail(new InfeasibleException(failures.stream().findFirst()));
+    if (endCallOnFailures()) {
       return;
     }
     switch (release.getReason()) {
@@ -243,6 +247,45 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
       ids.add(key == null ? branch.id : branch.computeId(key));
     }
     return ids;
+  }
+
+  /**
+   * An ambiguous release that finds no lease is invalid input. It must lead to neither a lower rank
+   * nor a rejection, so its branch is the last candidate of an attempt that cannot reject.
+   */
+  private boolean needsReleaseCheck(int index) {
+    return ranking.get(index).hasAmbiguousRelease && !areReleasesChecked;
+  }
+
+  private List<EncodedBranch> listEligibleBranches() {
+    int lastIndex = firstOpenIndex;
+    while (lastIndex < ranking.size() - 1 && !needsReleaseCheck(lastIndex)) {
+      lastIndex++;
+    }
+    return ranking.subList(firstOpenIndex, lastIndex + 1);
+  }
+
+  /** Returns whether the failures of released attempts have ended the call. */
+  private boolean endCallOnFailures() {
+    if (!isRejectionAllowed && firstOpenIndex == ranking.size()) {
+      fail(new InfeasibleException(failures.stream().findFirst()));
+      return true;
+    }
+    for (Infeasibility failure : failures) {
+      if (isRejectionAllowed && failure.findWarning().isPresent()) {
+        fail(
+            new FencelineException(
+                FencelineException.Code.INVALID_ARGUMENT, failure.formatMessage()));
+        return true;
+      }
+    }
+    if (firstOpenIndex == ranking.size()) {
+      // The last branch is judged again, in an attempt that can reject.
+      areReleasesChecked = true;
+      BranchId lastId = ranking.get(--firstOpenIndex).id;
+      failures.removeIf(failure -> failure.branchId().equals(lastId));
+    }
+    return false;
   }
 
   private AttemptRun takeAttempt() {

@@ -88,6 +88,9 @@ final class EncodedBranch {
   /** For each effect of the branch, the index of its part. */
   private final byte[] partIndexes;
 
+  /** Whether a release has a name or time that only an older lease can have. */
+  boolean hasAmbiguousRelease;
+
   EncodedBranch(DecisionKey decision, List<Part> parts, byte[] partIndexes) {
     this.partIndexes = partIndexes;
     this.parts = List.copyOf(parts);

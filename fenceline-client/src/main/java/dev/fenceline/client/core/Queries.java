@@ -12,7 +12,6 @@ import dev.fenceline.client.TimeWindow;
 import dev.fenceline.protocol.InputRules;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
-import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -30,6 +29,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Builds queries, and converts their answers to the public types. */
 final class Queries {
+  /** JavaScript's largest safe integer. From here on, the end of a window stands for no end. */
+  private static final long MIN_UNBOUNDED_TIME = (1L << 53) - 1;
+
   private final Dispatcher dispatcher;
   private final BranchEncoder encoder;
   private final Operations operations;
@@ -53,12 +55,7 @@ final class Queries {
         .thenApply(
             result -> {
               ResourceAnswer answer = result.answer().getResource();
-              if (answer.getVersion() == 0) {
-                refuseEmptyAnswer(InputRules.describeResource(resource));
-              }
-              if (answer.getLeasesCount() == 0 && !answer.getHasMoreLeases()) {
-                refuseEmptyAnswer(InputRules.describeTime("from", window.start()));
-              }
+              refuseEmptyAnswer(InputRules.describeEmptyAnswer(query.build(), answer));
               return new ResourceState(
                   resource,
                   answer.getVersion(),
@@ -80,6 +77,9 @@ final class Queries {
     Names.checkResource(resource);
     InputRules.throwIfPresent(InputRules.describeResource(resource));
     InputRules.throwIfPresent(InputRules.describeTime("from", window.start()));
+    if (window.end() < MIN_UNBOUNDED_TIME) {
+      InputRules.throwIfPresent(InputRules.describeTime("to", window.end()));
+    }
     if (minimumLength.isNegative()) {
       throw new IllegalArgumentException("minimumLength=" + minimumLength + " is negative");
     }
@@ -119,7 +119,7 @@ final class Queries {
   /** Reads an outcome without its certificate, which saves a round through the log. */
   CompletableFuture<OutcomeAnswer> readOutcomeAnswer(DecisionId id) {
     DecisionKey key = id.toKey();
-    ParsedAttempt.checkDecision(dispatcher.context.config, key);
+    encoder.checkDecision(key);
     return operations
         .runQuery(
             encoder.routeRead(id.home()),

@@ -10,8 +10,12 @@ import dev.fenceline.protocol.effect.Effect;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
@@ -34,6 +38,14 @@ public final class EffectJson {
    */
   private static final Pattern COMPACT_DATE =
       Pattern.compile("20[0-9]{2}(0[1-9]|1[0-2])[0-3][0-9]([0-9]{4})?");
+
+  private static final DateTimeFormatter TIME_FORMAT =
+      new DateTimeFormatterBuilder()
+          .parseCaseInsensitive()
+          .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+          .appendPattern("[XXXXX][X]")
+          .toFormatter(Locale.ROOT)
+          .withResolverStyle(ResolverStyle.STRICT);
 
   private EffectJson() {}
 
@@ -124,7 +136,7 @@ public final class EffectJson {
             + " 2030-01-31T08:00:00Z; found ";
     try {
       // RFC 3339 allows a space between the date and the time.
-      OffsetDateTime time = OffsetDateTime.parse(text.replace(' ', 'T'));
+      OffsetDateTime time = OffsetDateTime.parse(text.replace(' ', 'T'), TIME_FORMAT);
       if (time.getNano() != 0) {
         throw new IllegalArgumentException("field " + name + expectation + Names.quote(text));
       }

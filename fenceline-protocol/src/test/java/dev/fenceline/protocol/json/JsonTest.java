@@ -63,12 +63,31 @@ class JsonTest {
         "'1896076800'",
         "'2030-01-31T08:00:00Z'",
         "'2030-01-31 08:00:00Z'",
-        "'2030-01-31 09:00:00+01'"
+        "'2030-01-31 09:00:00+01'",
+        "'2030-01-31T13:30:00+0530'",
+        "'2030-01-31t04:30-03:30'"
       })
   void readsEachSpellingOfATime(String value) {
     assertThat(
             EffectJson.parseIsoTime(new JsonFields(parseText("{'start':" + value + "}")), "start"))
         .isEqualTo(1_896_076_800);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2030-01-31T08:00:00",
+        "2030-02-30T08:00:00Z",
+        "20300131",
+        "2030-01-31T08:00:00 01:00"
+      })
+  void refusesAnAmbiguousOrInvalidTime(String text) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () ->
+                EffectJson.parseIsoTime(
+                    new JsonFields(parseText("{'start':'" + text + "'}")), "start"))
+        .withMessageContaining(text);
   }
 
   private static JsonNode parseText(String text) {
