@@ -17,12 +17,24 @@ import org.jspecify.annotations.Nullable;
 /** A block's verified batches, the parts that they require, and its configuration if it has one. */
 record BlockContent(
     ByteString payload,
-    List<ParsedBatch> batches,
+    Batches batches,
     List<byte[]> parts,
     @Nullable GroupConfig config,
     RulesVersion rules,
     long restartEpoch)
     implements Application.Content {
+  /** A block's batches, which may have to be parsed again. */
+  interface Batches {
+    List<ParsedBatch> listBatches();
+
+    /** Returns whether {@link #listBatches} would return without parsing. */
+    default boolean isParsed() {
+      return true;
+    }
+
+    default void releaseBatches() {}
+  }
+
   private static final Parser<BlockPayload> PARSER =
       DiscardUnknownFieldsParser.wrap(BlockPayload.parser());
 

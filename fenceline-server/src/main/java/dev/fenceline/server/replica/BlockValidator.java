@@ -28,6 +28,7 @@ final class BlockValidator {
   private final RequestPool pool;
   private final RestoreStatus restoreStatus;
   private final GroupConfig fileConfig;
+  private final ParsedBlockCache parsedBlocks;
 
   BlockValidator(
       Environment environment,
@@ -41,6 +42,7 @@ final class BlockValidator {
     this.parser = parser;
 
     this.pool = pool;
+    parsedBlocks = new ParsedBlockCache(payload -> parser.parsePayload(payload, true).batches());
   }
 
   Application.Validation validateBlock(
@@ -78,7 +80,12 @@ final class BlockValidator {
       }
       return new Application.Validation.Valid(
           new BlockContent(
-              block.getPayload(), batches, parts, config, rules, payload.getRestartEpoch()));
+              block.getPayload(),
+              parsedBlocks.addBlock(block.getPayload(), batches),
+              parts,
+              config,
+              rules,
+              payload.getRestartEpoch()));
     } catch (ConfigException exception) {
       // The block is certified, so the fault is in this replica's cluster file.
       throw exception;

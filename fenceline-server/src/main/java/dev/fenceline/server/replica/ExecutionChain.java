@@ -153,7 +153,7 @@ final class ExecutionChain {
     startReceipt = engine.getLastReceipt();
     startClockOffsetMs = engine.getGroupClockMs(wallClockMs) - wallClockMs;
     int requestCount = 0;
-    for (ParsedBatch batch : content.batches()) {
+    for (ParsedBatch batch : started.batches) {
       requestCount += batch.requests().size();
     }
     if (background.isEnabledFor(requestCount)) {
@@ -171,6 +171,7 @@ final class ExecutionChain {
       StartedBlock started = createStartedBlock(block, hash, content);
       addTentativeBlock(started, runEngine(started.source, started.batches));
     }
+    content.batches().releaseBatches();
     return tentativeBlocks.getLast().output.results().getReceipt();
   }
 
@@ -188,7 +189,7 @@ final class ExecutionChain {
             content.config(),
             content.rules(),
             content.restartEpoch()),
-        content.batches());
+        content.batches().listBatches());
   }
 
   private void addTentativeBlock(StartedBlock block, StateMachine.BlockOutput output) {

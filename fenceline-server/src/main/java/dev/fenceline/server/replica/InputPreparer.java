@@ -116,7 +116,9 @@ final class InputPreparer {
 
   /** Verifies the proofs in a proposed block, so that its execution finds them in the cache. */
   static void preverifyProofs(CertificateVerifier verifier, BlockContent content) {
-    verifyProofs(verifier, content.batches());
+    if (content.batches().isParsed()) {
+      verifyProofs(verifier, content.batches().listBatches());
+    }
   }
 
   private static void verifyProofs(CertificateVerifier verifier, List<ParsedBatch> batches) {

@@ -235,7 +235,12 @@ final class RequestPool {
       parts.addAll(pending.parts);
     }
     return new BlockContent(
-        payload.build().toByteString(), batches, parts, config, RulesVersion.CURRENT, restartEpoch);
+        payload.build().toByteString(),
+        () -> batches,
+        parts,
+        config,
+        RulesVersion.CURRENT,
+        restartEpoch);
   }
 
   /** Lists up to {@code depth} of each source's oldest queued batches, the first of each first. */
