@@ -7,11 +7,14 @@ import dev.fenceline.engine.TestGroup.Reply;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.ConsumerAcknowledgement;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.HistoryAnswer;
 import dev.fenceline.protocol.wire.HistoryRecord;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Query;
@@ -109,6 +112,38 @@ class RetentionTest {
     List<HistoryRecord> records = home.readHistory(HOME_ACCOUNT, 1, 1000).getRecordsList();
     assertThat(records).hasSizeBetween(59, 62);
     assertThat(records.getLast().getVersion()).isEqualTo(600);
+    long prunedVersion = records.getFirst().getVersion() - 1;
+    assertThat(home.readHistory(HOME_ACCOUNT, prunedVersion, 1).getPrunedVersion())
+        .isEqualTo(prunedVersion);
+    assertThat(home.readHistory(HOME_ACCOUNT, prunedVersion + 1, 1).getPrunedVersion()).isZero();
+  }
+
+  @Test
+  void marksAWhollyPrunedHistoryExceptInTheResultsOfV1Blocks() {
+    home.rules = RulesVersion.V1;
+    cluster.commitEffects(postLine(HOME_ACCOUNT, 1));
+    advanceTime(100_000);
+    acknowledgeBlocks(home, 0);
+    Request.Builder read = Request.newBuilder();
+    read.getReadBuilder()
+        .getQueryBuilder()
+        .getHistoryBuilder()
+        .setResource(HOME_ACCOUNT)
+        .setFromVersion(1)
+        .setLimit(9);
+    HistoryAnswer expected = HistoryAnswer.newBuilder().setPrunedVersion(1).build();
+
+    assertThat(home.readHistory(HOME_ACCOUNT, 1, 9)).isEqualTo(expected);
+    assertThat(home.submitRequest(Principal.OPERATOR, read.build()).result().getRead().getAnswer())
+        .isEqualTo(Answer.newBuilder().setHistory(HistoryAnswer.getDefaultInstance()).build());
+    home.rules = RulesVersion.V2;
+    assertThat(
+            home.submitRequest(Principal.OPERATOR, read.build())
+                .result()
+                .getRead()
+                .getAnswer()
+                .getHistory())
+        .isEqualTo(expected);
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateJson;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.json.Json;
 import dev.fenceline.testkit.bench.BenchOptions;
 import dev.fenceline.testkit.bench.BenchRun;
 import dev.fenceline.testkit.bench.Measurements;
@@ -104,7 +105,8 @@ public final class DemoCommand implements Callable<Integer> {
         .println(Summary.formatReport(Report.createReport(measurements, reference, List.of())));
     getOutput()
         .println("\nBranch B's certificate, which verifies offline against the cluster file:");
-    getOutput().println(CertificateJson.formatCertificate(rival.certificate()).toPrettyString());
+    getOutput()
+        .println(Json.formatIndented(CertificateJson.formatCertificate(rival.certificate())));
     return check.isSuccessful();
   }
 

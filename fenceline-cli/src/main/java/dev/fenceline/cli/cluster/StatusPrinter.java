@@ -7,6 +7,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Principal.Role;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import java.io.PrintWriter;
@@ -38,7 +39,7 @@ final class StatusPrinter {
 
   void printStatus(PrintWriter output, boolean isJson) {
     if (isJson) {
-      output.println(formatJson().toPrettyString());
+      output.println(Json.formatIndented(formatJson()));
     } else {
       printTable(output);
     }

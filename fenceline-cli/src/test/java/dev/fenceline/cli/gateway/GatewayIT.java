@@ -160,6 +160,38 @@ class GatewayIT {
   }
 
   @Test
+  void keepsNonAsciiArgumentsAndOutputInTheCLocale() throws Exception {
+    Path branches =
+        Files.writeString(
+            root.resolve("fee.json"),
+            """
+        {"branches": [{"effects": [{"op": "post_ledger_line", "resource": "T01/quay-1/Ø", "amount": "4503599627370497"}]}]}
+        """);
+    String commit = "decision commit '" + branches + "' --home T01/quay-1 --name ";
+
+    assertThat(runInCLocale(commit + "$'fee-\\xc3\\x84'", 0)).contains("fee-Ä");
+    assertThat(runInCLocale(commit + "$'fee-\\xc3\\x85'", 0)).contains("fee-Å");
+    assertThat(runInCLocale(commit + "$'fee-\\xc4'", 2)).contains("is not valid UTF-8");
+    assertThat(runInCLocale("resource read $'T01/quay-1/\\xc3\\x98'", 0))
+        .contains("T01/quay-1/Ø", "\"balance_exact\" : \"9007199254740994\"");
+    assertThat(gateway.getText("/v1/resources/T01/quay-1/%C3%98"))
+        .contains("\"balance\":9007199254740994,\"balance_exact\":\"9007199254740994\"");
+  }
+
+  @Test
+  void pagesFreeWindowsAndRefusesToReadAMisspelledResource() throws Exception {
+    commitBranch("paged", createLease("T01/quay-1/paged", 100, 200));
+    String path = "/v1/resources/T01/quay-1/paged/free-windows?to=600&limit=1&from=";
+    JsonNode lastPage = gateway.getJson(path + gateway.getJson(path + 0).get("next_from"));
+    assertThat(lastPage.get("windows").toString()).isEqualTo("[{\"start\":200,\"end\":600}]");
+    assertThat(lastPage.get("has_more").asBoolean()).isFalse();
+
+    CommandResult read = runCommand("resource", "read", "--directory", root, "T01/quay-1/paged ");
+    assertThat(read.exitCode()).isEqualTo(2);
+    assertThat(read.errors()).contains("U+0020 at index 16 is a trailing space");
+  }
+
+  @Test
   void addsAndWithdrawsBranches() throws Exception {
     ObjectNode launch =
         addBranch(createDecision("revised"), createLease("T01/quay-1/berth-b", 0, 10));
@@ -364,6 +396,16 @@ class GatewayIT {
             Json.parseValue(fields.get("data").getBytes(StandardCharsets.UTF_8)));
     assertThat(event.type()).as(event.toString()).isNotEqualTo("error");
     return event.type().equals(expectedType) ? event : readEvent(lines, expectedType);
+  }
+
+  private String runInCLocale(String shellArguments, int expectedExitCode) throws Exception {
+    String script =
+        "LC_ALL=C FENCELINE_NO_BUILD=1 ../bin/fenceline " + shellArguments + " --directory \"$0\"";
+    Process process =
+        new ProcessBuilder("bash", "-c", script, root.toString()).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(process.waitFor()).as(output).isEqualTo(expectedExitCode);
+    return output;
   }
 
   private void commitBranch(String name, ObjectNode... effects) throws Exception {

@@ -39,6 +39,9 @@ public final class ExactIntegers {
    * {@link IllegalArgumentException} if the two differ by more than that rounding.
    */
   static void mergeExactForms(JsonNode tree) {
+    if (!tree.isContainerNode()) {
+      return;
+    }
     for (JsonNode child : tree) {
       mergeExactForms(child);
     }
