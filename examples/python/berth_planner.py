@@ -38,8 +38,11 @@ def find_bookings(gateway: GatewayClient, terminal: str, arrival: int) -> list[B
     for number in range(1, BERTH_COUNT + 1):
         berth = f"{terminal}/quay-{number}/berth-{number}"
         query = {"from": arrival, "to": arrival + HORIZON_SECONDS, "min_seconds": STAY_SECONDS}
-        windows = gateway.get_json(f"/v1/resources/{quote(berth)}/free-windows", query)["windows"]
-        if windows:
+        path = f"/v1/resources/{quote(berth)}/free-windows"
+        page = gateway.get_json(path, query)
+        while page["has_more"] and not page["windows"]:
+            page = gateway.get_json(path, {**query, "from": page["next_from"]})
+        if windows := page["windows"]:
             crane = f"{terminal}/quay-{number}/crane-{number}"
             bookings.append(Booking(berth, crane, windows[0]["start"]))
     return bookings
