@@ -8,6 +8,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Replica {{ $labels.index }} of group {{ $labels.group }} holds conflicting certificates."
+      - alert: FencelineRestorePending
+        expr: sum by (group) (fenceline_restore_pending) >= 3
+        labels: {severity: critical}
+        annotations:
+          summary: "Group {{ $labels.group }} was restored from a backup, and waits for the operator's acceptance."
       - alert: FencelineDeliveryFault
         expr: fenceline_ledger_stopped > 0 or fenceline_ledger_violations_total > 0
         labels: {severity: critical}

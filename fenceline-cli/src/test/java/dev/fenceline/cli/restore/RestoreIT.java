@@ -54,6 +54,7 @@ class RestoreIT {
   private final List<Long> deliveredVersions = new CopyOnWriteArrayList<>();
   private LocalCluster cluster;
   private FencelineClient client;
+  private EffectConsumer consumer;
   private Subscription subscription;
   private List<String> zones;
   private int transferCount;
@@ -75,8 +76,9 @@ class RestoreIT {
                   directory,
                   Principal.ofCoordinator(0),
                   ClientOptions.DEFAULTS.withTimeout(TIMEOUT));
-          EffectConsumer consumer = EffectConsumer.open(directory, Principal.OPERATOR)) {
+          EffectConsumer openedConsumer = EffectConsumer.open(directory, Principal.OPERATOR)) {
         client = opened;
+        consumer = openedConsumer;
         subscription = consumer.subscribe(Position.createStart(0), this::recordVersions);
         commitTransfers(4);
         runCommand("backup", "--group=0", "--output", getBackup(0)).getOutput();
@@ -117,6 +119,7 @@ class RestoreIT {
     assertThat(runCommand("group", "accept-restore", "--group=0").getOutput()).contains("Accepted");
     assertThat(runCommand("group", "accept-restore", "--group=0").getOutput())
         .contains("already accepted");
+    subscribeAgain();
 
     assertKeepsWinner(first);
     assertThat(client.readOutcome(aborted).join()).containsInstanceOf(Outcome.Aborted.class);
@@ -166,9 +169,8 @@ class RestoreIT {
     assertKeepsWinner(remote);
     assertKeepsWinner(certified);
     assertThat(client.readResource(zones.get(0) + "/berth").join().leases()).hasSize(1);
-    assertThatThrownBy(
-            () -> subscription.getTermination().get(TIMEOUT.toSeconds(), TimeUnit.SECONDS))
-        .hasMessageContaining("does not cover this consumer's position");
+    subscribeAgain();
+    assertSubscriptionFails("does not cover this consumer's position");
     commitTransfers(4);
     assertHealthy();
   }
@@ -176,6 +178,8 @@ class RestoreIT {
   private void restoreGroup(int group) throws Exception {
     List<Principal> replicas =
         cluster.listMembers().stream().filter(member -> member.isReplicaOf(group)).toList();
+    long headSequence = consumer.readHead(group, TIMEOUT).join().getSequence();
+    await().atMost(TIMEOUT).until(() -> subscription.getPosition().getSequence() >= headSequence);
     cluster.kill(replicas);
     for (Principal replica : replicas) {
       DurableFiles.deleteRecursively(cluster.getDirectory().getDataDirectory(replica));
@@ -194,6 +198,17 @@ class RestoreIT {
             sequence)
         .getOutput();
     cluster.start(replicas);
+    assertSubscriptionFails("RESTORE_PENDING");
+  }
+
+  private void subscribeAgain() {
+    subscription = consumer.subscribe(subscription.getPosition(), this::recordVersions);
+  }
+
+  private void assertSubscriptionFails(String expectedMessage) {
+    assertThatThrownBy(
+            () -> subscription.getTermination().get(TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+        .hasMessageContaining(expectedMessage);
   }
 
   private void assertKeepsWinner(Outcome.Committed expected) {
