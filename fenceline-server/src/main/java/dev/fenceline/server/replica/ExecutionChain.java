@@ -11,6 +11,7 @@ import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.InputFailures;
 import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.GroupConfig;
@@ -121,7 +122,12 @@ final class ExecutionChain {
         : getEngine().getGroupClockMs(wallClockMs);
   }
 
+  /** Any service can end an execution here, and none may contain its failure. */
   void awaitExecution() {
+    InputFailures.runStateChange(this::finishStartedBlock);
+  }
+
+  private void finishStartedBlock() {
     StateMachine.BlockOutput output = background.awaitOutput();
     if (output != null) {
       engine.reclaimOwnership();

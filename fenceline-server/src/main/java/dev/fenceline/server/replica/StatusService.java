@@ -3,6 +3,7 @@ package dev.fenceline.server.replica;
 import dev.fenceline.consensus.Consensus;
 import dev.fenceline.engine.StateMachine;
 import dev.fenceline.engine.provisional.ProvisionalStore;
+import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
@@ -13,10 +14,17 @@ import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.StatusRequest;
 import dev.fenceline.protocol.wire.WaitingReservation;
+import java.util.Comparator;
+import java.util.List;
 
 /** Reports a replica's status. */
 final class StatusService {
   private static final int STATUS_LIST_SIZE = 10;
+
+  // These keep a reply within the limits of its frame. The own group's evidence comes first.
+  private static final int MAX_EVIDENCE_COUNT = 256;
+  private static final int MAX_EVIDENCE_BYTES = 4 << 20;
+
   private static final long MIN_WAITING_RESERVATION_AGE_MS = 250;
 
   private final Environment environment;
@@ -79,7 +87,7 @@ final class StatusService {
     if (pendingRestore != null) {
       status.setPendingRestore(pendingRestore);
     }
-    forkDetector.listForks().forEach(fork -> status.addEvidence(fork.evidence()));
+    addEvidence(status);
     CommitProof head = chain.findProof(chain.getCommittedSequence());
     if (head != null) {
       status.setHead(head);
@@ -100,6 +108,22 @@ final class StatusService {
       }
     }
     return status.build();
+  }
+
+  private void addEvidence(ReplicaStatus.Builder status) {
+    int ownGroup = environment.keyring().getPrincipal().group();
+    List<Fork> forks =
+        forkDetector.listForks().stream()
+            .sorted(Comparator.comparing(fork -> fork.group() != ownGroup))
+            .limit(MAX_EVIDENCE_COUNT)
+            .toList();
+    long byteCount = 0;
+    for (Fork fork : forks) {
+      byteCount += fork.evidence().getSerializedSize();
+      if (byteCount <= MAX_EVIDENCE_BYTES) {
+        status.addEvidence(fork.evidence());
+      }
+    }
   }
 
   /** The details name resources and decisions, so they need the grants that a stream needs. */
