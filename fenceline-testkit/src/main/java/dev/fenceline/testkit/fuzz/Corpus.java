@@ -91,7 +91,9 @@ final class Corpus {
   }
 
   private static String getKey(FieldDescriptor field) {
-    return field.getName()
+    // The elements of "sequences" are values for "sequence".
+    String name = field.getName();
+    return (field.isRepeated() ? name.substring(0, name.length() - 1) : name)
         + " "
         + field.getJavaType()
         + " "

@@ -110,7 +110,8 @@ final class FrameGenerator {
     }
     try {
       return switch (message) {
-        case Attempt attempt -> attempts.repairAttempt(attempt, group, epoch, parts);
+        case Attempt attempt when attempt.getCandidatesCount() == 0 || random.nextBoolean() ->
+            attempts.repairAttempt(attempt, group, epoch, parts);
         case SignedBatch batch ->
             Batches.signBatch(
                     keyring,

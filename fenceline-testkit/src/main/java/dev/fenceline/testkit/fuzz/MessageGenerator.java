@@ -87,15 +87,23 @@ final class MessageGenerator {
           selectItem(random.nextInt(4) == 0 ? fields : List.copyOf(base.getAllFields().keySet())));
       return finisher.apply(builder.build());
     }
+    // A recipient stops at the first invalid field, so a large type often gets only one.
+    int expectedFieldCount = fields.size() > 8 && random.nextBoolean() ? 1 : 4;
     for (FieldDescriptor field : fields) {
-      if (field.getContainingOneof() == null && random.nextInt(fields.size() + 1) < 4) {
+      if (field.getContainingOneof() == null
+          && random.nextInt(fields.size() + 1) < expectedFieldCount) {
         generateField(builder, field);
       }
     }
     for (OneofDescriptor oneof : base.getDescriptorForType().getOneofs()) {
+      // A kind with more fields is drawn more often.
       List<FieldDescriptor> ownKinds =
           oneof.getFields().stream()
               .filter(kind -> FieldRule.getLimit(kind).getSendersList().contains(role))
+              .flatMap(
+                  kind ->
+                      Collections.nCopies(1 + kind.getMessageType().getFields().size(), kind)
+                          .stream())
               .toList();
       generateField(
           builder, selectItem(ownKinds.isEmpty() || isExtreme() ? oneof.getFields() : ownKinds));
