@@ -59,20 +59,9 @@ final class GroupWorker {
   }
 
   synchronized void submitTask(Task task) {
-    if (isClosed) {
-      return;
+    if (!isClosed) {
+      executor.execute(() -> runTask(task));
     }
-    executor.execute(
-        () -> {
-          try {
-            if (!termination.isCompletedExceptionally()) {
-              task.run(ledger);
-            }
-          } catch (IOException | RuntimeException | Error failure) {
-            termination.completeExceptionally(
-                new IOException("the ledger of group=" + group + " failed: " + failure, failure));
-          }
-        });
   }
 
   /** Subscribes if needed, syncs, lets the group prune what is durable, and prunes the record. */
@@ -108,18 +97,24 @@ final class GroupWorker {
     return (currentEvidence == null ? status : status.setEvidence(currentEvidence)).build();
   }
 
-  private void handleDelivery(Delivery delivery) throws IOException {
+  private void runTask(Task task) {
+    try {
+      if (!termination.isCompletedExceptionally()) {
+        task.run(ledger);
+      }
+    } catch (IOException | RuntimeException | Error failure) {
+      termination.completeExceptionally(
+          new IOException("the ledger of group=" + group + " failed: " + failure, failure));
+    }
+  }
+
+  private void handleDelivery(Delivery delivery) {
     streamError = "";
-    ledger.applyDelivery(delivery);
+    runTask(_ -> ledger.applyDelivery(delivery));
   }
 
   private void onSubscriptionEnded(@Nullable Throwable wrapper) {
     if (wrapper == null || !(wrapper.getCause() instanceof DeliveryException failure)) {
-      return;
-    }
-    if (failure.getCode() == DeliveryException.Code.HANDLER_FAILED) {
-      // This is the worker thread, so no later task can see the state that is ahead of the journal.
-      termination.completeExceptionally(new IOException(failure.getMessage(), failure));
       return;
     }
     submitTask(

@@ -1,12 +1,8 @@
 package dev.fenceline.client.stream;
 
-import com.google.protobuf.ByteString;
 import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.Position;
-import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.crypto.Digests;
-import dev.fenceline.protocol.evidence.EvidenceVerifier;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.CommitProof;
@@ -90,11 +86,6 @@ public final class GroupStream {
     return position;
   }
 
-  /** Returns the highest sequence that a replica has proven. */
-  public long getHeadSequence() {
-    return Math.max(getHead().getSequence(), position.sequence());
-  }
-
   /** Stops or resumes requesting pages. A page that is already requested is still delivered. */
   public void setPaused(boolean isPaused) {
     boolean isResumed = this.isPaused && !isPaused;
@@ -149,7 +140,7 @@ public final class GroupStream {
       pollHeads();
     }
     if (!isPaused
-        && !positionCheck.isAcknowledgementPending()
+        && positionCheck.isReady()
         && source.checkStarvation(position.sequence(), getHead().getSequence())) {
       changeSource("it is behind the proven head");
     }
@@ -237,7 +228,7 @@ public final class GroupStream {
         || isPaused
         || requestedSequence != 0
         || requestTimer != null
-        || positionCheck.isAcknowledgementPending()
+        || !positionCheck.isReady()
         || positionCheck.isSuspended(getHead())) {
       return;
     }
@@ -298,17 +289,7 @@ public final class GroupStream {
   private void deliverBlocks(List<StreamBlock> blocks, CommitProof proof) {
     Receipt first = blocks.get(0).receipt();
     Receipt last = blocks.get(blocks.size() - 1).receipt();
-    observeBlocks(blocks, proof);
-    CommitProof previous = position.proof();
-    if (previous != null
-        && !Digests.computeDigest(Digests.Domain.RECEIPT, previous.getReceipts(0))
-            .equals(first.getParentReceiptHash())) {
-      List<ByteString> ancestors =
-          blocks.stream().limit(blocks.size() - 1L).map(StreamBlock::receiptBytes).toList();
-      context
-          .forkDetector()
-          .observeEvidence(EvidenceVerifier.createEvidence(previous, ancestors, proof));
-    }
+    context.observeBlocks(position.proof(), blocks, proof);
     if (isClosed || !checkHistory(last)) {
       return;
     }
@@ -347,29 +328,16 @@ public final class GroupStream {
     return true;
   }
 
-  /** Extends the proof backward over the blocks, so that each can be compared with a head. */
-  private void observeBlocks(List<StreamBlock> blocks, CommitProof proof) {
-    int lastIndex = blocks.size() - 1;
-    int firstIndex =
-        Math.max(0, lastIndex - (Limits.MAX_RECEIPTS_PER_PROOF - proof.getReceiptsCount()));
-    CommitProof.Builder extended = proof.toBuilder().clearReceipts();
-    blocks
-        .subList(firstIndex, lastIndex)
-        .forEach(block -> extended.addReceipts(block.receiptBytes()));
-    extended.addAllReceipts(proof.getReceiptsList());
-    context.forkDetector().observeProof(extended.build(), blocks.get(firstIndex).receipt());
-  }
-
   private final class HeadListener implements HeadTracker.Listener {
     @Override
     public void onActiveStatus(int replicaIndex, ReplicaStatus status, Position head) {
       if (positionCheck.isSuspended(getHead()) || isLost(head.getEpoch(), head.getSequence())) {
         return;
       }
-      boolean wasPending = positionCheck.isAcknowledgementPending();
+      boolean wasReady = positionCheck.isReady();
       positionCheck.checkRestores(getHead());
       positionCheck.checkStatus(replicaIndex, status, head);
-      if (wasPending) {
+      if (!wasReady) {
         requestPage();
       }
     }

@@ -171,8 +171,7 @@ final class GroupSubscription implements Subscription, StreamListener {
     synchronized (this) {
       isEnded = true;
       queue.clear();
-      if (failure == null
-          || (cause != null && cause.getCode() == DeliveryException.Code.HANDLER_FAILED)) {
+      if (failure == null) {
         failure = cause;
       }
     }

@@ -33,6 +33,10 @@ final class PositionCheck {
   /** The replicas that have not executed {@code polledSequence}. */
   private final BitSet behindReplicas = new BitSet();
 
+  /** Any 3 replicas include an honest one, whose head declares the group's restores. */
+  private final BitSet answeredReplicas = new BitSet();
+
+  private Position newestHead;
   private boolean isAcknowledgementPending;
 
   /** Each replica's latest report of the sequence that this consumer has acknowledged. */
@@ -42,6 +46,7 @@ final class PositionCheck {
     this.mode = mode;
     this.principal = principal;
     this.position = position;
+    this.newestHead = Position.createStart(position.getGroup());
     this.polledSequence = position.getSequence();
     this.isAcknowledgementPending =
         mode == StreamMode.RESUME && principal.role() == Principal.Role.CONSUMER;
@@ -56,9 +61,9 @@ final class PositionCheck {
     return isConfirmed;
   }
 
-  /** Returns whether it is still unknown if the consumer has acknowledged a later position. */
-  boolean isAcknowledgementPending() {
-    return isAcknowledgementPending;
+  /** Returns whether enough replicas have answered for the stream to request blocks. */
+  boolean isReady() {
+    return mode == StreamMode.BLOCKS || (hasHonestAnswer() && !isAcknowledgementPending);
   }
 
   /** Moves to {@code next}, over proven blocks of which {@code first} follows the position. */
@@ -114,8 +119,12 @@ final class PositionCheck {
 
   /** Checks an active replica's answer to the current poll. {@code head} is its proven head. */
   void checkStatus(int replicaIndex, ReplicaStatus status, Position head) {
-    if (head.getSequence() == position.getSequence()) {
-      checkHash(head.getReceiptHash().orElse(""));
+    answeredReplicas.set(replicaIndex);
+    if (head.isAfter(newestHead)) {
+      newestHead = head;
+    }
+    if (hasHonestAnswer() && newestHead.getSequence() == position.getSequence()) {
+      checkHash(newestHead.getReceiptHash().orElse(""));
     }
     // Any 5 replicas include an honest one that signed, and so executed, each certified block.
     behindReplicas.set(replicaIndex, status.getExecutedSequence() < polledSequence);
@@ -123,11 +132,15 @@ final class PositionCheck {
       throw createFailure(
           Code.POSITION_BEYOND_HEAD,
           "the position has sequence=%d, but the group's head is sequence=%d"
-              .formatted(polledSequence, head.getSequence()));
+              .formatted(polledSequence, newestHead.getSequence()));
     }
     if (isAcknowledgementPending) {
       checkAcknowledgement(replicaIndex, status);
     }
+  }
+
+  private boolean hasHonestAnswer() {
+    return answeredReplicas.cardinality() >= Quorums.WEAK_QUORUM;
   }
 
   private void checkAcknowledgement(int replicaIndex, ReplicaStatus status) {

@@ -1,16 +1,23 @@
 package dev.fenceline.client.stream;
 
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.evidence.EvidenceVerifier;
 import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.Receipt;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** What the streams of one consumer share. */
 record StreamContext(
@@ -30,6 +37,27 @@ record StreamContext(
         receipt,
         BinaryOperator.maxBy(
             Comparator.comparingLong(Receipt::getEpoch).thenComparingLong(Receipt::getSequence)));
+  }
+
+  /** Passes proven blocks to fork detection. {@code previous} proves the block before them. */
+  void observeBlocks(@Nullable CommitProof previous, List<StreamBlock> blocks, CommitProof proof) {
+    // The proof is extended backward over the blocks, so that each can be compared with a head.
+    int lastIndex = blocks.size() - 1;
+    int firstIndex =
+        Math.max(0, lastIndex - (Limits.MAX_RECEIPTS_PER_PROOF - proof.getReceiptsCount()));
+    CommitProof.Builder extended = proof.toBuilder().clearReceipts();
+    blocks
+        .subList(firstIndex, lastIndex)
+        .forEach(block -> extended.addReceipts(block.receiptBytes()));
+    extended.addAllReceipts(proof.getReceiptsList());
+    forkDetector.observeProof(extended.build(), blocks.get(firstIndex).receipt());
+    if (previous != null
+        && !Digests.computeDigest(Digests.Domain.RECEIPT, previous.getReceipts(0))
+            .equals(blocks.get(0).receipt().getParentReceiptHash())) {
+      List<ByteString> ancestors =
+          blocks.stream().limit(blocks.size() - 1L).map(StreamBlock::receiptBytes).toList();
+      forkDetector.observeEvidence(EvidenceVerifier.createEvidence(previous, ancestors, proof));
+    }
   }
 
   Connection getConnection(int group, int replicaIndex) {
