@@ -117,8 +117,8 @@ final class EffectSubscription {
   private void writeEvents() {
     PendingWrite write = new PendingWrite(System.nanoTime(), new CompletableFuture<>());
     pendingWrite = write;
-    output.flush(() -> write.completion().complete(null));
     if (!termination.isDone()) {
+      output.flush(() -> write.completion().complete(null));
       write.completion().join();
     }
     pendingWrite = null;

@@ -1,0 +1,124 @@
+package dev.fenceline.cli.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.fenceline.cli.cluster.LocalCluster;
+import dev.fenceline.gateway.Gateway;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.json.Json;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.testkit.fixture.SampleBranch;
+import dev.fenceline.testkit.fixture.SigningGroup;
+import dev.fenceline.testkit.fixture.StreamSource;
+import dev.fenceline.transport.NettyNode;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A gateway whose replicas serve the test's blocks, on ports that change after its start. */
+final class EffectStreamIT {
+  private static final String ROUTE = "/v1/effects?terminal=T01&cursor=";
+
+  private final Deque<AutoCloseable> closeables = new ArrayDeque<>();
+  private ClusterDirectory directory;
+  private SigningGroup group;
+  private GatewayCaller caller;
+
+  @BeforeEach
+  void startGateway(@TempDir Path root) throws IOException {
+    LocalCluster.initialize(root, 1, 1, 1, Map.of()).close();
+    Principal coordinator = Principal.ofCoordinator(0);
+    var gateway =
+        new Gateway(
+            ClusterDirectory.open(root),
+            coordinator,
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    closeables.push(gateway);
+    Path clusterFile = ClusterDirectory.getClusterFile(root);
+    JsonNode config = Json.parseValue(Files.readAllBytes(clusterFile));
+    for (JsonNode replica : config.get("replicas")) {
+      ((ObjectNode) replica).set("port", ((ObjectNode) replica).remove("metrics_port"));
+    }
+    Files.writeString(clusterFile, config.toString());
+    directory = ClusterDirectory.open(root);
+    group = new SigningGroup(directory, 0);
+    for (Principal replica : directory.getConfig().getPrincipals(Principal.Role.REPLICA)) {
+      var node = new NettyNode(directory, replica);
+      closeables.push(node);
+      node.start(environment -> new StreamSource(environment.scheduler(), group));
+      node.listen();
+    }
+    caller =
+        new GatewayCaller(
+            "http://127.0.0.1:" + gateway.getAddress().getPort(),
+            Files.readString(directory.getGatewayTokenFile(coordinator)).strip());
+  }
+
+  @AfterEach
+  void stopGateway() throws Exception {
+    for (AutoCloseable closeable : closeables) {
+      closeable.close();
+    }
+  }
+
+  @Test
+  void resumesACursorWithoutAHashAndRefusesOneOfAnotherHistory() throws IOException {
+    appendBlocks(3, 1);
+    assertThat(readFirstData("0:2")).contains("\"sequence\":3");
+    assertThat(readFirstData("0:4")).contains("409", "POSITION_BEYOND_HEAD");
+    assertThat(readFirstData("0:2:0:" + "0".repeat(64))).contains("409", "HISTORY_MISMATCH");
+  }
+
+  @Test
+  void replacesABlockedReaderButNoOther() throws IOException {
+    for (int count = 0; count < 8; count++) {
+      closeables.push(caller.openStream(ROUTE + "start"));
+    }
+    assertThatThrownBy(() -> caller.openStream(ROUTE + "start")).hasMessageContaining("429");
+    // 10 MB exceed the socket buffers.
+    appendBlocks(200, 50);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreException(IOException.class)
+        .until(() -> readFirstData("0:199").contains("\"sequence\":200"));
+  }
+
+  private String readFirstData(String cursor) throws IOException {
+    try (Stream<String> lines = caller.openStream(ROUTE + cursor)) {
+      return lines.limit(24).filter(line -> line.startsWith("data: {\"")).findFirst().orElseThrow();
+    }
+  }
+
+  private void appendBlocks(int blockCount, int effectsPerBlock) {
+    Effect line = new Effect.PostLedgerLine("T01/quay/account", 1, 0, "m".repeat(1_000));
+    for (int sequence = 1; sequence <= blockCount; sequence++) {
+      DecisionKey decision =
+          SampleBranch.createDecision(directory.getConfig(), 0, "decision-" + sequence);
+      var branch =
+          new SampleBranch(
+              directory.getConfig(), decision, Collections.nCopies(effectsPerBlock, line));
+      long[] versions = new long[effectsPerBlock];
+      Arrays.fill(versions, sequence);
+      group.appendBlock(branch.createApplied(0, sequence, versions));
+    }
+  }
+}
