@@ -25,6 +25,7 @@
     <module>fenceline-gateway</module>
     <module>fenceline-testkit</module>
     <module>fenceline-cli</module>
+    <module>examples</module>
   </modules>
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>

@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Books the earliest of three berths for one vessel call, or cancels the booking. */
 public final class BerthPlanner {
@@ -70,7 +71,8 @@ public final class BerthPlanner {
       }
       speculations.sort(
           Comparator.comparingLong(
-                  (Speculation entry) -> slotsByBranch.get(entry.branchId()).start())
+                  (Speculation entry) ->
+                      Objects.requireNonNull(slotsByBranch.get(entry.branchId())).start())
               .thenComparingInt(Speculation::rivalHoldCount));
       List<BranchId> ranking = speculations.stream().map(Speculation::branchId).toList();
 

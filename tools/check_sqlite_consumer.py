@@ -1,0 +1,150 @@
+"""Runs examples/java-sqlite-consumer through faults, and compares it with the ledger's record.
+
+Usage: check_sqlite_consumer.py JAVA JAR. It runs in an unpacked release whose directory `cluster`
+is running, with one group and the application consumer 1.
+"""
+
+import json
+import sqlite3
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+from typing import Any
+
+DATABASE = Path("effects.db")
+COMMAND_LOG = Path("commands.jsonl")
+CONSUMER = [
+    sys.argv[1],
+    "-XX:TieredStopAtLevel=1",
+    "-jar",
+    sys.argv[2],
+    "cluster",
+    "1",
+    str(DATABASE),
+]
+TIMEOUT_SECONDS = 120
+
+
+def run_fenceline(*arguments: str) -> str:
+    return subprocess.check_output(["bin/fenceline", *arguments, "--directory=cluster"], text=True)
+
+
+def execute_sql(statement: str) -> list[Any]:
+    with closing(sqlite3.connect(DATABASE, timeout=TIMEOUT_SECONDS)) as connection:
+        return connection.execute(statement).fetchall()
+
+
+def count_effects(condition: str = "true") -> int:
+    return int(execute_sql(f"SELECT count(*) FROM effects WHERE {condition}")[0][0])
+
+
+def read_executed_ids() -> list[int]:
+    return [json.loads(line)["id"] for line in COMMAND_LOG.read_text().splitlines()]
+
+
+def wait_until(condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not condition():
+        assert time.monotonic() < deadline, f"no progress within {TIMEOUT_SECONDS} s"
+        time.sleep(0.01)
+
+
+@contextmanager
+def run_until_sigkill() -> Iterator[None]:
+    with COMMAND_LOG.open("a") as log, subprocess.Popen([*CONSUMER, "run"], stdout=log) as process:
+        try:
+            yield
+        finally:
+            process.kill()
+
+
+def assert_run_fails(expected_error: str) -> None:
+    with COMMAND_LOG.open("a") as log:
+        result = subprocess.run(
+            [*CONSUMER, "run"],
+            stdout=log,
+            stderr=subprocess.PIPE,
+            text=True,
+            timeout=TIMEOUT_SECONDS,
+            check=False,
+        )
+    assert result.returncode == 1, result
+    assert expected_error in result.stderr, result
+
+
+def kill_during_commands() -> None:
+    log_size = COMMAND_LOG.stat().st_size
+    with run_until_sigkill():
+        wait_until(lambda: COMMAND_LOG.stat().st_size > log_size)
+
+
+def read_ledger_effects() -> list[tuple[str, str, int, str]]:
+    lines = map(json.loads, run_fenceline("external", "record", "--group=0").splitlines())
+    return [
+        (line["branch_id"], effect["resource"], effect["version"], effect["op"])
+        for line in lines
+        for effect in line.get("effects", [])
+    ]
+
+
+def run_until_equal_to_ledger() -> None:
+    query = "SELECT branch_id, resource, version, op FROM effects ORDER BY id"
+    with run_until_sigkill():
+        wait_until(lambda: read_ledger_effects() == execute_sql(query))
+        wait_until(lambda: count_effects("command_state = 'PENDING'") == 0)
+
+
+def check_crashes_under_load() -> None:
+    kill_count = 3
+    load = [
+        "bin/fenceline",
+        "bench",
+        "--directory=cluster",
+        "--profile=port",
+        "--rate=20",
+        f"--seconds={TIMEOUT_SECONDS}",
+    ]
+    with subprocess.Popen(load, stdout=subprocess.DEVNULL) as bench:
+        try:
+            execute_sql(
+                "CREATE TRIGGER failure AFTER INSERT ON effects WHEN new.id = 100"
+                " BEGIN SELECT raise(ABORT, 'injected failure'); END"
+            )
+            assert_run_fails("HANDLER_FAILED")
+            execute_sql("DROP TRIGGER failure")
+            for _ in range(kill_count):
+                kill_during_commands()
+        finally:
+            bench.kill()
+    run_until_equal_to_ledger()
+    executed_ids = read_executed_ids()
+    assert executed_ids == sorted(set(executed_ids)), "a command ran twice or out of order"
+    finished_rows = execute_sql("SELECT id FROM effects WHERE command_state = 'EXECUTED'")
+    assert {row[0] for row in finished_rows} <= set(executed_ids), "a command did not run"
+    assert count_effects("command_state = 'UNKNOWN'") <= kill_count + 1
+
+
+def check_lost_database() -> None:
+    executed_ids = read_executed_ids()
+    with DATABASE.open("r+b") as file:
+        file.truncate(DATABASE.stat().st_size // 2)
+    assert_run_fails("malformed")
+    DATABASE.unlink()
+    assert_run_fails("does not exist")
+    subprocess.check_call([*CONSUMER, "init", "skip-commands"])
+    run_until_equal_to_ledger()
+    assert read_executed_ids() == executed_ids, "a rebuilt database repeated commands"
+
+
+def main() -> None:
+    subprocess.check_call([*CONSUMER, "init", "execute-commands"])
+    check_crashes_under_load()
+    check_lost_database()
+    print(f"Saved {count_effects()} effects and ran {len(read_executed_ids())} commands.")
+
+
+if __name__ == "__main__":
+    main()
