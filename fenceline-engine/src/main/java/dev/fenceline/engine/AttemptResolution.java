@@ -84,9 +84,16 @@ final class AttemptResolution {
     return verdict.setRelease(release);
   }
 
-  /** The permanent date floor, the clock and the epoch never decrease, so these need no record. */
+  /**
+   * These releases need no record. The clock and the epoch never decrease, and the date floor does
+   * so only once every attempt within the expiry cap has expired.
+   */
   private @Nullable Release findPermanentRelease() {
-    if (decision.getDate() < state.retention.getPermanentDateFloor()) {
+    long dateFloor =
+        fence.getExpiryMs() <= state.getMaximumExpiryMs()
+            ? state.retention.getDateFloor()
+            : state.retention.getPermanentDateFloor();
+    if (decision.getDate() < dateFloor) {
       return OUT_OF_RETENTION;
     }
     if (fence.getExpiryMs() <= state.clock.getNowMs()) {

@@ -215,6 +215,7 @@ final class BlockExecutor {
       case REPORT_WATERMARK -> recordWatermark(request.getReportWatermark().getWatermark());
       case ADVANCE_CLOCK ->
           Authorizer.checkRole(sender.isReplicaOf(state.group), sender, "advance the clock");
+      case CONFIG_VOTE -> state.recordConfigVote(sender, request.getConfigVote());
       case RESUME_PRUNING -> resumePruning(sender, request.getResumePruning());
       default ->
           throw new RefusalException(ErrorCode.INVALID_ARGUMENT, "the request has no known kind");

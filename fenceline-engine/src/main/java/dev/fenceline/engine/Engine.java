@@ -16,6 +16,7 @@ import dev.fenceline.protocol.wire.ConsumerPosition;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.RecordedConfigVote;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -136,12 +137,17 @@ public final class Engine implements StateMachine {
 
   @Override
   public long getGroupClockMs(long wallClockMs) {
-    return state.clock.projectTimeMs(GroupClock.clampTimeMs(wallClockMs));
+    return state.projectClockMs(wallClockMs);
   }
 
   @Override
   public @Nullable GroupConfig getGroupConfig() {
     return state.groupConfig;
+  }
+
+  @Override
+  public RecordedConfigVote getConfigVote(int replicaIndex) {
+    return state.configVotes.getVote(replicaIndex);
   }
 
   @Override

@@ -45,6 +45,11 @@ final class GroupClock {
     observeTimestamp(blockTimeMs * 1000);
   }
 
+  void skipTime(long durationMs) {
+    offsetMs += durationMs;
+    nowMs += durationMs;
+  }
+
   long getNowMs() {
     return nowMs;
   }

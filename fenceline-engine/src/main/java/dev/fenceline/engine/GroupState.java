@@ -8,11 +8,13 @@ import dev.fenceline.engine.state.Outbox;
 import dev.fenceline.engine.state.RowCache;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.engine.state.WriteBuffer;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.wire.ConfigVote;
 import dev.fenceline.protocol.wire.EngineRow;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupConfig;
@@ -29,6 +31,7 @@ final class GroupState {
   final ExecutionRules rules;
   final RestoreState restores;
   final Authorizer authorizer;
+  final ConfigVotes configVotes;
   final GroupClock clock;
   final Retention retention;
   final RowCache cache;
@@ -84,6 +87,7 @@ final class GroupState {
       groupConfig = KeySpace.parseRow(GroupConfig.parser(), configRow);
       authorizer.applyConfig(groupConfig);
     }
+    configVotes = new ConfigVotes(reader);
     clock = new GroupClock(config, group, row.getClock());
     retention = new Retention(config, authorizer.listConsumers(), row.getRetention());
 
@@ -115,11 +119,8 @@ final class GroupState {
     rules.advanceVersion(block.rules());
     restores.startBlock(block.restartEpoch(), lastReceipt, clock.getTimestamp());
     GroupConfig blockConfig = block.config();
-    if (blockConfig != null) {
-      authorizer.applyConfig(blockConfig);
-      retention.setConsumers(authorizer.listConsumers());
-      groupConfig = blockConfig;
-      isConfigChanged = true;
+    if (blockConfig != null && (groupConfig == null || !rules.isAtLeast(RulesVersion.V2))) {
+      applyConfig(blockConfig);
     }
     epoch = block.epoch();
     sequence = block.sequence();
@@ -127,10 +128,42 @@ final class GroupState {
     staleEpochCount = 0;
     long timeMs = GroupClock.clampTimeMs(block.timeMs());
     clock.advanceTime(timeMs);
+    clock.skipTime(computeSkippedTimeMs(timeMs));
     clock.observeTimestamp(reservations.findElapsedTimestampLimit(clock.getNowMs()));
     retention.advanceTime(sequence, timeMs, rules);
     claims.removeExpired();
     recentRecords.removeExpired(clock.getNowMs());
+  }
+
+  void recordConfigVote(Principal sender, ConfigVote vote) throws RefusalException {
+    Authorizer.checkRole(sender.isReplicaOf(group), sender, "vote for a configuration");
+    long generation = groupConfig == null ? 0 : groupConfig.getGeneration();
+    if (configVotes.recordVote(sender.index(), vote)
+        && vote.getConfig().getGeneration() == generation + 1) {
+      applyConfig(vote.getConfig());
+    }
+  }
+
+  private void applyConfig(GroupConfig newConfig) {
+    authorizer.applyConfig(newConfig);
+    retention.setConsumers(authorizer.listConsumers());
+    groupConfig = newConfig;
+    isConfigChanged = true;
+  }
+
+  /** Returns the group clock as a block with this time would set it. */
+  long projectClockMs(long wallClockMs) {
+    long timeMs = GroupClock.clampTimeMs(wallClockMs);
+    return clock.projectTimeMs(timeMs) + computeSkippedTimeMs(timeMs);
+  }
+
+  /**
+   * If the date floor falls, each attempt that was refused or released for its date must expire.
+   */
+  private long computeSkippedTimeMs(long blockTimeMs) {
+    return retention.isStartContradicted(blockTimeMs)
+        ? config.getSetting(Setting.MAX_ATTEMPT_LIFETIME_MS)
+        : 0;
   }
 
   /** Returns the latest expiry that an attempt may have now. */
@@ -154,6 +187,7 @@ final class GroupState {
       isConfigChanged = false;
     }
     restores.captureChanges(checkpoint);
+    configVotes.captureChanges(checkpoint);
     decisions.captureChanges(checkpoint);
     reservations.captureChanges(checkpoint);
     claims.captureChanges(checkpoint);

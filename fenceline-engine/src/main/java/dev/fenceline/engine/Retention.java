@@ -75,8 +75,7 @@ final class Retention {
   /** A large step forward stops the retention time until the clock returns or an operator acts. */
   void advanceTime(long sequence, long newBlockTimeMs, ExecutionRules rules) {
     blockTimeMs = newBlockTimeMs;
-    boolean wasStartWrong = unconfirmedStartMs - blockTimeMs > forwardJumpMs;
-    if (wasStartWrong || (sequence == 1 && rules.isAtLeast(RulesVersion.V2))) {
+    if (isStartContradicted(blockTimeMs) || (sequence == 1 && rules.isAtLeast(RulesVersion.V2))) {
       unconfirmedStartMs = blockTimeMs;
       timeMs = blockTimeMs;
       marks.clear();
@@ -90,6 +89,11 @@ final class Retention {
     if (timeMs - unconfirmedStartMs >= retentionSeconds * 1000) {
       unconfirmedStartMs = 0;
     }
+  }
+
+  /** Returns whether a block with this time shows that the first block's clock was far ahead. */
+  boolean isStartContradicted(long newBlockTimeMs) {
+    return unconfirmedStartMs - newBlockTimeMs > forwardJumpMs;
   }
 
   void resumePruning(long expectedPausedAtSequence) {

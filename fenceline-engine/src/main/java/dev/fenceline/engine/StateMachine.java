@@ -15,6 +15,7 @@ import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.RecordedConfigVote;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -114,8 +115,10 @@ public interface StateMachine {
   /** Returns the group's monotonic clock as a block with this wall clock time would set it. */
   long getGroupClockMs(long wallClockMs);
 
-  /** Returns the last configuration that a block carried, or null if none did. */
+  /** Returns the applied configuration, or null before the first. */
   @Nullable GroupConfig getGroupConfig();
+
+  RecordedConfigVote getConfigVote(int replicaIndex);
 
   int getReservationCount();
 

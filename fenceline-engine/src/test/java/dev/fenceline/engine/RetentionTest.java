@@ -203,8 +203,7 @@ class RetentionTest {
         .isEqualTo(ReleaseReason.OUT_OF_RETENTION);
 
     cluster.groups.forEach(group -> group.clockSkewMs = 0);
-    assertThat(cluster.commitAttempt(released).getReleaseReason())
-        .isEqualTo(ReleaseReason.OUT_OF_RETENTION);
+    assertThat(cluster.commitAttempt(released).getReleaseReason()).isEqualTo(ReleaseReason.EXPIRED);
     assertThat(earlyWatermark.result().getWatermark().getSettledBeforeDate()).isZero();
     Attempt attempt = cluster.createAttempt(postLine(HOME_ACCOUNT, 1));
     assertThat(cluster.commitAttempt(attempt).getOutcome().getKind())

@@ -68,6 +68,8 @@ final class StatusPrinter {
               .put("recovery_cause", findRecoveryCause(report).orElse(null))
               .put("epoch", status.getEpoch())
               .put("is_leader", status.getIsLeader())
+              .put("config_generation", status.getConfigGeneration())
+              .put("is_config_change_pending", status.getIsConfigChangePending())
               .put("committed_sequence", status.getCommittedSequence())
               .put("provisional_entry_count", status.getProvisionalEntryCount());
       putLocation(replica, report.replica());

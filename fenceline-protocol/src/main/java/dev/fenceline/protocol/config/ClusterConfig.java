@@ -72,8 +72,12 @@ public record ClusterConfig(
               member.grantedTerminals(),
               member.consumedGroups()));
     }
+    return withMembers(movedMembers);
+  }
+
+  public ClusterConfig withMembers(Map<Principal, Member> newMembers) {
     return new ClusterConfig(
-        clusterId, certificateAuthority, groupCount, movedMembers, terminals, settings);
+        clusterId, certificateAuthority, groupCount, newMembers, terminals, settings);
   }
 
   /** Returns the members with {@code role}, ordered by group and index. */

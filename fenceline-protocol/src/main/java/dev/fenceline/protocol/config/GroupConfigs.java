@@ -5,12 +5,16 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.GroupConfig;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts between the cluster file and the part of it that a group keeps in its replicated state.
@@ -41,7 +45,32 @@ public final class GroupConfigs {
               .setCoordinator(coordinator.index())
               .setTerminalBits(ByteString.copyFrom(bits.toByteArray())));
     }
+    file.members().keySet().stream()
+        .filter(member -> member.role() != Principal.Role.REPLICA)
+        .sorted(Comparator.comparingInt(Principal::encode))
+        .forEach(
+            member ->
+                config
+                    .addMemberKeysBuilder()
+                    .setPrincipal(member.encode())
+                    .setPublicKey(file.getMember(member).publicKey()));
     return config.build();
+  }
+
+  /** Returns the keys in the configuration's order. One of rules version 1 has none. */
+  public static Map<Principal, ByteString> getMemberKeys(GroupConfig config) {
+    Map<Principal, ByteString> keys = new LinkedHashMap<>();
+    config
+        .getMemberKeysList()
+        .forEach(key -> keys.put(Principal.decode(key.getPrincipal()), key.getPublicKey()));
+    return keys;
+  }
+
+  /** Returns no bytes for null. */
+  public static ByteString computeDigest(@Nullable GroupConfig config) {
+    return config == null
+        ? ByteString.EMPTY
+        : Digests.computeDigest(Digests.Domain.GROUP_CONFIG, config.toByteArray());
   }
 
   public static List<Integer> listConsumers(ClusterConfig file, int group) {
@@ -68,8 +97,8 @@ public final class GroupConfigs {
   }
 
   /**
-   * Returns {@code file} with the terminals, grants and consumers of {@code applied}. Its members
-   * have no keys or addresses.
+   * Returns {@code file} with the terminals, grants, consumers and keys of {@code applied}. It has
+   * no replicas and no addresses.
    *
    * @throws ConfigException if the file lacks a fixed entry of {@code applied}
    */
@@ -78,15 +107,20 @@ public final class GroupConfigs {
     Map<String, ClusterConfig.Terminal> terminals = new HashMap<>(file.terminals());
     terminals.keySet().retainAll(new HashSet<>(applied.getTerminalsList()));
     Map<Principal, ClusterConfig.Member> members = new HashMap<>();
+    Map<Principal, ByteString> keys = getMemberKeys(applied);
+    keys.keySet()
+        .forEach(
+            member -> members.put(member, createMember(keys.get(member), Set.of(), List.of())));
     for (GroupConfig.Grants grants : applied.getGrantsList()) {
       Set<String> granted = new HashSet<>();
       BitSet.valueOf(grants.getTerminalBits().toByteArray()).stream()
           .forEach(index -> granted.add(applied.getTerminals(index)));
-      members.put(
-          Principal.ofCoordinator(grants.getCoordinator()), createMember(granted, List.of()));
+      Principal coordinator = Principal.ofCoordinator(grants.getCoordinator());
+      members.put(coordinator, createMember(keys.get(coordinator), granted, List.of()));
     }
-    for (int consumer : applied.getConsumersList()) {
-      members.put(Principal.ofConsumer(consumer), createMember(Set.of(), List.of(group)));
+    for (int index : applied.getConsumersList()) {
+      Principal consumer = Principal.ofConsumer(index);
+      members.put(consumer, createMember(keys.get(consumer), Set.of(), List.of(group)));
     }
     return new ClusterConfig(
         file.clusterId(),
@@ -97,8 +131,10 @@ public final class GroupConfigs {
         file.settings());
   }
 
-  private static ClusterConfig.Member createMember(Set<String> terminals, List<Integer> groups) {
-    return new ClusterConfig.Member(ByteString.EMPTY, "", 0, 0, terminals, groups);
+  private static ClusterConfig.Member createMember(
+      @Nullable ByteString key, Set<String> terminals, List<Integer> groups) {
+    return new ClusterConfig.Member(
+        Objects.requireNonNullElse(key, ByteString.EMPTY), "", 0, 0, terminals, groups);
   }
 
   private static Map<String, String> collectFixedEntries(ClusterConfig file) {

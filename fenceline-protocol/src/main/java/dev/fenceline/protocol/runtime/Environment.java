@@ -9,4 +9,8 @@ public record Environment(
     Keyring keyring,
     Scheduler scheduler,
     Network network,
-    java.util.random.RandomGenerator random) {}
+    java.util.random.RandomGenerator random) {
+  public Environment withKeyring(Keyring newKeyring) {
+    return new Environment(config, newKeyring, scheduler, network, random);
+  }
+}

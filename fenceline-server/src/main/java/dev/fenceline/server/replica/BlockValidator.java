@@ -27,17 +27,17 @@ final class BlockValidator {
 
   private final RequestPool pool;
   private final RestoreStatus restoreStatus;
-  private final GroupConfig fileConfig;
   private final ParsedBlockCache parsedBlocks;
+  private final ConfigService configService;
 
   BlockValidator(
       Environment environment,
       InputParser parser,
       RequestPool pool,
-      GroupConfig fileConfig,
+      ConfigService configService,
       RestoreStatus restoreStatus) {
     this.restoreStatus = restoreStatus;
-    this.fileConfig = fileConfig;
+    this.configService = configService;
     this.environment = environment;
     this.parser = parser;
 
@@ -51,9 +51,12 @@ final class BlockValidator {
       InputParser.ParsedPayload parsed = parser.parsePayload(block.getPayload(), isTrusted);
       BlockPayload payload = parsed.message();
       GroupConfig config = payload.hasConfig() ? payload.getConfig() : null;
+      GroupConfig fileConfig = configService.getFileConfig();
       if (config != null && isTrusted) {
         GroupConfigs.checkFixedEntries(fileConfig, config);
-      } else if (config != null && !config.equals(fileConfig)) {
+      } else if (!isTrusted
+          && (config != null || block.getSequence() == 1)
+          && !fileConfig.equals(config)) {
         return new Application.Validation.Invalid(
             "the leader's cluster file differs from this replica's");
       }

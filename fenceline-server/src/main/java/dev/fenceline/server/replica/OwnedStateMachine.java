@@ -8,6 +8,7 @@ import dev.fenceline.protocol.wire.ConsumerPosition;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.RecordedConfigVote;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -129,6 +130,11 @@ final class OwnedStateMachine implements StateMachine {
   @Override
   public @Nullable GroupConfig getGroupConfig() {
     return getDelegate().getGroupConfig();
+  }
+
+  @Override
+  public RecordedConfigVote getConfigVote(int replicaIndex) {
+    return getDelegate().getConfigVote(replicaIndex);
   }
 
   @Override

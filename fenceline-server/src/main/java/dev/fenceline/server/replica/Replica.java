@@ -9,7 +9,7 @@ import dev.fenceline.engine.provisional.ProvisionalStore;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
-import dev.fenceline.protocol.config.GroupConfigs;
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.evidence.EvidenceVerifier;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.evidence.ForkDetector;
@@ -22,7 +22,6 @@ import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.EpochNotice;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.Frame;
-import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.HostLoad;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.server.snapshot.SnapshotTransfer;
@@ -59,7 +58,7 @@ public final class Replica implements Endpoint, FramePreparer {
   private final BackgroundExecution background;
   private final ExecutionChain chain;
   private final RestoreStatus restoreStatus;
-  private final GroupConfig fileConfig;
+  private final ConfigService configService;
   private final InputParser parser;
   private final InputPreparer preparer;
   private final RequestPool pool;
@@ -76,12 +75,11 @@ public final class Replica implements Endpoint, FramePreparer {
   private final FrameDispatcher dispatcher;
   private final Set<Connection> clients = new LinkedHashSet<>();
   private long epoch;
-  private @Nullable GroupConfig comparedConfig;
-  private boolean isComparedConfigEqual;
 
   public Replica(
-      Environment environment, WriteAheadLog log, StateStore store, ReplicaObserver observer) {
-    this.environment = environment;
+      Environment fileEnvironment, WriteAheadLog log, StateStore store, ReplicaObserver observer) {
+    GroupKeyring keyring = new GroupKeyring(fileEnvironment.keyring());
+    this.environment = fileEnvironment.withKeyring(keyring);
     this.self = environment.keyring().getPrincipal();
     this.store = store;
     this.observer = observer;
@@ -98,10 +96,10 @@ public final class Replica implements Endpoint, FramePreparer {
         new ExecutionChain(environment, verifier, store, background, snapshots::onCheckpointStored);
     restoreStatus = new RestoreStatus(self.group(), chain);
     pool = new RequestPool(self.group(), provisional);
-    fileConfig = GroupConfigs.createConfig(environment.config(), self.group());
+    configService = new ConfigService(environment.config(), keyring, chain, this::onConfigApplied);
     parser = new InputParser(environment);
     preparer = new InputPreparer(environment);
-    validator = new BlockValidator(environment, parser, pool, fileConfig, restoreStatus);
+    validator = new BlockValidator(environment, parser, pool, configService, restoreStatus);
     consensus = new ConsensusNode(environment, log, new ConsensusListener());
     readBarrier = new ReadBarrier(environment, chain);
     submitService = new SubmitService(environment, parser, consensus, pool, chain, store);
@@ -122,6 +120,7 @@ public final class Replica implements Endpoint, FramePreparer {
             submitService,
             speculationService,
             streamService,
+            configService,
             handoverPolicy,
             restoreStatus);
     dispatcher =
@@ -148,6 +147,7 @@ public final class Replica implements Endpoint, FramePreparer {
   /** Replays the log and starts recovery. */
   public void start() {
     consensus.start(chain.getEngine().getLastReceipt());
+    configService.synchronizeConfig();
     synchronizeEpoch();
     environment.scheduler().schedule(TICK_NANOS, this::onTick);
   }
@@ -183,11 +183,19 @@ public final class Replica implements Endpoint, FramePreparer {
     Principal peer = connection.getPeer();
     if (isOtherMember(peer)) {
       consensus.onPeerConnected(peer.index());
+    } else if (configService.isRevoked(peer)) {
+      connection.close();
     } else if (peer.role() != Principal.Role.REPLICA) {
       clients.add(connection);
       forkDetector.listForks().forEach(fork -> sendEvidence(connection, fork));
       sendEpochNotice(connection);
     }
+  }
+
+  @Override
+  public void onClusterFileChanged(ClusterConfig config) {
+    configService.onClusterFileChanged(config);
+    closeRevokedClients();
   }
 
   @Override
@@ -238,7 +246,8 @@ public final class Replica implements Endpoint, FramePreparer {
     readBarrier.onTick(now);
     speculationService.onTick(now);
     submitService.dispatchBatches();
-    if (consensus.isLeader() && (isConfigChangePending() || restoreStatus.needsBlock())) {
+    background.runWhenIdle(this::submitConfigVote);
+    if (consensus.isLeader() && restoreStatus.needsBlock()) {
       consensus.onRequestsPending();
     }
     streamService.servePolls();
@@ -247,20 +256,22 @@ public final class Replica implements Endpoint, FramePreparer {
         Math.min(store.getDurableSequence(), snapshots.getOldestRetainedSequence()));
   }
 
-  /** Compares the contents only when the state has another instance. */
-  @SuppressWarnings("ReferenceEquality")
-  private boolean isFileConfigApplied() {
-    GroupConfig applied = chain.getGroupConfig();
-    if (applied != comparedConfig) {
-      comparedConfig = applied;
-      isComparedConfigEqual = fileConfig.equals(applied);
-    }
-    return isComparedConfigEqual;
+  private void onConfigApplied(ClusterConfig config) {
+    streamService.setConfig(config);
+    pool.removeBatchesIf(batch -> !batch.hasValidSignature(environment.keyring()));
+    closeRevokedClients();
   }
 
-  /** A change needs a block even on an idle group. The first configuration waits for a request. */
-  private boolean isConfigChangePending() {
-    return chain.getGroupConfig() != null && !isFileConfigApplied();
+  private void closeRevokedClients() {
+    List.copyOf(clients).stream()
+        .filter(client -> configService.isRevoked(client.getPeer()))
+        .forEach(Connection::close);
+  }
+
+  private void submitConfigVote() {
+    if (consensus.isActive()) {
+      configService.createVote().ifPresent(vote -> submitService.submitOwnRequests(List.of(vote)));
+    }
   }
 
   private void schedulePreverification(BlockContent content) {
@@ -326,7 +337,7 @@ public final class Replica implements Endpoint, FramePreparer {
   private final class ConsensusListener implements Application {
     @Override
     public boolean hasPendingRequests() {
-      return pool.hasQueuedBatches() || restoreStatus.needsBlock() || isConfigChangePending();
+      return pool.hasQueuedBatches() || restoreStatus.needsBlock();
     }
 
     @Override
@@ -337,9 +348,9 @@ public final class Replica implements Endpoint, FramePreparer {
     @Override
     public Content createContent(long blockEpoch) {
       synchronizeEpoch();
+      configService.synchronizeConfig();
       BlockContent content =
-          pool.takeContent(
-              isFileConfigApplied() ? null : fileConfig, restoreStatus.getRestartEpoch());
+          pool.takeContent(configService.getBlockConfig(), restoreStatus.getRestartEpoch());
       schedulePreverification(content);
       return content;
     }
@@ -347,6 +358,7 @@ public final class Replica implements Endpoint, FramePreparer {
     @Override
     public Validation validateBlock(
         Block block, @Nullable List<ByteString> attachments, boolean isTrusted) {
+      configService.synchronizeConfig();
       Validation validation = validator.validateBlock(block, attachments, isTrusted);
       if (!isTrusted && validation instanceof Validation.Valid valid) {
         schedulePreverification((BlockContent) valid.content());
@@ -389,6 +401,7 @@ public final class Replica implements Endpoint, FramePreparer {
         observer.onBlockCommitted(block.results());
         submitService.onBlockCommitted(block);
       }
+      configService.synchronizeConfig();
       readBarrier.releaseCommitted();
       speculationService.sendReplies();
       streamService.servePolls();
@@ -399,6 +412,8 @@ public final class Replica implements Endpoint, FramePreparer {
       synchronizeEpoch();
       if (consensus.isActive()) {
         environment.scheduler().execute(Replica.this::resumeWaiters);
+        // A restarted replica votes before it serves clients under outdated grants.
+        environment.scheduler().execute(Replica.this::submitConfigVote);
       } else {
         readBarrier.suspendWaiters();
       }

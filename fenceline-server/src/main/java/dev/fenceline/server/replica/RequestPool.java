@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,6 +161,13 @@ final class RequestPool {
       dequeueBatch(pending);
     }
     return pending;
+  }
+
+  void removeBatchesIf(Predicate<ParsedBatch> isRemoved) {
+    List.copyOf(batchesByDigest.values()).stream()
+        .map(pending -> pending.batch)
+        .filter(isRemoved)
+        .forEach(batch -> removeBatch(batch.digest()));
   }
 
   /** Drops every batch. Their senders submit them again. */

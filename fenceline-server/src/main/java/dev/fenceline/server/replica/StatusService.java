@@ -36,6 +36,7 @@ final class StatusService {
   private final SubmitService submitService;
   private final SpeculationService speculationService;
   private final StreamService streamService;
+  private final ConfigService configService;
   private final HandoverPolicy handoverPolicy;
 
   StatusService(
@@ -47,6 +48,7 @@ final class StatusService {
       SubmitService submitService,
       SpeculationService speculationService,
       StreamService streamService,
+      ConfigService configService,
       HandoverPolicy handoverPolicy,
       RestoreStatus restoreStatus) {
     this.restoreStatus = restoreStatus;
@@ -58,6 +60,7 @@ final class StatusService {
     this.submitService = submitService;
     this.speculationService = speculationService;
     this.streamService = streamService;
+    this.configService = configService;
     this.handoverPolicy = handoverPolicy;
   }
 
@@ -79,6 +82,8 @@ final class StatusService {
             .setPruningPausedAtSequence(engine.getPruningPausedAtSequence())
             .setCommittedDecisionCount(chain.getCommittedDecisionCount())
             .setStaleEpochCount(chain.getStaleEpochCount())
+            .setConfigGeneration(configService.getGeneration())
+            .setIsConfigChangePending(configService.isChangePending())
             .setHostLoad(handoverPolicy.getLoad())
             .setRefusalCount(
                 submitService.getRefusalCount() + speculationService.getRefusalCount());

@@ -28,7 +28,6 @@ import java.util.Map;
 final class StreamService {
   private static final int MAX_PAGE_BYTES = 1 << 20;
 
-  private final ClusterConfig config;
   private final int group;
   private final ExecutionChain chain;
   private final StateStore store;
@@ -36,6 +35,7 @@ final class StreamService {
   private final Map<Connection, StreamRequest> polls = new LinkedHashMap<>();
 
   private final Map<Principal, Boolean> permissions = new HashMap<>();
+  private ClusterConfig config;
 
   StreamService(Environment environment, ExecutionChain chain, StateStore store) {
     this.config = environment.config();
@@ -62,6 +62,13 @@ final class StreamService {
     } else if (!tryServe(connection, request)) {
       polls.put(connection, request);
     }
+  }
+
+  /** Replaces the grants, for waiting polls too. */
+  void setConfig(ClusterConfig newConfig) {
+    config = newConfig;
+    permissions.clear();
+    new LinkedHashMap<>(polls).forEach(this::onStreamRequest);
   }
 
   void onDisconnected(Connection connection) {

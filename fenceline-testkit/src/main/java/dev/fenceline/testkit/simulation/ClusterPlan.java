@@ -71,14 +71,14 @@ public record ClusterPlan(
     for (int group : groups) {
       zones.put("z-" + group, group);
       for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
-        members.put(Principal.ofReplica(group, index), createMember(Set.of(), List.of()));
+        addMember(members, Principal.ofReplica(group, index), Set.of(), List.of());
       }
     }
     for (int index = 0; index < coordinatorCount; index++) {
-      members.put(Principal.ofCoordinator(index), createMember(Set.of(TERMINAL), List.of()));
+      addMember(members, Principal.ofCoordinator(index), Set.of(TERMINAL), List.of());
     }
-    members.put(Principal.ofConsumer(0), createMember(Set.of(), groups));
-    members.put(Principal.OPERATOR, createMember(Set.of(), List.of()));
+    addMember(members, Principal.ofConsumer(0), Set.of(), groups);
+    addMember(members, Principal.OPERATOR, Set.of(), List.of());
     settings.forEach(Setting::checkValue);
     return new ClusterConfig(
         ByteString.copyFromUtf8("simulated-system"),
@@ -89,7 +89,15 @@ public record ClusterPlan(
         settings);
   }
 
-  private static ClusterConfig.Member createMember(Set<String> terminals, List<Integer> groups) {
-    return new ClusterConfig.Member(ByteString.EMPTY, "simulated", 0, 0, terminals, groups);
+  /** Simulated signatures use no keys, so a member's name stands for its key. */
+  private static void addMember(
+      Map<Principal, ClusterConfig.Member> members,
+      Principal principal,
+      Set<String> terminals,
+      List<Integer> groups) {
+    members.put(
+        principal,
+        new ClusterConfig.Member(
+            ByteString.copyFromUtf8(principal.toString()), "simulated", 0, 0, terminals, groups));
   }
 }

@@ -12,9 +12,11 @@ import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.AbortRequest;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Result;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,6 +83,53 @@ class ClusterFileScenarioTest {
   }
 
   @Test
+  void revokesAGrantWithoutRestartsWhileTwoLeadersOmitTheVotes() {
+    List<Principal> faultyLeaders = scenario.listPrincipals(0).subList(0, 2);
+    scenario.dropFrames(
+        (_, receiver, frame) ->
+            faultyLeaders.contains(receiver)
+                && Scenario.listRequests(frame).stream().anyMatch(Request::hasConfigVote));
+
+    reloadFile(
+        replicas.subList(2, 7), changeMembers(members -> members.put(SECOND, createCoordinator())));
+    awaitGeneration(1);
+
+    assertThat(cluster.getEpoch(0)).isGreaterThanOrEqualTo(2);
+    assertThat(submitAbort("T01/z-0").getRefused().getRefusal().getCode())
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
+  }
+
+  @Test
+  void ignoresReplaysOfWithdrawnVotes() {
+    List<Scenario.HeldFrame> votes = new ArrayList<>();
+    scenario.dropFrames(
+        (sender, receiver, frame) ->
+            Scenario.listRequests(frame).stream()
+                    .anyMatch(request -> request.getConfigVote().hasConfig())
+                && !votes.add(new Scenario.HeldFrame(sender, receiver, frame)));
+    ClusterConfig withoutGrant = changeMembers(members -> members.put(SECOND, createCoordinator()));
+    reloadFile(replicas.subList(1, 5), withoutGrant);
+    cluster.runFor(Duration.ofSeconds(1));
+    reloadFile(replicas.subList(1, 5), original);
+    cluster.runFor(Duration.ofSeconds(1));
+    List<Scenario.HeldFrame> withdrawnVotes = List.copyOf(votes);
+    reloadFile(replicas.subList(5, 7), withoutGrant);
+
+    assertThat(withdrawnVotes).hasSize(4);
+    for (Scenario.HeldFrame vote : withdrawnVotes) {
+      Frame.Builder replay = vote.frame().toBuilder();
+      replay.getSubmitBuilder().setForwardedAtSequence(Long.MAX_VALUE);
+      scenario.sendFrame(replicas.get(6), replicas.subList(0, 1), replay.build());
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(replicas).allMatch(replica -> replica.getStatus().getConfigGeneration() == 0);
+    assertThat(replicas)
+        .filteredOn(replica -> replica.getStatus().getIsConfigChangePending())
+        .hasSize(2);
+  }
+
+  @Test
   void addsATerminalWithoutChangingEarlierRefusals() {
     assertThat(submitAbort("T02/quay").getRefused().getRefusal().getMessage())
         .contains("unknown terminal");
@@ -118,6 +167,19 @@ class ClusterFileScenarioTest {
         "1000 for setting checkpoint_interval_ms, but the group's state has 60000");
     restartInTurn(replicas.subList(2, 3), original);
     scenario.awaitSettlement();
+  }
+
+  private static void reloadFile(List<ReplicaNode> reloaded, ClusterConfig config) {
+    reloaded.forEach(replica -> replica.getReplica().onClusterFileChanged(config));
+  }
+
+  private void awaitGeneration(long generation) {
+    cluster.runUntil(
+        Scenario.TIMEOUT,
+        "the configuration applies",
+        () ->
+            replicas.stream()
+                .allMatch(replica -> replica.getStatus().getConfigGeneration() == generation));
   }
 
   private void expectStartFailure(ClusterConfig config, String expectedMessage) {
@@ -164,6 +226,11 @@ class ClusterFileScenarioTest {
 
   private static ClusterConfig.Member createCoordinator(String... terminals) {
     return new ClusterConfig.Member(
-        ByteString.EMPTY, "simulated", 0, 0, Set.of(terminals), List.of());
+        ByteString.copyFromUtf8(SECOND.toString()),
+        "simulated",
+        0,
+        0,
+        Set.of(terminals),
+        List.of());
   }
 }
