@@ -11,6 +11,8 @@ import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.WinnerPart;
 import dev.fenceline.server.storage.DurableFiles;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -42,7 +44,10 @@ final class LossReport implements Closeable {
 
   private final Path file;
   private final Writer writer;
-  private final Map<String, Map<Finding, Long>> countsByHolder = new LinkedHashMap<>();
+
+  /** Fingerprints of the listed decisions, since a holder can repeat one. */
+  private final Map<String, Map<Finding, LongSet>> listedByHolder = new LinkedHashMap<>();
+
   private final List<String> notes = new ArrayList<>();
   private long missingCount;
   private boolean isComplete = true;
@@ -64,7 +69,9 @@ final class LossReport implements Closeable {
   }
 
   void addOutcome(String holder, DecisionKey decision, DecisionOutcome outcome) {
-    countFinding(holder, Finding.OUTCOME);
+    if (!markListed(holder, Finding.OUTCOME, decision)) {
+      return;
+    }
     writeLine(
         createLine(Finding.OUTCOME, decision, outcome.getBranchId(), outcome.getCommitTimestamp())
             .put("outcome", outcome.getKind().name())
@@ -72,7 +79,9 @@ final class LossReport implements Closeable {
   }
 
   void addEffects(String holder, Finding finding, WinnerPart part) {
-    countFinding(holder, finding);
+    if (!markListed(holder, finding, part.getDecision())) {
+      return;
+    }
     writeLine(
         createLine(finding, part.getDecision(), part.getBranchId(), part.getCommitTimestamp())
             .put("group", part.getPart().getGroup())
@@ -116,17 +125,18 @@ final class LossReport implements Closeable {
   }
 
   void printSummary(PrintWriter output) {
-    if (countsByHolder.isEmpty()) {
+    if (listedByHolder.isEmpty()) {
       output.println("  No holder that was reached has a lost decision.");
     }
-    countsByHolder.forEach(
-        (holder, counts) -> {
-          long uncertifiedCount = counts.getOrDefault(Finding.UNCERTIFIED_EFFECTS, 0L);
+    listedByHolder.forEach(
+        (holder, listed) -> {
+          long uncertifiedCount =
+              listed.getOrDefault(Finding.UNCERTIFIED_EFFECTS, LongSet.of()).size();
           output.printf(
               "  %s holds %d outcomes and %d parts of lost commits%s%n",
               holder,
-              counts.getOrDefault(Finding.OUTCOME, 0L),
-              counts.getOrDefault(Finding.EFFECTS, 0L) + uncertifiedCount,
+              listed.getOrDefault(Finding.OUTCOME, LongSet.of()).size(),
+              listed.getOrDefault(Finding.EFFECTS, LongSet.of()).size() + uncertifiedCount,
               uncertifiedCount == 0
                   ? ""
                   : ", of which release 0.1.0 recorded "
@@ -151,10 +161,11 @@ final class LossReport implements Closeable {
     DurableFiles.syncFile(file);
   }
 
-  private void countFinding(String holder, Finding finding) {
-    countsByHolder
+  private boolean markListed(String holder, Finding finding, DecisionKey decision) {
+    return listedByHolder
         .computeIfAbsent(holder, _ -> new EnumMap<>(Finding.class))
-        .merge(finding, 1L, Long::sum);
+        .computeIfAbsent(finding, _ -> new LongOpenHashSet())
+        .add(LostDecisions.computeFingerprint(decision));
   }
 
   /** The exception is unchecked, so that no caller takes it for the failure of a holder. */

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Merges what the holders have of a restore's loss. The external service comes first and normally
- * has nearly everything, so only 8 bytes are kept for each of its outcomes and parts.
+ * has nearly everything, so only a 64-bit key is kept for each of its outcomes and parts.
  */
 final class LostDecisions {
   /** A part that the external service has applied to some of its resources. */
@@ -310,7 +310,7 @@ final class LostDecisions {
         .count();
   }
 
-  private static long computeFingerprint(DecisionKey decision) {
+  static long computeFingerprint(DecisionKey decision) {
     return Digests.computeBranchId(decision, Candidate.getDefaultInstance())
         .asReadOnlyByteBuffer()
         .getLong();

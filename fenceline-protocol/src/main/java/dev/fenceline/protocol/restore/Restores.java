@@ -134,7 +134,7 @@ public final class Restores {
   public static String describeSuspension(int group) {
     return "group="
         + group
-        + " was restored from a backup and may have lost commits; it is suspended until the operator runs 'fenceline group accept-restore --group "
+        + " was restored from a backup and may lack commits; it waits for 'fenceline group accept-restore --group "
         + group
         + "'";
   }

@@ -21,6 +21,7 @@ import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -51,6 +52,7 @@ public final class Backups {
     if (!DurableFiles.listFiles(output).isEmpty()) {
       throw new IOException("the backup directory " + output + " is not empty");
     }
+    Files.setPosixFilePermissions(output, PosixFilePermissions.fromString("rwx------"));
     try (FileChannel lock = FileChannel.open(dataPath.resolve("backup.lock"), CREATE, WRITE)) {
       if (lock.tryLock() == null) {
         throw new IOException("another backup of " + dataPath + " is running");

@@ -26,6 +26,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.OptionalLong;
@@ -71,6 +72,8 @@ class BackupsTest {
   @Test
   void restoresTheStateAndALogThatForbidsVoting() throws IOException {
     assertThat(manifest.certifiedSequence()).isEqualTo(8);
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(backup)))
+        .isEqualTo("rwx------");
     try (DataDirectory data = formatDirectory(path.resolve("target"))) {
       Backups.restoreBackup(backup, manifest, data, OptionalLong.empty());
       try (FileLog log = fixture.openLog(data);
