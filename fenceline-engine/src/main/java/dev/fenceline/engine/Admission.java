@@ -22,8 +22,15 @@ final class Admission {
   private final boolean isExclusive;
   private final Reservations reservations;
   private final Claims claims;
+  private final BlockBudget budget;
 
-  Admission(ClusterConfig config, int group, Reservations reservations, Claims claims) {
+  Admission(
+      ClusterConfig config,
+      int group,
+      Reservations reservations,
+      Claims claims,
+      BlockBudget budget) {
+    this.budget = budget;
     this.group = group;
     this.isExclusive = config.getSetting(Setting.EXCLUSIVE_RESERVATIONS) != 0;
     this.reservations = reservations;
@@ -90,6 +97,7 @@ final class Admission {
       long age) {
     for (Claim.Entry entry : contention.claims) {
       Claim claim = entry.claim;
+      budget.addCost((long) entry.footprint.effectCount * BlockBudget.STEP_COST);
       if (!claims.isBlocking(claim) || !claim.isOlderThan(age, decisionId)) {
         continue;
       }
@@ -97,6 +105,7 @@ final class Admission {
       BalanceRange unclaimed = own == null && claims.isKeepingFunds(claim) ? balances : null;
       if (wouldDelay(footprint, entry.footprint, unclaimed)
           || (unclaimed != null && wouldProlongDoubt(footprint, entry, unclaimed))) {
+        budget.addCost((long) claim.part.effects.size() * BlockBudget.EFFECT_COST);
         if (Feasibility.findCertainFailure(claim.part, own) == null) {
           return true;
         }

@@ -214,6 +214,7 @@ final class AttemptEvaluation {
       throws RefusalException {
     Map<Integer, Vote> votes = new HashMap<>();
     for (Certificate certificate : certificates) {
+      state.budget.addCertificate(certificate);
       CertificateVerifier.CertifiedResult certified =
           state.authorizer.verifyCertificate("a vote", certificate);
       int group = certified.receipt().getGroup();

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
@@ -25,8 +26,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes the requests of a block and lists its results. */
 final class BlockExecutor {
-  /** Further ordered reads in a block are refused, so that its results fit in a frame. */
+  /**
+   * The first rules refuse further ordered reads in a block. Later ones use {@link BlockBudget}.
+   */
   private static final int MAX_READ_RESULT_BYTES = 1 << 20;
+
+  /**
+   * A replayed request costs no budget, so the parts that a block prepares have their own limit.
+   */
+  private static final int MAX_PREPARED_BYTES = 1 << 20;
 
   /** The requests whose parts are resolved together, so that their cache misses overlap. */
   private static final int PREPARED_REQUEST_COUNT = 12;
@@ -57,6 +65,8 @@ final class BlockExecutor {
   private final ParticipantRequests participant;
   private final RestoreRequests restores;
 
+  private int preparedByteCount;
+
   /** Keeps the compiler from removing the prefetching reads. */
   @SuppressWarnings("unused")
   private long checksum;
@@ -77,6 +87,7 @@ final class BlockExecutor {
       }
     }
     ResultList results = new ResultList(requests.size());
+    preparedByteCount = 0;
     List<PendingRequest> reads = new ArrayList<>();
     Iterator<byte[]> blockParts = block.parts().iterator();
     for (int index = 0; index < requests.size(); index += PREPARED_REQUEST_COUNT) {
@@ -118,7 +129,11 @@ final class BlockExecutor {
     List<ParsedAttempt> attempts = new ArrayList<>(requests.size());
     for (PendingRequest request : requests) {
       request.parts = takeParts(request.parsed, blockParts);
-      if (request.parts.length > 0 && request.parts[0] != null) {
+      if (request.parts.length > 0
+          && request.parts[0] != null
+          && preparedByteCount < MAX_PREPARED_BYTES
+          && state.budget.hasRoom(request.batch.sender())) {
+        preparedByteCount += request.parts[0].length;
         firstParts.add(request.parts[0]);
       }
       if (request.parsed.getKind() == Request.KindCase.COMMIT) {
@@ -169,11 +184,16 @@ final class BlockExecutor {
   }
 
   private ByteString createReply(PendingRequest request) {
+    state.budget.startRequest();
     try {
       return executeRequest(request);
     } catch (RefusalException exception) {
       return Results.encodeRefusal(
           request.batch.digest(), request.requestIndex, exception.getRefusal());
+    } finally {
+      if (request.parsed.getKind() != Request.KindCase.FINALIZE) {
+        state.budget.finishRequest(request.batch.sender());
+      }
     }
   }
 
@@ -230,8 +250,10 @@ final class BlockExecutor {
     for (PendingRequest deferred : reads) {
       ParsedBatch batch = deferred.batch;
       ByteString result;
+      state.budget.startRequest();
       try {
-        if (resultBytes >= MAX_READ_RESULT_BYTES) {
+        state.budget.checkRoom(batch.sender());
+        if (resultBytes >= MAX_READ_RESULT_BYTES && !state.rules.isAtLeast(RulesVersion.V2)) {
           throw new RefusalException(
               ErrorCode.RESOURCE_EXHAUSTED,
               "the block's ordered reads exceed " + MAX_READ_RESULT_BYTES + " bytes");
@@ -242,6 +264,8 @@ final class BlockExecutor {
         result =
             Results.encodeRefusal(batch.digest(), deferred.requestIndex, exception.getRefusal());
       }
+      state.budget.addCost((long) result.size() * BlockBudget.ANSWER_BYTE_COST);
+      state.budget.finishRequest(batch.sender());
       resultBytes += result.size();
       results.setReply(deferred.resultIndex, result);
     }

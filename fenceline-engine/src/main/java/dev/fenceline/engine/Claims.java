@@ -6,6 +6,7 @@ import dev.fenceline.engine.state.ResidentRows;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
@@ -50,6 +51,10 @@ final class Claims {
   /** The cap on that interval, in multiples of {@code claim_lifetime_ms}. */
   private static final int MAX_INTERVAL_LIFETIMES = 3;
 
+  /** Each admission and each applied commit visits the claims on its resources. */
+  static final int MAX_CLAIMS_PER_RESOURCE = 1024;
+
+  private final ExecutionRules rules;
   private final long lifetimeMs;
   private final Authorizer authorizer;
   private final GroupClock clock;
@@ -59,9 +64,15 @@ final class Claims {
   /** In order of creation, which is nearly that of expiry. */
   private final LinkedHashMap<RowKey, Claim> claims = new LinkedHashMap<>();
 
-  Claims(ClusterConfig config, Authorizer authorizer, GroupClock clock, Quotas quotas) {
+  Claims(
+      ClusterConfig config,
+      ExecutionRules rules,
+      Authorizer authorizer,
+      GroupClock clock,
+      Quotas quotas) {
     this.lifetimeMs = config.getSetting(Setting.CLAIM_LIFETIME_MS);
     this.authorizer = authorizer;
+    this.rules = rules;
     this.clock = clock;
     this.quotas = quotas;
   }
@@ -100,7 +111,8 @@ final class Claims {
   void putClaim(Attempt attempt, RowKey decisionId, ResolvedPart part, long age) {
     Claim previous = claims.get(decisionId);
     removeClaim(decisionId);
-    if (quotas.hasRoom(attempt.getCoordinator(), Quotas.computeCost(part))) {
+    if (quotas.hasRoom(attempt.getCoordinator(), Quotas.computeCost(part))
+        && makeRoom(part, decisionId, age)) {
       long intervalMs = previous == null ? 0 : computeRetryIntervalMs(previous.terms);
       ClaimRow row =
           ClaimRow.newBuilder()
@@ -179,7 +191,7 @@ final class Claims {
       return;
     }
     rows.deleteRow(claim.terms.getCreatedTimestamp());
-    quotas.addUsage(claim.terms.getCoordinator(), -Quotas.computeCost(claim.part));
+    quotas.removeUsage(claim.terms.getCoordinator(), Quotas.computeCost(claim.part));
     for (Claim.Entry entry : claim.entries) {
       Resource resource = entry.footprint.chain.resource;
       resource.getOrCreateContention().claims.remove(entry);
@@ -197,6 +209,29 @@ final class Claims {
 
   void captureChanges(Checkpoint checkpoint) {
     rows.captureChanges(checkpoint);
+  }
+
+  /** Removes the youngest claim of each full resource. Returns false if that is the new one. */
+  private boolean makeRoom(ResolvedPart part, RowKey decisionId, long age) {
+    for (ResolvedEffect effect : part.effects) {
+      Contention contention = effect.resource.contention;
+      if (contention == null
+          || contention.claims.size() < MAX_CLAIMS_PER_RESOURCE
+          || !rules.isAtLeast(RulesVersion.V2)) {
+        continue;
+      }
+      Claim youngest = contention.claims.getFirst().claim;
+      for (Claim.Entry entry : contention.claims) {
+        if (youngest.isOlderThan(entry.claim.terms.getAge(), entry.claim.decisionId)) {
+          youngest = entry.claim;
+        }
+      }
+      if (youngest.isOlderThan(age, decisionId)) {
+        return false;
+      }
+      removeClaim(youngest.decisionId);
+    }
+    return true;
   }
 
   private long computeLifetimeMs(long retryIntervalMs) {

@@ -202,7 +202,7 @@ final class CommitOrder {
     decisions.recordApplied(commit);
     if (commit.isTracked) {
       queuedCommits.remove(commit.decisionId);
-      quotas.addUsage(commit.coordinator, -Quotas.computeCost(commit.part));
+      quotas.removeUsage(commit.coordinator, Quotas.computeCost(commit.part));
       rows.deleteRow(commit.timestamp);
     }
   }

@@ -23,6 +23,7 @@ final class CommitQueue {
   private @Nullable NavigableSet<Long> admittedTimestamps;
 
   private long balanceChange;
+  private int effectCount;
   private int leaseEffectCount;
 
   boolean isEmpty() {
@@ -42,6 +43,10 @@ final class CommitQueue {
   /** Returns the sum of the queued ledger lines, which may wrap. */
   long getBalanceChange() {
     return balanceChange;
+  }
+
+  int getEffectCount() {
+    return effectCount;
   }
 
   int getLeaseEffectCount() {
@@ -82,6 +87,7 @@ final class CommitQueue {
   private void addToSums(ResolvedEffect chain, int sign) {
     for (ResolvedEffect effect = chain; effect != null; effect = effect.next) {
       balanceChange += effect.operation == EffectCursor.POST_LEDGER_LINE ? sign * effect.first : 0;
+      effectCount += sign;
       leaseEffectCount += effect.isAcquire() || effect.isRelease() ? sign : 0;
     }
   }

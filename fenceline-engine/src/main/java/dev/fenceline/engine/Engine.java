@@ -5,6 +5,8 @@ import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.RulesVersion;
+import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
@@ -28,6 +30,12 @@ public final class Engine implements StateMachine {
 
   private static final int CHECKPOINT_BLOCK_COUNT = 4096;
 
+  /** The memory of the inputs, results and decision rows that await the next checkpoint. */
+  static final int CHECKPOINT_RETAINED_BYTES = 32 << 20;
+
+  /** The objects and the Merkle tree nodes of one result. */
+  private static final int RESULT_OVERHEAD_BYTES = 128;
+
   private final GroupState state;
   private final Queries queries;
   private final BlockExecutor executor;
@@ -35,6 +43,7 @@ public final class Engine implements StateMachine {
   private long checkpointClockMs;
   private long checkpointSequence;
   private long resultBytesSinceCheckpoint;
+  private long retainedBytesSinceCheckpoint;
 
   /**
    * Restores the state of the last checkpoint that {@code reader} returns.
@@ -75,6 +84,7 @@ public final class Engine implements StateMachine {
             .build();
     state.outbox.putBlock(block.sequence(), blockResults);
     resultBytesSinceCheckpoint += blockResults.getSerializedSize();
+    retainedBytesSinceCheckpoint += computeRetainedBytes(block, blockResults);
     return new BlockOutput(
         blockResults,
         tree,
@@ -220,16 +230,34 @@ public final class Engine implements StateMachine {
         .build();
   }
 
+  /** Results count twice, since the rows of the decision index repeat some of them. */
+  private static long computeRetainedBytes(BlockInput block, BlockResults results) {
+    long byteCount =
+        2L * results.getSerializedSize() + (long) results.getResultsCount() * RESULT_OVERHEAD_BYTES;
+    for (ParsedBatch batch : block.batches()) {
+      byteCount += batch.signed().getBody().size();
+    }
+    for (byte[] part : block.parts()) {
+      byteCount += part.length;
+    }
+    return byteCount;
+  }
+
   private @Nullable Checkpoint captureCheckpointIfDue() {
     if (state.clock.getNowMs() - checkpointClockMs < checkpointIntervalMs
         && resultBytesSinceCheckpoint < CHECKPOINT_RESULT_BYTES
         && state.sequence - checkpointSequence < CHECKPOINT_BLOCK_COUNT
+        && (retainedBytesSinceCheckpoint < CHECKPOINT_RETAINED_BYTES
+            || !state.rules.isAtLeast(RulesVersion.V2))
         && !state.redoLog.isFull()) {
       return null;
     }
     checkpointClockMs = state.clock.getNowMs();
     checkpointSequence = state.sequence;
     resultBytesSinceCheckpoint = 0;
-    return state.captureCheckpoint();
+    Checkpoint checkpoint = state.captureCheckpoint();
+    checkpoint.addRetainedBytes(retainedBytesSinceCheckpoint);
+    retainedBytesSinceCheckpoint = 0;
+    return checkpoint;
   }
 }

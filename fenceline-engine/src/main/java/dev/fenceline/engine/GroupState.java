@@ -35,6 +35,7 @@ final class GroupState {
   final GroupClock clock;
   final Retention retention;
   final RowCache cache;
+  final BlockBudget budget;
   final ResourceTable resources;
   final DecisionIndex decisions;
   final Quotas quotas;
@@ -92,20 +93,22 @@ final class GroupState {
     retention = new Retention(config, authorizer.listConsumers(), row.getRetention());
 
     cache = new RowCache(config.getSetting(Setting.ENGINE_CACHE_BYTES));
+    budget = new BlockBudget(rules, cache);
     resources =
         new ResourceTable(
             rules,
             authorizer,
+            budget,
             reader,
             new WriteBuffer(reader, hashSeed),
             cache,
             new OccupancyCache(config.getSetting(Setting.ENGINE_CACHE_BYTES) / 16));
-    redoLog = new ResourceRedoLog(config, resources, cache, row.getFlushedAtMs());
+    redoLog = new ResourceRedoLog(config, rules, resources, cache, row.getFlushedAtMs());
     decisions = new DecisionIndex(reader, new WriteBuffer(reader, hashSeed), retention);
-    quotas = new Quotas(config);
+    quotas = new Quotas(config, rules);
     reservations = new Reservations(quotas);
-    claims = new Claims(config, authorizer, clock, quotas);
-    admission = new Admission(config, group, reservations, claims);
+    claims = new Claims(config, rules, authorizer, clock, quotas);
+    admission = new Admission(config, group, reservations, claims, budget);
     commitOrder = new CommitOrder(resources, decisions, quotas, claims, redoLog);
     outbox = new Outbox(reader, lastReceipt.getSequence());
     recentRecords = new ExpiringRecords(reader, clock.getNowMs());
@@ -131,6 +134,7 @@ final class GroupState {
     clock.skipTime(computeSkippedTimeMs(timeMs));
     clock.observeTimestamp(reservations.findElapsedTimestampLimit(clock.getNowMs()));
     retention.advanceTime(sequence, timeMs, rules);
+    budget.startBlock();
     claims.removeExpired();
     recentRecords.removeExpired(clock.getNowMs());
   }

@@ -50,6 +50,8 @@ final class HomeRequests {
     if (fence.getEpoch() != state.epoch) {
       state.staleEpochCount++;
       judgement = Judgement.fromRelease(Results.createStaleEpochRelease(fence, state.epoch));
+    } else if (!state.budget.hasRoom(sender)) {
+      judgement = Judgement.fromRelease(state.budget.createRelease(sender));
     } else {
       try {
         state.checkExpiryCap(fence);

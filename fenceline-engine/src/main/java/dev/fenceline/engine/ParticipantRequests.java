@@ -5,6 +5,7 @@ import dev.fenceline.engine.state.ExpiringRecords;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.restore.Restores;
@@ -32,6 +33,10 @@ import org.jspecify.annotations.Nullable;
 final class ParticipantRequests {
   private static final int MAX_REMEMBERED_VOTES_PER_COORDINATOR = 1 << 17;
   private static final int MAX_TOMBSTONES = 1 << 17;
+
+  /** A decision with more reserved effects gets no further attempt, which bounds their union. */
+  static final int MAX_EFFECTS_OF_EARLIER_ATTEMPTS = 512;
+
   private static final Release CANCELLED =
       Results.createRelease(ReleaseReason.CANCELLED, "the home group has settled the attempt");
 
@@ -71,7 +76,12 @@ final class ParticipantRequests {
           ErrorCode.RESOURCE_EXHAUSTED,
           sender + " has " + MAX_REMEMBERED_VOTES_PER_COORDINATOR + " unexpired attempts");
     }
-    vote = decideVote(request, attempt, decisionId, fence, parts);
+    if (lacksMemory(sender.index())) {
+      throw new RefusalException(
+          ErrorCode.RESOURCE_EXHAUSTED,
+          sender + " has used its share of the memory for votes on unexpired attempts");
+    }
+    vote = decideVote(sender, request, attempt, decisionId, fence, parts);
     state.recentRecords.addRecord(attemptKey, vote, fence.getExpiryMs(), sender.index());
     return vote;
   }
@@ -97,6 +107,8 @@ final class ParticipantRequests {
   ByteString issueWatermark(Principal sender, int homeGroup) throws RefusalException {
     Authorizer.checkRole(
         sender.isReplicaOf(homeGroup), sender, "request the watermark for group=" + homeGroup);
+    state.budget.checkRoom(sender);
+    state.budget.addCost((long) state.reservations.listAttempts().size() * BlockBudget.STEP_COST);
     long settledBeforeDate = state.retention.getPermanentDateFloor();
     for (ReservedAttempt reserved : state.reservations.listAttempts()) {
       if (reserved.attempt().homeGroup() == homeGroup) {
@@ -112,6 +124,7 @@ final class ParticipantRequests {
   }
 
   private ByteString decideVote(
+      Principal sender,
       ReserveRequest request,
       ParsedAttempt attempt,
       RowKey decisionId,
@@ -125,6 +138,22 @@ final class ParticipantRequests {
       state.staleEpochCount++;
       return encodeDeclinedVote(
           decision, attempt.id(), Results.createStaleEpochRelease(fence, state.epoch));
+    }
+    if (!state.budget.hasRoom(sender)) {
+      return encodeDeclinedVote(decision, attempt.id(), state.budget.createRelease(sender));
+    }
+    ReservedDecision reserved = state.reservations.findDecision(decisionId);
+    if (reserved != null
+        && reserved.effectCount > MAX_EFFECTS_OF_EARLIER_ATTEMPTS
+        && state.rules.isAtLeast(RulesVersion.V2)) {
+      return encodeDeclinedVote(
+          decision,
+          attempt.id(),
+          Results.createRelease(
+              ReleaseReason.QUOTA_EXCEEDED,
+              "the decision's earlier attempts still reserve "
+                  + reserved.effectCount
+                  + " effects"));
     }
     try {
       long age = state.claims.determineAge(attempt, decisionId, request.getAgeProof());
@@ -286,9 +315,14 @@ final class ParticipantRequests {
 
   /** Without a tombstone a late attempt is reserved, and then released by its own verdict. */
   private void addTombstone(RowKey key, ByteString value, long expiryMs) {
-    if (state.recentRecords.getRecordCount(ExpiringRecords.NO_OWNER) < MAX_TOMBSTONES) {
+    if (state.recentRecords.getRecordCount(ExpiringRecords.NO_OWNER) < MAX_TOMBSTONES
+        && !lacksMemory(ExpiringRecords.NO_OWNER)) {
       state.recentRecords.addRecord(key, value, expiryMs, ExpiringRecords.NO_OWNER);
     }
+  }
+
+  private boolean lacksMemory(int owner) {
+    return state.rules.isAtLeast(RulesVersion.V2) && !state.recentRecords.hasRoom(owner);
   }
 
   private static ByteString encodeDeclinedVote(

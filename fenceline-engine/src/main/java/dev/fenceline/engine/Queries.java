@@ -71,6 +71,9 @@ final class Queries {
       switch (query.getKindCase()) {
         case RESOURCE -> {
           Resource resource = state.resources.getResource(query.getResource().getResource());
+          int queuedCount =
+              resource.contention == null ? 0 : resource.contention.queue.getEffectCount();
+          state.budget.addCost((long) queuedCount * BlockBudget.EFFECT_COST);
           answer.setResource(VisibleState.readResource(resource, query.getResource()));
         }
         case HISTORY -> answer.setHistory(readHistory(query.getHistory()));
@@ -141,6 +144,7 @@ final class Queries {
       answerBytes += entry.getSerializedSize();
       answer.addRecords(entry);
     }
+    state.budget.addCost(readBytes);
     return answer.setHasMore(version <= resource.version).build();
   }
 
@@ -181,7 +185,7 @@ final class Queries {
     for (long location : readDecision(decision).getAppliedLocationsList()) {
       Applied applied =
           Outbox.getSequence(location) > state.retention.getPrunedSequence()
-              ? state.outbox.readApplied(location).applied()
+              ? readOutbox(location)
               : state.decisions.findAppliedCopy(decision.getDate(), location);
       if (applied == null) {
         throw createPrunedRefusal(decision);
@@ -197,6 +201,12 @@ final class Queries {
       state.authorizer.checkReader(reader, cursor.getResource());
     }
     return AppliedEffectsAnswer.newBuilder().addApplied(merged).build();
+  }
+
+  private Applied readOutbox(long location) {
+    Outbox.LocatedResult result = state.outbox.readApplied(location);
+    state.budget.addCost(result.blockByteCount());
+    return result.applied();
   }
 
   private static Applied mergeApplied(Applied first, Applied second) {

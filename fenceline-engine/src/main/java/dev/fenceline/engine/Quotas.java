@@ -1,58 +1,100 @@
 package dev.fenceline.engine;
 
-import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.Release;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.Locale;
 
-/** Limits the size of each coordinator's reservations, queued commits and claims. */
+/**
+ * Limits each coordinator's reservations, queued commits and claims. Everything unsettled can be
+ * settled in one block, so the totals also bound that block's work and results.
+ */
 final class Quotas {
-  /** Everything unsettled can be applied in one block, whose results must fit in a frame. */
-  private static final long TOTAL_BYTES = Limits.MAX_FRAME_BYTES / 2;
+  /** What an entry counts. An effect takes far more memory than its encoding does. */
+  record Cost(int byteCount, int effectCount) {}
+
+  static final int TOTAL_BYTES = 8 << 20;
+  static final int ENTRY_OVERHEAD_BYTES = 256;
+
+  /** Each limit allows one effect for this many of its bytes. */
+  static final int LIMIT_BYTES_PER_EFFECT = 128;
 
   /** What each coordinator may use even if others have exhausted the total. */
-  private static final long GUARANTEED_BYTES = 32 << 10;
+  static final int GUARANTEED_BYTES = 32 << 10;
 
-  private static final int ENTRY_OVERHEAD_BYTES = 256;
+  /** Beyond the total, for coordinators that have nothing unsettled. */
+  static final int RESERVE_BYTES = 1 << 20;
+
+  /** One measure of the unsettled entries. */
+  private final class Usage {
+    final Int2LongOpenHashMap byCoordinator = new Int2LongOpenHashMap();
+    long total;
+
+    /** A coordinator's only entry may exceed the quota, since no retry would ever fit. */
+    boolean hasRoom(int coordinator, int cost) {
+      long required = byCoordinator.get(coordinator) + cost;
+      return (required <= quotaBytes || required == cost)
+          && (total + cost <= TOTAL_BYTES
+              || required <= GUARANTEED_BYTES
+              || (required == cost
+                  && total < TOTAL_BYTES + RESERVE_BYTES
+                  && rules.isAtLeast(RulesVersion.V2)));
+    }
+
+    void addCost(int coordinator, int cost) {
+      byCoordinator.addTo(coordinator, cost);
+      total += cost;
+    }
+  }
 
   private final long quotaBytes;
-  private final Int2LongOpenHashMap usedBytes = new Int2LongOpenHashMap();
-  private long totalUsedBytes;
+  private final ExecutionRules rules;
+  private final Usage bytes = new Usage();
+  private final Usage effectBytes = new Usage();
 
-  Quotas(ClusterConfig config) {
+  Quotas(ClusterConfig config, ExecutionRules rules) {
     this.quotaBytes = config.getSetting(Setting.RESERVATION_QUOTA_BYTES);
+    this.rules = rules;
   }
 
-  static int computeCost(ResolvedPart part) {
-    return ENTRY_OVERHEAD_BYTES + part.bytes.length;
+  static Cost computeCost(ResolvedPart part) {
+    return new Cost(ENTRY_OVERHEAD_BYTES + part.bytes.length, part.effects.size());
   }
 
-  /** A coordinator's only entry may exceed the quota, since no retry would ever fit. */
-  boolean hasRoom(int coordinator, int cost) {
-    long required = usedBytes.get(coordinator) + cost;
-    return (required <= quotaBytes || required == cost)
-        && (totalUsedBytes + cost <= TOTAL_BYTES || required <= GUARANTEED_BYTES);
+  boolean hasRoom(int coordinator, Cost cost) {
+    return bytes.hasRoom(coordinator, cost.byteCount)
+        && (!rules.isAtLeast(RulesVersion.V2)
+            || effectBytes.hasRoom(coordinator, cost.effectCount * LIMIT_BYTES_PER_EFFECT));
   }
 
-  /** A negative {@code cost} is a refund. */
-  void addUsage(int coordinator, int cost) {
-    usedBytes.addTo(coordinator, cost);
-    totalUsedBytes += cost;
+  void addUsage(int coordinator, Cost cost) {
+    bytes.addCost(coordinator, cost.byteCount);
+    effectBytes.addCost(coordinator, cost.effectCount * LIMIT_BYTES_PER_EFFECT);
+  }
+
+  void removeUsage(int coordinator, Cost cost) {
+    addUsage(coordinator, new Cost(-cost.byteCount, -cost.effectCount));
   }
 
   Release createRelease(int coordinator) {
-    return Results.createRelease(
-        ReleaseReason.QUOTA_EXCEEDED,
-        String.format(
-            Locale.ROOT,
-            "coordinator=%d has %d unsettled bytes of a quota of %d; the group has %d of %d",
-            coordinator,
-            usedBytes.get(coordinator),
-            quotaBytes,
-            totalUsedBytes,
-            TOTAL_BYTES));
+    String message =
+        "coordinator=%s has %s unsettled bytes of a quota of %s; the group has %s of %s"
+            .formatted(
+                coordinator,
+                bytes.byCoordinator.get(coordinator),
+                quotaBytes,
+                bytes.total,
+                TOTAL_BYTES);
+    if (rules.isAtLeast(RulesVersion.V2)) {
+      message +=
+          "; in effects, it has %s of %s and the group %s of %s"
+              .formatted(
+                  effectBytes.byCoordinator.get(coordinator) / LIMIT_BYTES_PER_EFFECT,
+                      quotaBytes / LIMIT_BYTES_PER_EFFECT,
+                  effectBytes.total / LIMIT_BYTES_PER_EFFECT, TOTAL_BYTES / LIMIT_BYTES_PER_EFFECT);
+    }
+    return Results.createRelease(ReleaseReason.QUOTA_EXCEEDED, message);
   }
 }

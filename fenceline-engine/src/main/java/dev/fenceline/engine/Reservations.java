@@ -119,7 +119,7 @@ final class Reservations {
     }
     attempts.remove(proposal);
     rows.deleteRow(proposal);
-    addUsage(reserved, -1);
+    quotas.removeUsage(reserved.attempt().getCoordinator(), reserved.computeCost());
     List<Resource> resources = new ArrayList<>(decision.holds.size());
     // An attempt's holds are adjacent, and an escrow removes its newest hold fastest.
     int index = decision.holds.size();
@@ -145,7 +145,7 @@ final class Reservations {
         decisions.computeIfAbsent(reserved.decisionId(), id -> new ReservedDecision());
     decision.attempts.add(reserved);
     attempts.put(reserved.proposedTimestamp(), reserved);
-    addUsage(reserved, 1);
+    quotas.addUsage(reserved.attempt().getCoordinator(), reserved.computeCost());
     for (ResolvedPart part : reserved.parts()) {
       if (part != null) {
         for (Footprint footprint : Footprint.listFootprints(part)) {
@@ -155,11 +155,5 @@ final class Reservations {
         }
       }
     }
-  }
-
-  private void addUsage(ReservedAttempt reserved, int sign) {
-    quotas.addUsage(
-        reserved.attempt().attempt().getCoordinator(),
-        sign * ReservedAttempt.computeCost(reserved.attempt(), reserved.parts()));
   }
 }

@@ -25,12 +25,20 @@ record ReservedAttempt(
     implements ResidentRows.Source {
 
   /** Returns what a reservation counts against its coordinator's quota. */
-  static int computeCost(ParsedAttempt attempt, List<@Nullable ResolvedPart> parts) {
-    int cost = attempt.bytes().size();
+  static Quotas.Cost computeCost(ParsedAttempt attempt, List<@Nullable ResolvedPart> parts) {
+    int byteCount = attempt.bytes().size();
+    int effectCount = 0;
     for (ResolvedPart part : parts) {
-      cost += part == null ? 0 : Quotas.computeCost(part);
+      if (part != null) {
+        byteCount += Quotas.computeCost(part).byteCount();
+        effectCount += part.effects.size();
+      }
     }
-    return cost;
+    return new Quotas.Cost(byteCount, effectCount);
+  }
+
+  Quotas.Cost computeCost() {
+    return computeCost(attempt, parts);
   }
 
   /** Returns the highest timestamp with which the attempt can commit a reserved part. */

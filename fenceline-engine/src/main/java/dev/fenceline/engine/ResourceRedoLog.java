@@ -6,6 +6,7 @@ import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.Outbox;
 import dev.fenceline.engine.state.RowCache;
 import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.PartCodec;
@@ -27,7 +28,8 @@ final class ResourceRedoLog {
   private static final int MAX_PART_BYTES = 64 << 20;
 
   private static final int MAX_DIRTY_PAGES = 80_000;
-  private static final int MAX_DIRTY_RESOURCES = 16_000;
+  static final int MAX_DIRTY_RESOURCES = 16_000;
+  static final int MAX_CHANGED_BYTES = 128 << 20;
 
   /** Pruning advances only at a flush, so a short retention needs frequent ones. */
   private static final int MIN_FLUSHES_PER_RETENTION = 16;
@@ -35,18 +37,25 @@ final class ResourceRedoLog {
   private final long flushIntervalMs;
   private final ResourceTable resources;
   private final RowCache cache;
+  private final ExecutionRules rules;
   private final List<Long> rowSequences = new ArrayList<>();
   private final List<RedoBlock.Builder> pendingBlocks = new ArrayList<>();
   private long partByteCount;
   private long flushedAtMs;
 
-  ResourceRedoLog(ClusterConfig config, ResourceTable resources, RowCache cache, long flushedAtMs) {
+  ResourceRedoLog(
+      ClusterConfig config,
+      ExecutionRules rules,
+      ResourceTable resources,
+      RowCache cache,
+      long flushedAtMs) {
     this.flushIntervalMs =
         Math.min(
             config.getSetting(Setting.RESOURCE_FLUSH_INTERVAL_MS),
             config.getSetting(Setting.RETENTION_SECONDS) * 1000 / MIN_FLUSHES_PER_RETENTION);
     this.resources = resources;
     this.cache = cache;
+    this.rules = rules;
     this.flushedAtMs = flushedAtMs;
   }
 
@@ -84,7 +93,8 @@ final class ResourceRedoLog {
   boolean isFull() {
     return partByteCount >= MAX_PART_BYTES
         || cache.getChangeCount() >= MAX_DIRTY_PAGES
-        || resources.getDirtyResourceCount() >= MAX_DIRTY_RESOURCES;
+        || resources.getDirtyResourceCount() >= MAX_DIRTY_RESOURCES
+        || (rules.isAtLeast(RulesVersion.V2) && cache.getChangedByteCount() >= MAX_CHANGED_BYTES);
   }
 
   long getFlushedAtMs() {

@@ -7,6 +7,7 @@ import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.RowCache;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.engine.state.WriteBuffer;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
@@ -35,6 +36,7 @@ final class ResourceTable {
   private static final int VERSION_BYTES = 8;
 
   private final Authorizer authorizer;
+  private final BlockBudget budget;
   private final StateReader reader;
   private final WriteBuffer historyRows;
   private final RowCache cache;
@@ -52,11 +54,13 @@ final class ResourceTable {
   ResourceTable(
       ExecutionRules rules,
       Authorizer authorizer,
+      BlockBudget budget,
       StateReader reader,
       WriteBuffer historyRows,
       RowCache cache,
       OccupancyCache occupancy) {
     this.authorizer = authorizer;
+    this.budget = budget;
     this.reader = reader;
     this.historyRows = historyRows;
     this.cache = cache;
@@ -66,6 +70,8 @@ final class ResourceTable {
 
   /** Validates a part, binds its effects to their resources and checks the coordinator's grants. */
   ResolvedPart resolvePart(Principal coordinator, byte[] bytes) throws RefusalException {
+    // An invalid part costs as much as the largest one, since it may fail at its last effect.
+    budget.addCost((long) Limits.MAX_EFFECTS_PER_BRANCH * BlockBudget.EFFECT_COST);
     ResolvedPart part = takePreparedPart(bytes);
     if (part == null) {
       part = bindParts(coordinator, List.of(bytes), false)[0];
@@ -73,6 +79,8 @@ final class ResourceTable {
     } else {
       authorizer.checkPartGrants(coordinator, part);
     }
+    budget.addCost(
+        (long) (part.effects.size() - Limits.MAX_EFFECTS_PER_BRANCH) * BlockBudget.EFFECT_COST);
     return part;
   }
 
@@ -101,6 +109,7 @@ final class ResourceTable {
    */
   void prepareParts(List<byte[]> parts) {
     preparedParts.clear();
+    cache.evictAfterGrowth();
     try {
       Collections.addAll(preparedParts, resolver.bindParts(parts, false));
       resolver.searchCalendars(true);

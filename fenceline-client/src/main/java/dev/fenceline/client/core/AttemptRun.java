@@ -195,7 +195,7 @@ final class AttemptRun {
             listParts(participant.group),
             result -> result.hasVote() && result.getVote().getAttemptId().equals(id),
             this::onVote,
-            (failure, isCertified) -> onReserveRefused(failure));
+            this::onReserveRefused);
     reserves.add(reserve);
     participant.submitter.submit(reserve, isUrgent);
   }
@@ -226,11 +226,13 @@ final class AttemptRun {
     releasedOwner.onReleased(implied.release(), implied.certificate());
   }
 
-  private void onReserveRefused(FencelineException failure) {
-    if (failure.getCode() == FencelineException.Code.INVALID_ARGUMENT) {
+  private void onReserveRefused(FencelineException failure, boolean isCertified) {
+    boolean isInvalid = failure.getCode() == FencelineException.Code.INVALID_ARGUMENT;
+    if (isInvalid
+        || (isCertified && failure.getCode() == FencelineException.Code.RESOURCE_EXHAUSTED)) {
       cancel(
           Release.newBuilder()
-              .setReason(ReleaseReason.INVALID_ATTEMPT)
+              .setReason(isInvalid ? ReleaseReason.INVALID_ATTEMPT : ReleaseReason.QUOTA_EXCEEDED)
               .setMessage(String.valueOf(failure.getMessage()))
               .build());
     } else {

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * to 1.25 times that setting. Each call of {@link #reclaim} removes a bounded number of them.
  */
 public final class ProvisionalStore {
+  /** A full store still admits each coordinator's equal share of a reserve of this fraction. */
+  private static final int LIMIT_PER_RESERVED_BYTE = 16;
+
   private static final int GENERATIONS_PER_TTL = 4;
   private static final long FREED_BYTES_PER_CALL = 16 << 20;
   private static final long EXPIRED_BYTES_PER_CALL = 4 << 20;
@@ -32,7 +35,7 @@ public final class ProvisionalStore {
   private final long generationNanos;
   private final long quotaBytes;
   private final long totalLimitBytes;
-  private final long fairShareBytes;
+  private final long guaranteedBytes;
   private final long hashSeed;
   private final SegmentPool pool = new SegmentPool();
   private final Map<Integer, Account> accounts = new LinkedHashMap<>();
@@ -46,10 +49,19 @@ public final class ProvisionalStore {
         config.getSetting(Setting.PROVISIONAL_TTL_MS) * 1_000_000 / GENERATIONS_PER_TTL;
     this.quotaBytes = config.getSetting(Setting.PROVISIONAL_QUOTA_BYTES);
     this.totalLimitBytes = config.getSetting(Setting.PROVISIONAL_TOTAL_BYTES);
-    this.fairShareBytes =
-        totalLimitBytes / Math.max(1, config.getPrincipals(Principal.Role.COORDINATOR).size());
+    this.guaranteedBytes =
+        totalLimitBytes
+            / LIMIT_PER_RESERVED_BYTE
+            / Math.max(1, config.getPrincipals(Principal.Role.COORDINATOR).size());
     this.hashSeed = hashSeed;
     this.generation = Math.floorDiv(nowNanos, generationNanos);
+  }
+
+  /** Returns the most memory that the segments take with this {@code provisional_total_bytes}. */
+  public static long computeMaxByteCount(long totalLimitBytes) {
+    return totalLimitBytes
+        + totalLimitBytes / LIMIT_PER_RESERVED_BYTE
+        + (long) SegmentPool.MAX_SPARE_COUNT * Segment.MAX_BYTES;
   }
 
   /** Fences every entry of an earlier epoch. */
@@ -69,7 +81,7 @@ public final class ProvisionalStore {
    */
   public void checkQuota(int coordinator) throws RefusalException {
     Account account = getAccount(coordinator);
-    if (account.getByteCount() > Math.min(quotaBytes, fairShareBytes)) {
+    if (account.getByteCount() > Math.min(quotaBytes, guaranteedBytes)) {
       account.releaseEmptySegment();
     }
     if (account.getByteCount() > quotaBytes) {
@@ -77,7 +89,7 @@ public final class ProvisionalStore {
           ErrorCode.RESOURCE_EXHAUSTED,
           "coordinator=" + coordinator + " exceeds provisional_quota_bytes=" + quotaBytes);
     }
-    if (account.getByteCount() > fairShareBytes
+    if (account.getByteCount() > guaranteedBytes
         && pool.getAllocatedByteCount() > totalLimitBytes
         && accounts.values().stream().mapToLong(Account::getByteCount).sum() > totalLimitBytes) {
       throw new RefusalException(

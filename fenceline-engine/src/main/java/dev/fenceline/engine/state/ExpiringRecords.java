@@ -2,6 +2,7 @@ package dev.fenceline.engine.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.fenceline.protocol.SharedCapacity;
 import dev.fenceline.protocol.wire.ExpiringRecord;
 import dev.fenceline.protocol.wire.ExpiringRecordsRow;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -21,12 +22,22 @@ import org.jspecify.annotations.Nullable;
 public final class ExpiringRecords {
   public static final int NO_OWNER = -1;
 
-  private record Entry(RowKey key, ByteString value, long expiryMs, int owner) {}
+  public static final int LIMIT_BYTES = 48 << 20;
+  private static final int RESERVE_BYTES = 1 << 20;
+  private static final int ENTRY_OVERHEAD_BYTES = 160;
+
+  private record Entry(RowKey key, ByteString value, long expiryMs, int owner) {
+    int getByteCount() {
+      return ENTRY_OVERHEAD_BYTES + key.getBytes().length + value.size();
+    }
+  }
 
   private final Map<RowKey, Entry> entries = new HashMap<>();
   private final PriorityQueue<Entry> expiryQueue =
       new PriorityQueue<>(Comparator.comparingLong(Entry::expiryMs));
   private final Int2IntOpenHashMap countsByOwner = new Int2IntOpenHashMap();
+  private final SharedCapacity<Integer> bytesByOwner =
+      new SharedCapacity<>(LIMIT_BYTES, RESERVE_BYTES);
   private final Map<Long, Long> rowExpiriesBySequence = new LinkedHashMap<>();
   private List<Entry> addedEntries = new ArrayList<>();
   private long addedExpiryMs;
@@ -46,6 +57,10 @@ public final class ExpiringRecords {
     return countsByOwner.get(owner);
   }
 
+  public boolean hasRoom(int owner) {
+    return bytesByOwner.hasRoom(owner);
+  }
+
   /** Adds a record unless {@code key} has one. */
   public void addRecord(RowKey key, ByteString value, long expiryMs, int owner) {
     Entry entry = new Entry(key, value, expiryMs, owner);
@@ -60,6 +75,7 @@ public final class ExpiringRecords {
       Entry entry = expiryQueue.remove();
       entries.remove(entry.key());
       countsByOwner.addTo(entry.owner(), -1);
+      bytesByOwner.addUsage(entry.owner(), -entry.getByteCount());
     }
   }
 
@@ -98,6 +114,7 @@ public final class ExpiringRecords {
     }
     expiryQueue.add(entry);
     countsByOwner.addTo(entry.owner(), 1);
+    bytesByOwner.addUsage(entry.owner(), entry.getByteCount());
     return true;
   }
 

@@ -20,11 +20,12 @@ public enum Setting {
   EXCLUSIVE_RESERVATIONS(0, 0, 1),
 
   // Speculation and admission.
-  ENGINE_CACHE_BYTES(192 << 20, 0, 1L << 40),
+  ENGINE_CACHE_BYTES(160 << 20, 0, 1L << 40),
+  REQUEST_POOL_BYTES(24 << 20, 1 << 20, 1L << 40),
   LAUNCH_RATE_FLOOR(1_500, 1, 10_000_000),
   PROVISIONAL_TTL_MS(15_000, 100, 3_600_000),
   PROVISIONAL_QUOTA_BYTES(64 << 20, 64 << 10, 1L << 40),
-  PROVISIONAL_TOTAL_BYTES(384 << 20, 64 << 10, 1L << 40),
+  PROVISIONAL_TOTAL_BYTES(352 << 20, 64 << 10, 1L << 40),
 
   // Agreement.
   /** The silence after which a leader is suspected. Slow hosts and networks extend it. */
@@ -61,7 +62,7 @@ public enum Setting {
   ALL_TO_ALL_VOTES(0, 0, 1),
 
   // Storage.
-  ROCKSDB_CACHE_BYTES(128 << 20, 1 << 20, 1L << 40),
+  ROCKSDB_CACHE_BYTES(64 << 20, 1 << 20, 1L << 40),
   STATE_FLUSH_INTERVAL_MS(30_000, 0, 3_600_000),
   /** Checkpoints, flushes and compactions yield the core to the event loop by this nice value. */
   STATE_THREAD_NICE(8, 0, 19),

@@ -95,8 +95,8 @@ public final class Replica implements Endpoint, FramePreparer {
     chain =
         new ExecutionChain(environment, verifier, store, background, snapshots::onCheckpointStored);
     restoreStatus = new RestoreStatus(self.group(), chain);
-    pool = new RequestPool(self.group(), provisional);
     configService = new ConfigService(environment.config(), keyring, chain, this::onConfigApplied);
+    pool = new RequestPool(environment.config(), self.group(), provisional);
     parser = new InputParser(environment);
     preparer = new InputPreparer(environment);
     validator = new BlockValidator(environment, parser, pool, configService, restoreStatus);

@@ -15,7 +15,10 @@ import java.util.List;
  */
 final class RequestForwarder {
   private static final int MAX_BATCHES_PER_SOURCE = 4;
-  private static final int MAX_FORWARDED_BYTES = 2 << 20;
+
+  /** In bytes of memory. The leader counts a forwarded part twice if it has a copy. */
+  static final int MAX_FORWARDED_BYTES = 2 << 20;
+
   private static final int MAX_SAMPLED_BYTES = 64 << 10;
   private static final int MAX_FORWARDED_REQUESTS = BlockValidator.MAX_REQUESTS_PER_BLOCK;
 
@@ -45,10 +48,12 @@ final class RequestForwarder {
     }
     List<PendingBatch> oldest = pool.listOldestBatches(MAX_BATCHES_PER_SOURCE);
     long byteCount = 0;
+    long memoryByteCount = 0;
     int requestCount = 0;
     for (PendingBatch pending : oldest) {
       if (pending.isForwarded) {
         byteCount += pending.blockByteCount;
+        memoryByteCount += pending.byteCount;
         requestCount += pending.batch.requests().size();
         if (wasPaused) {
           pending.firstForwardNanos = now;
@@ -58,9 +63,10 @@ final class RequestForwarder {
     }
     for (PendingBatch pending : oldest) {
       if (!pending.isForwarded
-          && byteCount < MAX_FORWARDED_BYTES
+          && memoryByteCount < MAX_FORWARDED_BYTES
           && requestCount < MAX_FORWARDED_REQUESTS) {
         byteCount += pending.blockByteCount;
+        memoryByteCount += pending.byteCount;
         requestCount += pending.batch.requests().size();
         pending.isForwarded = true;
         pending.isLatencySample = byteCount <= MAX_SAMPLED_BYTES;

@@ -6,8 +6,11 @@ import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.RulesVersion;
+import dev.fenceline.protocol.SharedCapacity;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.batch.RequiredParts;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.BlockPayload;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupConfig;
@@ -28,7 +31,23 @@ import org.jspecify.annotations.Nullable;
  * turn, so a source that floods delays only itself.
  */
 final class RequestPool {
-  private static final long MAX_QUEUE_BYTES = 8 << 20;
+  /**
+   * The queue of a member of this group has its own limit, which an honest follower never reaches.
+   * Otherwise others could make the leader refuse forwarded batches, and so depose it.
+   */
+  static final int MAX_MEMBER_QUEUE_BYTES = 2 * RequestForwarder.MAX_FORWARDED_BYTES;
+
+  /** Beyond {@code request_pool_bytes}, for sources that have nothing queued. */
+  static final int RESERVE_BYTES = 8 << 20;
+
+  /** The parser's limits bound a batch's objects by these, for each serialized byte and request. */
+  private static final int PARSED_BYTES_PER_BYTE = 12;
+
+  private static final int PARSED_BYTES_PER_REQUEST = 1024;
+
+  /** The digest and the map entry of a supplied part. */
+  private static final int SUPPLIED_PART_BYTES = 128;
+
   private static final int MAX_QUEUE_BATCHES = 1024;
 
   /** The leader refuses new work from a source whose oldest queued batch has waited this long. */
@@ -45,10 +64,6 @@ final class RequestPool {
     final LinkedHashSet<PendingBatch> batches = new LinkedHashSet<>();
     long byteCount;
     int requestCount;
-
-    boolean isFull() {
-      return byteCount > MAX_QUEUE_BYTES || batches.size() >= MAX_QUEUE_BATCHES;
-    }
   }
 
   private final int group;
@@ -58,10 +73,13 @@ final class RequestPool {
   /** Non-empty queues, in the order in which they are served. */
   private final LinkedHashMap<Principal, SourceQueue> queues = new LinkedHashMap<>();
 
+  private final SharedCapacity<Principal> sharedBytes;
   private long epoch;
   private boolean hasUrgentBatch;
 
-  RequestPool(int group, ProvisionalStore provisional) {
+  RequestPool(ClusterConfig config, int group, ProvisionalStore provisional) {
+    this.sharedBytes =
+        new SharedCapacity<>(config.getSetting(Setting.REQUEST_POOL_BYTES), RESERVE_BYTES);
     this.group = group;
     this.provisional = provisional;
   }
@@ -86,19 +104,24 @@ final class RequestPool {
   /** Throws if the batch's source is over its limits. */
   void checkCapacity(PendingBatch pending, boolean isLeader) throws RefusalException {
     SourceQueue queue = queues.get(pending.source);
-    if (queue == null) {
-      return;
-    }
     boolean isDelayed =
         isLeader
+            && queue != null
             && pending.source.role() != Principal.Role.REPLICA
             && queue.requestCount >= MIN_REFUSED_QUEUE_REQUESTS
             && pending.arrivalNanos - queue.batches.getFirst().arrivalNanos > MAX_QUEUE_DELAY_NANOS
             && pending.hasNewWork();
-    if (isDelayed || queue.isFull()) {
+    if (isDelayed || !hasRoom(pending.source)) {
       throw new RefusalException(
           ErrorCode.RESOURCE_EXHAUSTED,
-          pending.source + " has " + queue.requestCount + " requests queued in group=" + group);
+          pending.source
+              + " has "
+              + (queue == null ? 0 : queue.requestCount)
+              + " requests queued in group="
+              + group
+              + ", whose request pool holds "
+              + sharedBytes.getTotalUsage()
+              + " bytes");
     }
   }
 
@@ -121,9 +144,12 @@ final class RequestPool {
     pending.parts = Arrays.asList(parts);
     pending.blockByteCount =
         BATCH_OVERHEAD_BYTES + pending.batch.signed().getSerializedSize() + partByteCount;
-    pending.byteCount = pending.blockByteCount;
+    pending.byteCount =
+        PARSED_BYTES_PER_BYTE * pending.batch.signed().getSerializedSize()
+            + PARSED_BYTES_PER_REQUEST * pending.batch.requests().size()
+            + partByteCount;
     for (byte[] part : pending.suppliedParts.values()) {
-      pending.byteCount += part.length;
+      pending.byteCount += SUPPLIED_PART_BYTES + part.length;
     }
   }
 
@@ -139,11 +165,28 @@ final class RequestPool {
    * could have followers time the last batch of its long queue, and so depose the leader.
    */
   void addSource(PendingBatch pending, Principal follower) {
-    SourceQueue queue = queues.get(follower);
+
     if (!pending.queuedSources.isEmpty()
         && !pending.queuedSources.contains(follower)
-        && (queue == null || !queue.isFull())) {
+        && hasRoom(follower)) {
       enqueueBatch(pending, follower);
+    }
+  }
+
+  private boolean hasRoom(Principal source) {
+    SourceQueue queue = queues.get(source);
+    if (queue != null && queue.batches.size() >= MAX_QUEUE_BATCHES) {
+      return false;
+    }
+    return source.isReplicaOf(group)
+        ? queue == null || queue.byteCount < MAX_MEMBER_QUEUE_BYTES
+        : sharedBytes.hasRoom(source);
+  }
+
+  private void addBytes(Principal source, SourceQueue queue, int byteCount) {
+    queue.byteCount += byteCount;
+    if (!source.isReplicaOf(group)) {
+      sharedBytes.addUsage(source, byteCount);
     }
   }
 
@@ -151,7 +194,7 @@ final class RequestPool {
     pending.queuedSources.add(source);
     SourceQueue queue = queues.computeIfAbsent(source, _ -> new SourceQueue());
     queue.batches.add(pending);
-    queue.byteCount += pending.byteCount;
+    addBytes(source, queue, pending.byteCount);
     queue.requestCount += pending.batch.requests().size();
   }
 
@@ -174,6 +217,7 @@ final class RequestPool {
   void clear() {
     batchesByDigest.clear();
     queues.clear();
+    sharedBytes.clear();
   }
 
   /** Queues every batch again, proposed or not, and drops those that now lack parts. */
@@ -270,7 +314,7 @@ final class RequestPool {
     for (Principal source : pending.queuedSources) {
       SourceQueue queue = Objects.requireNonNull(queues.get(source));
       queue.batches.remove(pending);
-      queue.byteCount -= pending.byteCount;
+      addBytes(source, queue, -pending.byteCount);
       queue.requestCount -= pending.batch.requests().size();
       if (queue.batches.isEmpty()) {
         queues.remove(source);

@@ -16,6 +16,9 @@ final class SliceQueue {
   /** Above this size a source's jobs run at once, which stops the reads from its socket. */
   private static final int MAX_SOURCE_BYTES = 2 << 20;
 
+  /** Above this size of all jobs, the source that adds one runs its own at once. */
+  static final int MAX_TOTAL_BYTES = 12 << 20;
+
   /** A few large jobs are no sign of overload. */
   private static final int FULL_JOB_COUNT = 512;
 
@@ -26,7 +29,7 @@ final class SliceQueue {
     void runJob();
   }
 
-  private static final class SourceQueue {
+  private final class SourceQueue {
     final ArrayDeque<Job> jobs = new ArrayDeque<>();
     int byteCount;
 
@@ -35,6 +38,7 @@ final class SliceQueue {
       while (byteCount > remainingBytes && !jobs.isEmpty()) {
         Job job = jobs.remove();
         byteCount -= job.getByteCount();
+        totalByteCount -= job.getByteCount();
         job.runJob();
       }
     }
@@ -46,6 +50,7 @@ final class SliceQueue {
   /** In the order in which they are served. */
   private final LinkedHashMap<Integer, SourceQueue> queues = new LinkedHashMap<>();
 
+  private int totalByteCount;
   private boolean isSliceScheduled;
 
   SliceQueue(Executor executor, Runnable onSliceFinished) {
@@ -57,7 +62,8 @@ final class SliceQueue {
     SourceQueue queue = queues.computeIfAbsent(source, _ -> new SourceQueue());
     queue.jobs.add(job);
     queue.byteCount += job.getByteCount();
-    queue.runJobs(MAX_SOURCE_BYTES);
+    totalByteCount += job.getByteCount();
+    queue.runJobs(Math.min(MAX_SOURCE_BYTES, queue.byteCount + MAX_TOTAL_BYTES - totalByteCount));
     scheduleSlice();
   }
 
@@ -73,6 +79,7 @@ final class SliceQueue {
 
   void clear() {
     queues.clear();
+    totalByteCount = 0;
   }
 
   private void scheduleSlice() {

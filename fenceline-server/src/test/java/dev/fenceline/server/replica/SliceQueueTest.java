@@ -33,6 +33,15 @@ class SliceQueueTest {
   }
 
   @Test
+  void runsAJobAtOnceAboveTheTotalLimit() {
+    for (int source = 0; source < SliceQueue.MAX_TOTAL_BYTES >> 20; source++) {
+      addJob(source, "queued", 1 << 20);
+    }
+    addJob(100, "excess", 1);
+    assertThat(events).containsExactly("excess");
+  }
+
+  @Test
   void runsNoJobFromBeforeAClear() {
     addJob(0, "fenced", 100);
     queue.clear();

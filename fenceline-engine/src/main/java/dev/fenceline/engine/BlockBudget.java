@@ -1,0 +1,96 @@
+package dev.fenceline.engine;
+
+import dev.fenceline.engine.state.RowCache;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.RulesVersion;
+import dev.fenceline.protocol.SharedCapacity;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.Release;
+import dev.fenceline.protocol.wire.ReleaseReason;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Limits the work and the changed state of one block, and shares them among its senders. Every cost
+ * depends on the replicated state alone, never on a cache. A request that starts also finishes.
+ * Settlements cost nothing here, since {@link Quotas} bounds them. See journal/block-budget.md.
+ */
+final class BlockBudget {
+  /** The unit of cost is one byte of changed state. */
+  static final int LIMIT = 48 << 20;
+
+  /** For the first request of each sender. */
+  static final int RESERVE = 48 << 20;
+
+  /** An effect may have to read its resource and a lease page from the store. */
+  static final int EFFECT_COST = 512;
+
+  /** A step in memory: a claimed effect or a reservation. */
+  static final int STEP_COST = 8;
+
+  /** Verifying five signatures. */
+  static final int PROOF_COST = 16 << 10;
+
+  /** This leaves one sender 1 MiB of answers to ordered reads. */
+  static final int ANSWER_BYTE_COST = 24;
+
+  private final ExecutionRules rules;
+  private final RowCache cache;
+  private final SharedCapacity<Principal> costs = new SharedCapacity<>(LIMIT, RESERVE);
+  private final Set<CommitProof> chargedProofs = new HashSet<>();
+  private long requestCost;
+  private long startChangedByteCount;
+
+  BlockBudget(ExecutionRules rules, RowCache cache) {
+    this.rules = rules;
+    this.cache = cache;
+  }
+
+  void startBlock() {
+    costs.clear();
+    chargedProofs.clear();
+  }
+
+  boolean hasRoom(Principal sender) {
+    return costs.hasRoom(sender) || !rules.isAtLeast(RulesVersion.V2);
+  }
+
+  void checkRoom(Principal sender) throws RefusalException {
+    if (!hasRoom(sender)) {
+      throw new RefusalException(ErrorCode.RESOURCE_EXHAUSTED, describeUsage(sender));
+    }
+  }
+
+  Release createRelease(Principal sender) {
+    return Results.createRelease(ReleaseReason.QUOTA_EXCEEDED, describeUsage(sender));
+  }
+
+  void startRequest() {
+    requestCost = 0;
+    startChangedByteCount = cache.getChangedByteCount();
+  }
+
+  void addCost(long cost) {
+    requestCost += cost;
+  }
+
+  /** The proof of a vote counts once in a block, since the verifier remembers it. */
+  void addCertificate(Certificate certificate) {
+    if (chargedProofs.add(certificate.getProof())) {
+      requestCost += PROOF_COST;
+    }
+  }
+
+  /** Charges {@code sender} for the costs and the changes since {@link #startRequest}. */
+  void finishRequest(Principal sender) {
+    costs.addUsage(sender, requestCost + cache.getChangedByteCount() - startChangedByteCount);
+  }
+
+  private String describeUsage(Principal sender) {
+    return "%s has used its share of the block's budget (%s, and all senders %s of %s); retry in a later block"
+        .formatted(sender, costs.getUsage(sender), costs.getTotalUsage(), LIMIT);
+  }
+}
