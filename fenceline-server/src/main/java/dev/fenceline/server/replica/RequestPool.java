@@ -41,7 +41,7 @@ final class RequestPool {
   static final int RESERVE_BYTES = 8 << 20;
 
   /** The parser's limits bound a batch's objects by these, for each serialized byte and request. */
-  private static final int PARSED_BYTES_PER_BYTE = 12;
+  private static final int PARSED_BYTES_PER_BYTE = 14;
 
   private static final int PARSED_BYTES_PER_REQUEST = 1024;
 

@@ -13,11 +13,10 @@ import org.rocksdb.WriteBatch;
  * database with the marker applies all batches again, and one without it discards them.
  */
 final class StagedBatches {
-  /** The keys are above those of all proofs, in the space that snapshots leave out. */
-  private static final long FIRST_KEY_NUMBER = Long.MIN_VALUE;
+  /** No row of the state is in or below this space, so no seek for one reads a staged batch. */
+  static final byte KEY_SPACE = 0;
 
-  private static final byte[] MARKER_KEY =
-      StateReader.createSequenceKey(StateReader.PROOF_SPACE, -1);
+  private static final byte[] MARKER_KEY = createKey(-1);
 
   private final Database database;
   private int batchCount;
@@ -85,6 +84,6 @@ final class StagedBatches {
   }
 
   private static byte[] createKey(int index) {
-    return StateReader.createSequenceKey(StateReader.PROOF_SPACE, FIRST_KEY_NUMBER + index);
+    return StateReader.createSequenceKey(KEY_SPACE, index);
   }
 }

@@ -44,9 +44,7 @@ class StagedBatchesTest {
                 IntStream.range(0, rowCount).filter(index -> store.get(createKey(index)) != null))
             .hasSize(expectedRowCount);
         assertThat(store.getDurableSequence()).isEqualTo(isInterrupted ? 0 : 7);
-        assertThat(
-                store.get(StateReader.createSequenceKey(StateReader.PROOF_SPACE, Long.MIN_VALUE)))
-            .isNull();
+        assertThat(store.get(StateReader.createSequenceKey(StagedBatches.KEY_SPACE, 0))).isNull();
       }
     }
   }
