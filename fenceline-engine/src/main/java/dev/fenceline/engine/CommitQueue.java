@@ -17,7 +17,10 @@ final class CommitQueue {
     }
   }
 
-  private final PriorityQueue<QueuedChain> chains = new PriorityQueue<>(1);
+  /** Most holds never queue a commit, so they share this queue, which stays empty. */
+  private static final PriorityQueue<QueuedChain> NO_CHAINS = new PriorityQueue<>(1);
+
+  private PriorityQueue<QueuedChain> chains = NO_CHAINS;
 
   /** Only claims need it, so it is null until {@link #findOldestAdmission} finds a commit. */
   private @Nullable NavigableSet<Long> admittedTimestamps;
@@ -54,6 +57,9 @@ final class CommitQueue {
   }
 
   void addChain(Commit commit, ResolvedEffect chain) {
+    if (chains.isEmpty()) {
+      chains = new PriorityQueue<>(1);
+    }
     chains.add(new QueuedChain(commit, chain));
     addToSums(chain, 1);
     if (admittedTimestamps != null) {

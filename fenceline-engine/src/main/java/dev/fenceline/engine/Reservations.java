@@ -12,6 +12,7 @@ import dev.fenceline.protocol.wire.ReservationRow;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -133,7 +134,8 @@ final class Reservations {
       }
     }
     decision.holds.subList(index, index + resources.size()).clear();
-    return resources.reversed();
+    Collections.reverse(resources);
+    return resources;
   }
 
   void captureChanges(Checkpoint checkpoint) {
@@ -148,10 +150,13 @@ final class Reservations {
     quotas.addUsage(reserved.attempt().getCoordinator(), reserved.computeCost());
     for (ResolvedPart part : reserved.parts()) {
       if (part != null) {
-        for (Footprint footprint : Footprint.listFootprints(part)) {
-          Holds holds = footprint.chain.resource.getOrCreateContention().holds;
-          decision.holds.add(holds.addHold(decision, reserved, footprint));
-          decision.effectCount += footprint.effectCount;
+        decision.effectCount += part.effects.size();
+        decision.holds.ensureCapacity(decision.effectCount);
+        for (ResolvedEffect effect : part.effects) {
+          if (effect.isChainStart()) {
+            Holds holds = effect.resource.getOrCreateContention().holds;
+            decision.holds.add(holds.addHold(decision, reserved, new Footprint(effect)));
+          }
         }
       }
     }

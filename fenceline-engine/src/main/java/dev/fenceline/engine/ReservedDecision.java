@@ -8,7 +8,7 @@ final class ReservedDecision {
   final List<ReservedAttempt> attempts = new ArrayList<>(1);
 
   /** The holds of those attempts, oldest first. */
-  final List<Hold> holds = new ArrayList<>();
+  final ArrayList<Hold> holds = new ArrayList<>();
 
   int effectCount;
 }

@@ -207,7 +207,8 @@ class ExecutionCostTest {
                 List.of(batch),
                 parts,
                 null,
-                rules));
+                rules,
+                0));
     output.checkpoint().writeTo(group.store);
     engine.onCheckpointStored(sequence);
     return output.results().getResultsList();
