@@ -99,7 +99,7 @@ final class AttemptEvaluation {
       return createRelease(release);
     } else if (part != null
         && part.touchesReservedResource()
-        && !state.quotas.hasRoom(coordinator, Quotas.computeCost(part))) {
+        && !state.quotas.hasRoomForCommit(coordinator, Quotas.computeCost(part))) {
       return createRelease(state.quotas.createRelease(coordinator));
     } else if (state.clock.getNextCommitTimestamp() > findTimestampLimit(index)) {
       return createRelease(

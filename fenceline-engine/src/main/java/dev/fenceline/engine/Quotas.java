@@ -27,16 +27,22 @@ final class Quotas {
   /** Beyond the total, for coordinators that have nothing unsettled. */
   static final int RESERVE_BYTES = 1 << 20;
 
+  /**
+   * The rest of each limit is for commits. If two groups' reservations for each other filled both
+   * quotas, neither home could commit, and new reservations would replace each released one.
+   */
+  private static final int RESERVABLE_PERCENT = 60;
+
   /** One measure of the unsettled entries. */
   private final class Usage {
     final Int2LongOpenHashMap byCoordinator = new Int2LongOpenHashMap();
     long total;
 
     /** A coordinator's only entry may exceed the quota, since no retry would ever fit. */
-    boolean hasRoom(int coordinator, int cost) {
+    boolean hasRoom(int coordinator, int cost, int percent) {
       long required = byCoordinator.get(coordinator) + cost;
-      return (required <= quotaBytes || required == cost)
-          && (total + cost <= TOTAL_BYTES
+      return (required <= quotaBytes * percent / 100 || required == cost)
+          && (total + cost <= (long) TOTAL_BYTES * percent / 100
               || required <= GUARANTEED_BYTES
               || (required == cost
                   && total < TOTAL_BYTES + RESERVE_BYTES
@@ -63,10 +69,20 @@ final class Quotas {
     return new Cost(ENTRY_OVERHEAD_BYTES + part.bytes.length, part.effects.size());
   }
 
+  /** Returns whether a reservation or a claim fits. */
   boolean hasRoom(int coordinator, Cost cost) {
-    return bytes.hasRoom(coordinator, cost.byteCount)
+    return hasRoom(coordinator, cost, rules.isAtLeast(RulesVersion.V2) ? RESERVABLE_PERCENT : 100);
+  }
+
+  private boolean hasRoom(int coordinator, Cost cost, int percent) {
+    return bytes.hasRoom(coordinator, cost.byteCount, percent)
         && (!rules.isAtLeast(RulesVersion.V2)
-            || effectBytes.hasRoom(coordinator, cost.effectCount * LIMIT_BYTES_PER_EFFECT));
+            || effectBytes.hasRoom(
+                coordinator, cost.effectCount * LIMIT_BYTES_PER_EFFECT, percent));
+  }
+
+  boolean hasRoomForCommit(int coordinator, Cost cost) {
+    return hasRoom(coordinator, cost, 100);
   }
 
   void addUsage(int coordinator, Cost cost) {

@@ -120,6 +120,26 @@ class BlockBudgetTest {
   }
 
   @Test
+  void leavesRoomForCommitsWhenReservationsFillTheQuota() {
+    List<Effect> credits = Collections.nCopies(EFFECT_COUNT, postLine(ACCOUNT, 1));
+    Reply vote;
+    do {
+      Request[] reserves =
+          Stream.generate(
+                  () ->
+                      createReserve(
+                          cluster.createAttempt(cluster.createDecision(), List.of(credits)), null))
+              .limit(50)
+              .toArray(Request[]::new);
+      vote =
+          group
+              .executeBlock(List.of(group.createBatch(Principal.ofCoordinator(0), reserves)))
+              .getLast();
+    } while (!vote.getVote().hasDeclined());
+    assertThat(isCommitted(cluster.commitAttempt(createLocalAttempt(0, credits)))).isTrue();
+  }
+
+  @Test
   void sharesTheAnswerBytesOfOrderedReadsAmongSenders() {
     String holder = "h".repeat(Limits.MAX_NAME_BYTES);
     List<Effect> leases =
