@@ -133,7 +133,14 @@ final class ArchiveBehaviors {
                 keyring.getPrincipal().index(),
                 LeaderChangeBehaviors.signReport(keyring, message.getEpoch(), 0, 0));
       }
-      return isFirstProposal ? replaceProposal(frame) : frame;
+      if (isFirstProposal) {
+        return replaceProposal(frame);
+      }
+      // A peer that received this certificate would report it.
+      return message.hasPrepareCertificate()
+              && message.getPrepareCertificate().getBlock().getEpoch() < message.getEpoch()
+          ? Frame.newBuilder().setConsensus(message.toBuilder().clearPrepareCertificate()).build()
+          : frame;
     }
 
     @Override

@@ -28,7 +28,7 @@ final class BranchGenerator {
   private final int expectationPercent;
   private final int largeBranchPercent;
 
-  private final int maxCredit;
+  private final List<Integer> effectCounts;
 
   private int effectCount;
 
@@ -45,7 +45,7 @@ final class BranchGenerator {
     windowCount = sampler.selectOne(3, 10, 40);
     expectationPercent = isContended ? sampler.selectOne(0, 0, 3) : sampler.selectOne(0, 3, 15);
     largeBranchPercent = sampler.drawPercent(5) ? 20 : 0;
-    maxCredit = isContended ? sampler.selectOne(4, 8) : 8;
+    effectCounts = isContended ? List.of(2, 3) : List.of(1, 2, 2, 3, 4);
   }
 
   String drawZone() {
@@ -64,7 +64,7 @@ final class BranchGenerator {
     Set<Branch> branches = new LinkedHashSet<>();
     for (int remaining = sampler.selectOne(1, 2, 3, 4); remaining > 0; remaining--) {
       List<Effect> effects = new ArrayList<>();
-      for (int index = sampler.selectOne(1, 2, 2, 3, 4); index > 0; index--) {
+      for (int index = sampler.selectItem(effectCounts); index > 0; index--) {
         effects.add(drawEffect(drawResource()));
       }
       if (sampler.drawPercent(largeBranchPercent)) {
@@ -113,8 +113,7 @@ final class BranchGenerator {
   }
 
   private Effect drawLedgerLine(String resource) {
-    long amount =
-        sampler.drawPercent(1) ? Long.MAX_VALUE - 5 : sampler.drawIndex(11 + maxCredit) - 10;
+    long amount = sampler.drawPercent(1) ? Long.MAX_VALUE - 5 : sampler.drawIndex(19) - 10;
     long minimum = amount > 0 || sampler.drawPercent(20) ? Effect.PostLedgerLine.NO_MINIMUM : -10;
     return new Effect.PostLedgerLine(resource, amount, minimum, "line-" + effectCount++);
   }

@@ -31,7 +31,7 @@ final class PlanGenerator {
         switch (profile) {
           case GENERAL -> sampler.selectOne(1, 1, 2, 2, 2, 3);
           case DURABILITY, CATCH_UP -> 1;
-          case CONTENTION -> sampler.selectOne(2, 2, 3);
+          case CONTENTION -> sampler.selectOne(2, 2, 2, 3);
         };
     generator.drawSettings();
     NetworkProfile network =

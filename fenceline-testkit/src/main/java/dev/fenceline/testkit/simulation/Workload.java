@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class Workload {
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  private static final long RETRY_STORM_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   /** A decision that an honest coordinator pursues until it has an outcome. */
   private static final class Goal {
     final ClientNode coordinator;
@@ -49,6 +51,7 @@ final class Workload {
   private final int shortCallCount;
 
   private final int newBurstPercent;
+  private final boolean hasRetryStorms;
   private int remainingFollowUpCount;
   private int completedReadCount;
   private int repeatedCallCount;
@@ -63,6 +66,7 @@ final class Workload {
     maxThinkMs = isContended ? 5 : sampler.selectOne(5, 100, 1_000);
     shortCallCount = isContended ? sampler.selectOne(1, 3) : sampler.selectOne(0, 0, 0, 2);
     newBurstPercent = isContended ? 5 : 30;
+    hasRetryStorms = isContended && sampler.drawPercent(80);
     followUpPercent = sampler.selectOne(20, 60);
     for (int index = 0; index < cluster.getPlan().coordinatorCount(); index++) {
       ClientOptions.FallbackPolicy policy =
@@ -212,6 +216,14 @@ final class Workload {
     goal.coordinator.getProcess().schedule(RETRY_DELAY_NANOS, () -> startGoal(goal, 0));
   }
 
+  /** In a retry storm all planners repeat their calls at the same time, and so contend again. */
+  private long drawCallDelayNanos() {
+    if (hasRetryStorms) {
+      return RETRY_STORM_PERIOD_NANOS - cluster.getQueue().getNowNanos() % RETRY_STORM_PERIOD_NANOS;
+    }
+    return sampler.drawPercent(25) ? 0 : sampler.drawNanos(5, 200);
+  }
+
   private void commitGoal(Goal goal, MonitoredDecision launched) {
     SimulatedProcess process = goal.coordinator.getProcess();
     repeatedCallCount += goal.callCount > 0 ? 1 : 0;
@@ -243,9 +255,7 @@ final class Workload {
     } else if (outcome != null && sampler.drawPercent(70)) {
       goal.coordinator
           .getProcess()
-          .schedule(
-              sampler.drawPercent(25) ? 0 : sampler.drawNanos(5, 200),
-              () -> commitGoal(goal, launched));
+          .schedule(drawCallDelayNanos(), () -> commitGoal(goal, launched));
     } else {
       launched.getDecision().close();
       restartGoalLater(goal);
