@@ -142,6 +142,7 @@ public final class NettyNode implements Scheduler, Network, AutoCloseable {
   }
 
   /** Returns whether the caller is the node's thread, which must never block. */
+  @Override
   public boolean isOnLoop() {
     return eventLoop.inEventLoop();
   }

@@ -18,7 +18,14 @@ public interface Scheduler {
 
   /**
    * Runs {@code task} after the messages that have already arrived, so that it can batch their
-   * work. This is the only method that other threads may call.
+   * work. Other threads may call only this method and {@link #isOnLoop}.
    */
   void execute(Runnable task);
+
+  /**
+   * Returns whether the caller is on the node's thread. The default suits a single-threaded node.
+   */
+  default boolean isOnLoop() {
+    return true;
+  }
 }

@@ -12,6 +12,7 @@ import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.InputFailures;
+import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.GroupConfig;
@@ -52,6 +53,7 @@ final class ExecutionChain {
   record CommittedBatch(CommittedBlock block, CommittedBlock.BatchRange range) {}
 
   private final ClusterConfig config;
+  private final Scheduler scheduler;
   private final int group;
   private final CertificateVerifier verifier;
   private final StateStore store;
@@ -89,6 +91,7 @@ final class ExecutionChain {
       BiConsumer<Long, StateStore.View> onCheckpointStored) {
     this.background = background;
     this.config = environment.config();
+    this.scheduler = environment.scheduler();
     this.group = environment.keyring().getPrincipal().group();
     this.verifier = verifier;
     this.store = store;
@@ -317,7 +320,7 @@ final class ExecutionChain {
   }
 
   private OwnedStateMachine createEngine() {
-    return new OwnedStateMachine(new Engine(config, group, verifier, store, hashSeed));
+    return new OwnedStateMachine(new Engine(config, group, verifier, store, hashSeed), scheduler);
   }
 
   private static StateMachine.BlockInput createInput(

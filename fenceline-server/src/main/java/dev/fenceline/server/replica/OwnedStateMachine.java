@@ -3,6 +3,7 @@ package dev.fenceline.server.replica;
 import dev.fenceline.engine.StateMachine;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.ConsumerPosition;
 import dev.fenceline.protocol.wire.GroupConfig;
@@ -15,19 +16,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Asserts at each entry point that the caller owns the state machine, which is not thread-safe. The
- * owner is the thread that created this object, except from {@link #transferOwnership} until {@link
+ * owner is the scheduler's thread, except from {@link #transferOwnership} until {@link
  * #reclaimOwnership}. A violation throws {@link IllegalStateException}, whether or not the threads
  * overlap in time.
  */
 final class OwnedStateMachine implements StateMachine {
   private final StateMachine delegate;
-  private final Thread ownerThread = Thread.currentThread();
+  private final Scheduler scheduler;
 
-  /** The block whose execution owns the state machine. Only {@code ownerThread} accesses it. */
+  /** The block whose execution owns the state machine. Only the scheduler's thread accesses it. */
   private @Nullable BlockInput backgroundBlock;
 
-  OwnedStateMachine(StateMachine delegate) {
+  OwnedStateMachine(StateMachine delegate, Scheduler scheduler) {
     this.delegate = delegate;
+    this.scheduler = scheduler;
   }
 
   /** Returns the execution of {@code block}, which any one thread may run. */
@@ -53,10 +55,8 @@ final class OwnedStateMachine implements StateMachine {
   }
 
   private void checkThread() {
-    if (!Thread.currentThread().equals(ownerThread)) {
-      throw new IllegalStateException(
-          "thread=%s called the state machine, which is owned by thread=%s"
-              .formatted(Thread.currentThread().getName(), ownerThread.getName()));
+    if (!scheduler.isOnLoop()) {
+      throw new IllegalStateException("the state machine was called outside the event loop");
     }
   }
 

@@ -106,6 +106,11 @@ public final class SimulatedProcess implements Scheduler, Network {
     wakeUpDelayNanos = 0;
   }
 
+  @Override
+  public boolean isOnLoop() {
+    return isOnEventLoop;
+  }
+
   void checkEventLoop(String methodName) {
     if (!isOnEventLoop) {
       throw new IllegalStateException(

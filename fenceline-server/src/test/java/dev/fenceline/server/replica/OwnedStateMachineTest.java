@@ -1,0 +1,71 @@
+package dev.fenceline.server.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.engine.StateMachine;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.runtime.Scheduler;
+import java.lang.reflect.Array;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+final class OwnedStateMachineTest {
+  private static final StateMachine.BlockInput BLOCK =
+      new StateMachine.BlockInput(7, 0, 0, ByteString.EMPTY, List.of(), List.of());
+
+  private boolean isOnLoop = true;
+  private final OwnedStateMachine engine =
+      new OwnedStateMachine(
+          createStub(StateMachine.class, () -> (StateMachine.Barrier) () -> false),
+          createStub(Scheduler.class, () -> isOnLoop));
+
+  /** Every method of the stub returns {@code result}. */
+  private static <T> T createStub(Class<T> type, Supplier<Object> result) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(), new Class<?>[] {type}, (_, _, _) -> result.get()));
+  }
+
+  static Stream<Method> listEntryPoints() {
+    return Arrays.stream(StateMachine.class.getMethods()).filter(method -> !method.isDefault());
+  }
+
+  @ParameterizedTest
+  @MethodSource("listEntryPoints")
+  void refusesCallsWhileAnExecutionOwnsTheStateMachine(Method method) {
+    var _ = engine.transferOwnership(BLOCK);
+    Object[] defaultArguments =
+        Arrays.stream(method.getParameterTypes())
+            .map(type -> Array.get(Array.newInstance(type, 1), 0))
+            .toArray();
+    assertThatThrownBy(() -> method.invoke(engine, defaultArguments))
+        .cause()
+        .hasMessageContaining("background execution of sequence=7");
+  }
+
+  @Test
+  void refusesAnEarlierBarrierUntilOwnershipIsReclaimed() throws RefusalException {
+    StateMachine.Barrier barrier =
+        engine.createLaunchBarrier(Principal.ofCoordinator(0), List.of());
+    var _ = engine.transferOwnership(BLOCK);
+    assertThatThrownBy(barrier::isCleared).isInstanceOf(IllegalStateException.class);
+    engine.reclaimOwnership();
+    assertThat(barrier.isCleared()).isFalse();
+  }
+
+  @Test
+  void refusesOtherThreads() {
+    isOnLoop = false;
+    assertThatThrownBy(engine::getLastReceipt).hasMessageContaining("outside the event loop");
+  }
+}
