@@ -215,8 +215,9 @@ test("fits 200 groups on one screen, and lists the unhealthy ones first", async 
     epoch: group % 23,
     leader_index: (group % 23) % 7,
     replica_states: Array.from({ length: 7 }, (_, index) =>
-      index < (faults[group]?.[1] ?? 0) ? "DOWN" : "ACTIVE",
+      index < (faults[group]?.[1] ?? 0) ? (group === 17 ? "RECOVERING" : "DOWN") : "ACTIVE",
     ),
+    recovery_causes: Array(7).fill(null),
     committed_sequence: 1_000_000 + group,
     commits_per_second: 150,
     order_latency_p50_ms: 4,
@@ -225,6 +226,7 @@ test("fits 200 groups on one screen, and lists the unhealthy ones first", async 
     reservation_count: 2,
     consumer_lag_blocks: 5,
   }));
+  groups[17].recovery_causes[0] = HOSTILE_NAME;
   const page = await openPage(context, token, {
     cluster_id: "0".repeat(32),
     time_ms: 0,
@@ -245,6 +247,7 @@ test("fits 200 groups on one screen, and lists the unhealthy ones first", async 
     recent_decisions: [],
   });
   await page.getByText("197 of 200").waitFor();
+  await page.getByText(`replica-17-0 (recovering: ${HOSTILE_NAME})`).waitFor();
   const grid = await page.locator("#group-grid").boundingBox();
   assert.ok(grid && grid.y + grid.height < 900);
   const firstColumn = page.locator("#group-table td:first-child");

@@ -24,12 +24,6 @@ final class ConsumerAlarms {
   private final ClusterConfig config;
   private final Map<Subscription, Backlog> backlogs = new HashMap<>();
 
-  /** Consumers that acknowledge but answer no status request: programs other than the ledger. */
-  private final Set<Principal> customConsumers = new HashSet<>();
-
-  /** Consumers that have answered a status request. */
-  private final Set<Principal> ledgerShards = new HashSet<>();
-
   ConsumerAlarms(ClusterConfig config) {
     this.config = config;
   }
@@ -37,6 +31,7 @@ final class ConsumerAlarms {
   /** Takes each poll, by group. {@code previous} is the poll before it, or empty. */
   List<String> updateAlarms(List<GroupReport> reports, List<GroupReport> previous) {
     List<String> alarms = new ArrayList<>();
+    List<Principal> ledgerShards = config.listLedgerShards();
     Set<Integer> visitedGroups = new HashSet<>();
     for (Principal consumer : config.getPrincipals(Principal.Role.CONSUMER)) {
       List<Integer> unansweredGroups = new ArrayList<>();
@@ -44,8 +39,10 @@ final class ConsumerAlarms {
       for (int group : config.getMember(consumer).consumedGroups()) {
         GroupReport report = reports.get(group);
         GroupReport earlier = previous.isEmpty() ? report : previous.get(group);
-        // Only a group's first consumer gets status requests.
-        if (visitedGroups.add(group) && checkAnswerMissing(consumer, report, earlier)) {
+        // Only a group's first ledger shard gets status requests.
+        if (ledgerShards.contains(consumer)
+            && visitedGroups.add(group)
+            && report.ledger().isEmpty()) {
           unansweredGroups.add(group);
         } else if (checkStalled(consumer, report, earlier)) {
           stalledGroups.add(group);
@@ -63,18 +60,6 @@ final class ConsumerAlarms {
       }
     }
     return alarms;
-  }
-
-  private boolean checkAnswerMissing(Principal consumer, GroupReport report, GroupReport earlier) {
-    if (report.ledger().isPresent()) {
-      ledgerShards.add(consumer);
-      return false;
-    }
-    if (!earlier.listActive().isEmpty()
-        && report.getAcknowledgedSequence(consumer) > earlier.getAcknowledgedSequence(consumer)) {
-      customConsumers.add(consumer);
-    }
-    return ledgerShards.contains(consumer) || !customConsumers.contains(consumer);
   }
 
   private boolean checkStalled(Principal consumer, GroupReport report, GroupReport earlier) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The body of {@code GET /v1/status}. */
 final class StatusJson {
   private static final int MAX_LIST_SIZE = 10;
+  private static final int MAX_CAUSE_LENGTH = 300;
 
   private StatusJson() {}
 
@@ -85,6 +86,18 @@ final class StatusJson {
                     .flatMap(
                         ledger -> sequence.map(head -> Math.max(0, head - ledger.getSequence())))
                     .orElse(null));
+    ArrayNode causes = json.putArray("recovery_causes");
+    report
+        .replicas()
+        .forEach(
+            replica ->
+                causes.add(
+                    replica
+                        .map(ReplicaStatus::getRecoveryCause)
+                        .filter(cause -> !cause.isEmpty())
+                        .map(
+                            cause -> cause.substring(0, Math.min(cause.length(), MAX_CAUSE_LENGTH)))
+                        .orElse(null)));
     ArrayNode states = json.putArray("replica_states");
     report
         .replicas()

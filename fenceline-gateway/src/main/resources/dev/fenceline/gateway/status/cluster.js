@@ -8,6 +8,7 @@ import { createElement, createTable, formatNumber, getElement, setContent } from
  * @property {number | null} epoch
  * @property {number | null} leader_index
  * @property {string[]} replica_states
+ * @property {(string | null)[]} recovery_causes
  * @property {number | null} committed_sequence
  * @property {number | null} commits_per_second
  * @property {number | null} order_latency_p50_ms
@@ -104,10 +105,11 @@ function renderTotals(groups) {
 
 /** @param {Group[]} groups */
 function renderInactiveReplicas(groups) {
-  const names = groups.flatMap(({ group, replica_states: states }) =>
-    states.flatMap((state, index) =>
-      state === "ACTIVE" ? [] : `replica-${group}-${index} (${state.toLowerCase()})`,
-    ),
+  const names = groups.flatMap(({ group, replica_states: states, recovery_causes: causes }) =>
+    states.flatMap((state, index) => {
+      const description = state.toLowerCase() + (causes[index] ? `: ${causes[index]}` : "");
+      return state === "ACTIVE" ? [] : `replica-${group}-${index} (${description})`;
+    }),
   );
   const omittedCount = names.splice(MAX_NAMED_REPLICAS).length;
   getElement("inactive-replicas").hidden = names.length === 0;

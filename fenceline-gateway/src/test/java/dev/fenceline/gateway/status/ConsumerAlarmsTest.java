@@ -23,20 +23,21 @@ import org.junit.jupiter.api.io.TempDir;
 class ConsumerAlarmsTest {
   private ConsumerAlarms alarms;
   private List<GroupReport> previous = List.of();
-  private Optional<LedgerStatus> ledger = Optional.empty();
+  private Optional<LedgerStatus> ledger = Optional.of(LedgerStatus.getDefaultInstance());
 
   @BeforeEach
   void createAlarms(@TempDir Path root) throws IOException {
     alarms =
         new ConsumerAlarms(
-            new ClusterGenerator(ClusterLayout.createLocal(1, 1, 1, 1, 7000), Map.of())
+            new ClusterGenerator(
+                    ClusterLayout.createLocal(1, 1, 1, 1, 7000).withApplicationConsumers(1, 1),
+                    Map.of())
                 .writeTo(root)
                 .getConfig());
   }
 
   @Test
   void reportsALedgerShardThatStopsAnswering() {
-    ledger = Optional.of(LedgerStatus.getDefaultInstance());
     assertThat(pollGroup(0, 5, 4)).isEmpty();
     ledger = Optional.empty();
     assertThat(pollGroup(2, 5, 5))
@@ -46,12 +47,15 @@ class ConsumerAlarmsTest {
   }
 
   @Test
-  void reportsAnotherConsumerOnlyWhileCommitsStayUnacknowledged() {
-    pollGroup(0, 5, 4);
+  void reportsAnApplicationConsumerOnlyWhileCommitsStayUnacknowledged() {
+    assertThat(pollGroup(0, 5, 4)).isEmpty();
     assertThat(pollGroup(2, 5, 5)).isEmpty();
     assertThat(pollGroup(100, 5, 5)).isEmpty();
     assertThat(pollGroup(102, 6, 5)).isEmpty();
-    assertThat(pollGroup(133, 6, 5)).singleElement().asString().contains("has not acknowledged");
+    assertThat(pollGroup(133, 6, 5))
+        .singleElement()
+        .asString()
+        .contains("consumer-1 has not acknowledged");
     assertThat(pollGroup(135, 6, 6)).isEmpty();
   }
 
@@ -62,8 +66,11 @@ class ConsumerAlarmsTest {
             .setState(ReplicaState.ACTIVE)
             .setCommittedSequence(sequence)
             .setCommittedDecisionCount(sequence)
+            .addConsumers(ConsumerPosition.newBuilder().setAcknowledgedSequence(sequence))
             .addConsumers(
-                ConsumerPosition.newBuilder().setAcknowledgedSequence(acknowledgedSequence))
+                ConsumerPosition.newBuilder()
+                    .setConsumer(1)
+                    .setAcknowledgedSequence(acknowledgedSequence))
             .build();
     List<GroupReport> reports =
         List.of(
