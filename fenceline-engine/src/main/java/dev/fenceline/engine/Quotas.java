@@ -27,26 +27,24 @@ final class Quotas {
   /** Beyond the total, for coordinators that have nothing unsettled. */
   static final int RESERVE_BYTES = 1 << 20;
 
-  /**
-   * The rest of each limit is for commits. If two groups' reservations for each other filled both
-   * quotas, neither home could commit, and new reservations would replace each released one.
-   */
-  private static final int RESERVABLE_PERCENT = 60;
-
   /** One measure of the unsettled entries. */
   private final class Usage {
     final Int2LongOpenHashMap byCoordinator = new Int2LongOpenHashMap();
     long total;
 
     /** A coordinator's only entry may exceed the quota, since no retry would ever fit. */
-    boolean hasRoom(int coordinator, int cost, int percent) {
+    boolean hasRoom(int coordinator, int cost, boolean isCommit) {
+      boolean isV2 = rules.isAtLeast(RulesVersion.V2);
+      // A third of each limit is for commits only. If two groups' reservations for each other
+      // filled
+      // it, neither home could commit, and new reservations would replace each released one.
+      long ownLimit = isV2 && isCommit ? quotaBytes * 3 / 2 : quotaBytes;
+      long totalLimit = isV2 && !isCommit ? TOTAL_BYTES * 2 / 3 : TOTAL_BYTES;
       long required = byCoordinator.get(coordinator) + cost;
-      return (required <= quotaBytes * percent / 100 || required == cost)
-          && (total + cost <= (long) TOTAL_BYTES * percent / 100
+      return (required <= ownLimit || required == cost)
+          && (total + cost <= totalLimit
               || required <= GUARANTEED_BYTES
-              || (required == cost
-                  && total < TOTAL_BYTES + RESERVE_BYTES
-                  && rules.isAtLeast(RulesVersion.V2)));
+              || (isV2 && required == cost && total < TOTAL_BYTES + RESERVE_BYTES));
     }
 
     void addCost(int coordinator, int cost) {
@@ -71,18 +69,18 @@ final class Quotas {
 
   /** Returns whether a reservation or a claim fits. */
   boolean hasRoom(int coordinator, Cost cost) {
-    return hasRoom(coordinator, cost, rules.isAtLeast(RulesVersion.V2) ? RESERVABLE_PERCENT : 100);
+    return hasRoom(coordinator, cost, /* isCommit= */ false);
   }
 
-  private boolean hasRoom(int coordinator, Cost cost, int percent) {
-    return bytes.hasRoom(coordinator, cost.byteCount, percent)
+  private boolean hasRoom(int coordinator, Cost cost, boolean isCommit) {
+    return bytes.hasRoom(coordinator, cost.byteCount, isCommit)
         && (!rules.isAtLeast(RulesVersion.V2)
             || effectBytes.hasRoom(
-                coordinator, cost.effectCount * LIMIT_BYTES_PER_EFFECT, percent));
+                coordinator, cost.effectCount * LIMIT_BYTES_PER_EFFECT, isCommit));
   }
 
   boolean hasRoomForCommit(int coordinator, Cost cost) {
-    return hasRoom(coordinator, cost, 100);
+    return hasRoom(coordinator, cost, /* isCommit= */ true);
   }
 
   void addUsage(int coordinator, Cost cost) {
