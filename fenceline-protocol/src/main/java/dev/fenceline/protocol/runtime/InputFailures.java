@@ -1,6 +1,7 @@
 package dev.fenceline.protocol.runtime;
 
 import dev.fenceline.protocol.config.ConfigException;
+import java.nio.BufferOverflowException;
 import java.nio.BufferUnderflowException;
 
 /**
@@ -41,6 +42,7 @@ public final class InputFailures {
         || exception instanceof IndexOutOfBoundsException
         || exception instanceof ArithmeticException
         || exception instanceof NegativeArraySizeException
-        || exception instanceof BufferUnderflowException;
+        || exception instanceof BufferUnderflowException
+        || exception instanceof BufferOverflowException;
   }
 }

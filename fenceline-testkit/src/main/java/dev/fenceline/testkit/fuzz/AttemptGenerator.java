@@ -80,7 +80,7 @@ final class AttemptGenerator {
   }
 
   /** Returns a commit or a reservation in {@code group} that is likely to be evaluated. */
-  Request generateRequest(int group, long epoch, List<ByteString> parts) {
+  Request generateRequest(int group, long epoch, List<ByteString> parts, MessageGenerator mutator) {
     Attempt attempt =
         repairAttempt(
             Attempt.newBuilder()
@@ -90,11 +90,13 @@ final class AttemptGenerator {
             group,
             epoch,
             parts);
+    ByteString bytes =
+        (random.nextInt(4) == 0 ? mutator.generateMessage(attempt) : attempt).toByteString();
     Request.Builder request = Request.newBuilder();
     if (attempt.getDecision().getHome().equals(zonesByGroup.get(group))) {
-      request.getCommitBuilder().setAttempt(attempt.toByteString());
+      request.getCommitBuilder().setAttempt(bytes);
     } else {
-      request.getReserveBuilder().setAttempt(attempt.toByteString());
+      request.getReserveBuilder().setAttempt(bytes);
     }
     return request.build();
   }

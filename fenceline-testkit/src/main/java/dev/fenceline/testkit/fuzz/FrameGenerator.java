@@ -78,10 +78,12 @@ final class FrameGenerator {
     parts.clear();
     // Reservations, claims and queued commits arise only from a run of valid requests.
     if (role == SenderRole.COORDINATOR && random.nextInt(3) == 0) {
+      var mutator =
+          new MessageGenerator(random, corpus, role, message -> message, SMALL_FRAME_BYTES);
       List<Request> requests =
           List.of(
-              attempts.generateRequest(group, epoch, parts),
-              attempts.generateRequest(group, epoch, parts));
+              attempts.generateRequest(group, epoch, parts, mutator),
+              attempts.generateRequest(group, epoch, parts, mutator));
       Submit submit =
           Submit.newBuilder()
               .setBatch(Batches.signBatch(keyring, group, requests).batch())
