@@ -2,6 +2,7 @@ package dev.fenceline.gateway.status;
 
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.ConsumerPosition;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.LedgerStatus;
@@ -28,6 +29,7 @@ record GroupReport(
     HEALTHY,
     DEGRADED,
     NO_QUORUM,
+    RESTORE_PENDING,
     FORKED
   }
 
@@ -70,10 +72,18 @@ record GroupReport(
         .orElse(ReplicaStatus.getDefaultInstance());
   }
 
+  boolean isRestorePending() {
+    return Restores.findPendingRestore(replicas.stream().flatMap(Optional::stream).toList())
+        != null;
+  }
+
   Health getHealth(boolean isForked) {
     int activeCount = listActive().size();
     if (isForked) {
       return Health.FORKED;
+    }
+    if (isRestorePending()) {
+      return Health.RESTORE_PENDING;
     }
     if (activeCount < Quorums.QUORUM) {
       return Health.NO_QUORUM;

@@ -7,6 +7,7 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.json.Json;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.ReplicaStatus;
@@ -113,6 +114,9 @@ final class StatusJson {
 
   private static List<String> listAlarms(GroupReport report) {
     List<String> alarms = new ArrayList<>();
+    if (report.isRestorePending()) {
+      alarms.add(Restores.describeSuspension(report.group()));
+    }
     LedgerStatus ledger = report.ledger().orElse(LedgerStatus.getDefaultInstance());
     if (ledger.getViolationsCount() > 0) {
       alarms.add(

@@ -4,7 +4,7 @@ import { createElement, createTable, formatNumber, getElement, setContent } from
 /**
  * @typedef {object} Group
  * @property {number} group
- * @property {"HEALTHY" | "DEGRADED" | "NO_QUORUM" | "FORKED"} health
+ * @property {"HEALTHY" | "DEGRADED" | "NO_QUORUM" | "RESTORE_PENDING" | "FORKED"} health
  * @property {number | null} epoch
  * @property {number | null} leader_index
  * @property {string[]} replica_states
@@ -33,6 +33,7 @@ const MAX_TABLE_ROWS = 8;
 const MAX_NAMED_REPLICAS = 21;
 const HEALTH = {
   FORKED: { rank: 0, label: "forked", className: "bad" },
+  RESTORE_PENDING: { rank: 0, label: "restore pending", className: "bad" },
   NO_QUORUM: { rank: 1, label: "no quorum", className: "bad" },
   DEGRADED: { rank: 2, label: "degraded", className: "warning" },
   HEALTHY: { rank: 3, label: "healthy", className: "good" },
