@@ -60,6 +60,7 @@ final class GroupRestartTests {
 
     group.replicas.forEach(replica -> replica.losePower(0));
     group.getReplica(4).disk = TestDisk.createWiped();
+    group.extraDelayNanos[4] = 0;
     group.replicas.forEach(TestReplica::start);
 
     assertCommitsWithoutFaultyReplica(group);
