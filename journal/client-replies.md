@@ -10,7 +10,7 @@ so a lying leader can answer with any result that the group has ever certified.
 
 | result | bound by | effect of replaying an older one |
 | --- | --- | --- |
-| outcome | decision id | none: it never changes |
+| outcome | at first the decision id; now the attempt id or the abort's nonce | none, unless a [restore](lossy-restore.md) has lost it |
 | release, vote | attempt id and the receipt's group | none: they never change |
 | ordered read | digest of the request, with a 16-byte nonce | rejected |
 | refusal | batch digest and index | rejected |

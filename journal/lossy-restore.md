@@ -50,3 +50,9 @@ at a crash under load. The operator's inspection therefore lists queued commits 
   40 random seeds, one blocked a commit from a history. It now ends losing reservations, and gives no version.
 - A consumer that missed two restores met a commit of the middle history before it had learned that its own position
   was covered, and stopped. The import now repeats each earlier import's heads at their place in the stream.
+- `audit` read one page from each replica for each certificate file, and had not finished 2,199 files after 100 s. It now
+  takes them in order, and reads a page only for a certificate that the last page does not cover.
+
+Review found one more hole. A client accepted any certified outcome of its decision, because an outcome never changed.
+After a restore, one lying leader could answer with a lost outcome that was never imported. Every verdict now names its
+attempt, or the nonce of its abort.

@@ -1,5 +1,6 @@
 package dev.fenceline.engine;
 
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
@@ -124,6 +125,8 @@ final class CommitImport {
   private Commit createCommit(Applied applied) throws RefusalException {
     state.authorizer.checkDecision(applied.getDecision());
     RestoreRequests.checkTimestamp(applied.getCommitTimestamp());
+    // A part costs as much as the largest one, as it may be resolved twice.
+    state.budget.addCost((long) Limits.MAX_EFFECTS_PER_BRANCH * BlockBudget.EFFECT_COST);
     try {
       return new Commit(
           applied.getDecision().toByteString(),

@@ -8,6 +8,7 @@ import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.AbortRequest;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
@@ -84,13 +85,16 @@ final class HomeRequests {
     state.authorizer.checkGrant(sender, decision.getHome());
     RowKey decisionId = DecisionIndex.createDecisionId(decision);
     DecisionRow row = state.decisions.getRow(decisionId);
+    Verdict.Builder verdict = Verdict.newBuilder().setDecision(decision);
+    if (state.rules.isAtLeast(RulesVersion.V2)) {
+      verdict.setAttemptId(Digests.encodeAbortId(request.getNonce()));
+    }
     DecisionOutcome outcome = row.getOutcome();
     if (!DecisionIndex.isDecided(row)) {
       state.retention.checkDate(decision.getDate());
       Release redirection = request.getIsDateImplicit() ? findRedirection(decision) : null;
       if (redirection != null) {
-        return Results.encodeVerdict(
-            Verdict.newBuilder().setDecision(decision).setRelease(redirection));
+        return Results.encodeVerdict(verdict.setRelease(redirection));
       }
       outcome =
           DecisionOutcome.newBuilder()
@@ -100,7 +104,7 @@ final class HomeRequests {
               .build();
       recordOutcome(decisionId, Judgement.fromOutcome(outcome));
     }
-    return Results.encodeVerdict(Verdict.newBuilder().setDecision(decision).setOutcome(outcome));
+    return Results.encodeVerdict(verdict.setOutcome(outcome));
   }
 
   /** Returns the decision's recorded outcome, or else the attempt's recorded release. */

@@ -46,6 +46,7 @@ final class RestoreRequests {
   @Nullable ByteString executeStep(Principal sender, RestoreRequest request)
       throws RefusalException {
     Authorizer.checkRole(sender.equals(Principal.OPERATOR), sender, "accept a restore");
+    state.budget.checkRoom(sender);
     switch (request.getStepCase()) {
       case INSPECT -> {
         return encodeAnswer(request, inspectState(request.getInspect()));

@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.doubles.DigestKeyring;
 import dev.fenceline.engine.TestGroup.Reply;
 import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.restore.Rebase;
 import dev.fenceline.protocol.restore.Restores;
@@ -106,6 +107,26 @@ class RestoreTest {
     restore.importEverything();
     assertThat(restore.group.appliedResults).isEqualTo(restore.lostResults);
     assertThat(restore.group.readResource(ACCOUNT).getBalance()).isEqualTo(3);
+  }
+
+  @Test
+  void refusesImportsBeyondTheBlockBudgetAsRetryable() {
+    commitLines(Limits.MAX_REQUESTS_PER_BATCH);
+    TestRestore restore = new TestRestore(cluster, 0, 0);
+    restore.acceptRestore();
+    Request[] requests =
+        IntStream.range(0, Limits.MAX_REQUESTS_PER_BATCH)
+            .mapToObj(
+                index ->
+                    Request.newBuilder().setRestore(restore.createReinstatement(index)).build())
+            .toArray(Request[]::new);
+    List<Reply> replies =
+        restore.group.executeBlock(
+            List.of(restore.group.createBatch(Principal.OPERATOR, requests)));
+    assertThat(replies.getFirst().result().hasAcknowledged()).isTrue();
+    assertThat(replies.getLast().getErrorCode()).isEqualTo(ErrorCode.RESOURCE_EXHAUSTED);
+    restore.importEverything();
+    assertThat(restore.group.appliedResults).isEqualTo(restore.lostResults);
   }
 
   @Test

@@ -32,11 +32,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -200,22 +202,29 @@ final class Auditor {
     if (pending != null) {
       pendingRestores.put(group, pending);
     }
-    Map<ByteString, CommitProof> distinctAnchors = new LinkedHashMap<>();
-    anchors.getOrDefault(group, Map.of()).values().stream()
-        .filter(proof -> !isLost(head, parseReceipt(proof)))
-        .forEach(proof -> distinctAnchors.put(proof.getReceipts(0), proof));
+    List<CommitProof> sortedAnchors =
+        anchors.getOrDefault(group, Map.of()).values().stream()
+            .filter(proof -> !isLost(head, parseReceipt(proof)))
+            .sorted(Comparator.comparingLong(Auditor::getSequence))
+            .toList();
     headSequences.forEach(
-        (replica, headSequence) -> {
-          for (CommitProof anchor : distinctAnchors.values()) {
-            if (!detector.isForked(group)
-                && getSequence(anchor) < headSequence
-                && !compareChain(probe, replica, anchor)) {
-              warnings.accept(
-                  replica + " does not serve its blocks from sequence=" + getSequence(anchor));
-              break;
-            }
-          }
-        });
+        (replica, headSequence) -> compareAnchors(probe, replica, headSequence, sortedAnchors));
+  }
+
+  private void compareAnchors(
+      ReplicaProbe probe, Principal replica, long headSequence, List<CommitProof> sortedAnchors) {
+    // The page that is read for one anchor usually covers the next ones.
+    Set<ByteString> servedReceipts = new HashSet<>();
+    for (CommitProof anchor : sortedAnchors) {
+      if (!detector.isForked(replica.group())
+          && getSequence(anchor) < headSequence
+          && !servedReceipts.contains(anchor.getReceipts(0))
+          && !compareChain(probe, replica, anchor, servedReceipts)) {
+        warnings.accept(
+            replica + " does not serve its blocks from sequence=" + getSequence(anchor));
+        return;
+      }
+    }
   }
 
   /** Returns the sequence that the replica proves. */
@@ -235,7 +244,8 @@ final class Auditor {
   }
 
   /** Follows a replica's receipts from the anchor's block to a proof. Returns false if it fails. */
-  private boolean compareChain(ReplicaProbe probe, Principal replica, CommitProof anchor) {
+  private boolean compareChain(
+      ReplicaProbe probe, Principal replica, CommitProof anchor, Set<ByteString> servedReceipts) {
     List<ByteString> receipts = new ArrayList<>();
     while (receipts.size() < MAX_ANCESTOR_COUNT) {
       StreamPage page =
@@ -248,6 +258,8 @@ final class Auditor {
       }
       page.getBlocksList().forEach(block -> receipts.add(block.getReceipt()));
       if (receipts.getFirst().equals(anchor.getReceipts(0))) {
+        servedReceipts.clear();
+        servedReceipts.addAll(receipts);
         return true;
       }
       if (page.hasProof()) {

@@ -120,6 +120,14 @@ final class LossReport implements Closeable {
     notes.add("UNREACHABLE: " + holder + ": " + cause);
   }
 
+  void addApplicationConsumer(String holder) {
+    writeLine(createLine("not_asked").put("holder", holder));
+    notes.add(
+        "NOT ASKED: "
+            + holder
+            + " is an application and serves no record; it stops if it holds more than is imported");
+  }
+
   boolean isComplete() {
     return isComplete;
   }

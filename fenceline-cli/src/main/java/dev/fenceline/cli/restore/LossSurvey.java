@@ -19,6 +19,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Asks every holder what it has of the blocks that a suspended group has lost. */
 public final class LossSurvey {
@@ -87,13 +89,19 @@ public final class LossSurvey {
     } catch (IOException exception) {
       report.addUnreachable(LEDGER, String.valueOf(exception.getMessage()));
     }
-    GroupConfigs.listConsumers(session.config, group).stream()
+    Map<Boolean, List<Principal>> consumersByIsShard =
+        GroupConfigs.listConsumers(session.config, group).stream()
+            .map(Principal::ofConsumer)
+            .collect(Collectors.partitioningBy(session.config.listLedgerShards()::contains));
+    consumersByIsShard.getOrDefault(true, List.of()).stream()
         .skip(1)
         .forEach(
-            index ->
+            shard ->
                 report.addUnreachable(
-                    Principal.ofConsumer(index).toString(),
-                    "only the first consumer of a group serves its record"));
+                    shard.toString(), "only the first shard of a group is asked for its record"));
+    consumersByIsShard
+        .getOrDefault(false, List.of())
+        .forEach(consumer -> report.addApplicationConsumer(consumer.toString()));
   }
 
   private void searchGroup(int otherGroup, boolean voidsLostBlocks) throws IOException {

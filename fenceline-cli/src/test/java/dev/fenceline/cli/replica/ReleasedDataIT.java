@@ -7,15 +7,20 @@ import static org.awaitility.Awaitility.await;
 import dev.fenceline.cli.CommandResult;
 import dev.fenceline.cli.cluster.FreePorts;
 import dev.fenceline.cli.cluster.LocalCluster;
+import dev.fenceline.client.Branch;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.Compensation;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ClusterLayout;
+import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.server.storage.DurableFiles;
+import dev.fenceline.server.storage.backup.BackupManifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,6 +94,44 @@ class ReleasedDataIT {
         assertThat(client.readResource(ACCOUNT).join().balance()).isZero();
       }
       runOnCluster("audit", "--history", root.resolve("history.jsonl")).getOutput();
+    }
+  }
+
+  @Test
+  void restoresABackupAndImportsItsLossFromTheLedger() throws Exception {
+    Path backup = root.resolve("backup-0");
+    Path history = root.resolve("history.jsonl");
+    for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
+      DurableFiles.deleteRecursively(directory.getDataDirectory(Principal.ofReplica(0, index)));
+    }
+    long sequence =
+        BackupManifest.readManifest(backup, directory.getConfig().clusterId()).certifiedSequence();
+    runOnCluster(
+            "restore",
+            "--group=0",
+            "--input",
+            backup,
+            "--restart-group",
+            "--accept-loss-after",
+            sequence)
+        .getOutput();
+    try (LocalCluster cluster = new LocalCluster(directory)) {
+      cluster.startWithoutGateway();
+      assertThat(
+              runOnCluster("group", "accept-restore", "--group=0", "--history", history)
+                  .getOutput())
+          .contains("without a certificate")
+          .doesNotContain("MISSING");
+      runOnCluster("check", "--history", history).getOutput();
+      try (FencelineClient client = openClient()) {
+        Branch fee = Branch.of(new Effect.PostLedgerLine(ACCOUNT, 1, 0, ""));
+        assertThat(
+                client
+                    .commit(client.createDecisionId("T01/quay-1", "after-restore"), List.of(fee))
+                    .join())
+            .isInstanceOf(Outcome.Committed.class);
+        assertThat(client.readResource(ACCOUNT).join().balance()).isEqualTo(251);
+      }
     }
   }
 

@@ -284,7 +284,8 @@ final class AttemptRun {
   private boolean isVerdict(Result result) {
     Verdict verdict = result.getVerdict();
     return verdict.getDecision().equals(decision)
-        && (verdict.hasOutcome() || (verdict.hasRelease() && verdict.getAttemptId().equals(id)));
+        && verdict.getAttemptId().equals(id)
+        && (verdict.hasOutcome() || verdict.hasRelease());
   }
 
   private void onVerdict(Result result, Certificate certificate) {

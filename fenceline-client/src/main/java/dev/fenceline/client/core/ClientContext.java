@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +53,7 @@ final class ClientContext {
   private final Set<PendingCall<?>> calls = new LinkedHashSet<>();
   private final AtomicIntegerArray allowances;
   private final LaunchPacer[] pacers;
+  private final AtomicLong lastNonce;
   private long lastMessageId;
   private long tickDueNanos;
   private long smoothedLagNanos;
@@ -73,6 +75,7 @@ final class ClientContext {
     this.pacers = new LaunchPacer[config.groupCount()];
     Arrays.setAll(pacers, group -> new LaunchPacer());
     this.lastMessageId = environment.random().nextLong() >>> 2;
+    this.lastNonce = new AtomicLong(lastMessageId);
     this.recentLeases =
         new RecentLeases(
             config.getSetting(Setting.PROVISIONAL_TTL_MS) * 1_000_000,
@@ -95,6 +98,11 @@ final class ClientContext {
 
   long getSettingNanos(Setting setting) {
     return toNanos(config.getSetting(setting));
+  }
+
+  /** Returns a value that binds a verdict to its request. Any thread may call this. */
+  long createNonce() {
+    return lastNonce.incrementAndGet();
   }
 
   /** Returns an id for a launch, a batch, a read or a status request. */

@@ -25,19 +25,26 @@ import java.util.function.UnaryOperator;
 final class VerdictCall extends OrderedCall<Outcome> {
   private final DecisionId id;
 
-  private VerdictCall(ClientContext context, DecisionId id, Request.Builder request) {
+  private VerdictCall(
+      ClientContext context, DecisionId id, Request.Builder request, ByteString attemptId) {
     super(
         context,
         context.config.getGroup(id.home()),
         request,
-        result -> isAnswer(id, result.getVerdict()));
+        result ->
+            result.getVerdict().getAttemptId().equals(attemptId)
+                && isAnswer(id, result.getVerdict()));
     this.id = id;
   }
 
   static VerdictCall createAbort(ClientContext context, DecisionId id) {
     AbortRequest.Builder abort =
-        AbortRequest.newBuilder().setDecision(id.toKey()).setIsDateImplicit(id.isDateImplicit());
-    return new VerdictCall(context, id, Request.newBuilder().setAbort(abort));
+        AbortRequest.newBuilder()
+            .setDecision(id.toKey())
+            .setIsDateImplicit(id.isDateImplicit())
+            .setNonce(context.createNonce());
+    return new VerdictCall(
+        context, id, Request.newBuilder().setAbort(abort), Digests.encodeAbortId(abort.getNonce()));
   }
 
   /** Completes a running {@code call} with the converted outcome of {@code decided}. */
@@ -84,6 +91,7 @@ final class VerdictCall extends OrderedCall<Outcome> {
         Attempt.newBuilder()
             .setDecision(decision)
             .setCoordinator(context.principal.index())
+            .setNonce(context.createNonce())
             .addCandidates(Candidate.newBuilder().addParts(part))
             .addFences(GroupFence.newBuilder().setGroup(homeGroup))
             .build();
@@ -91,7 +99,8 @@ final class VerdictCall extends OrderedCall<Outcome> {
         context,
         id,
         Request.newBuilder()
-            .setResolve(ResolveRequest.newBuilder().setAttempt(attempt.toByteString())));
+            .setResolve(ResolveRequest.newBuilder().setAttempt(attempt.toByteString())),
+        Digests.computeDigest(Digests.Domain.ATTEMPT, attempt.toByteString()));
   }
 
   @Override

@@ -127,7 +127,9 @@ final class PositionCheck {
       checkHash(newestHead.getReceiptHash().orElse(""));
     }
     // Any 5 replicas include an honest one that signed, and so executed, each certified block.
-    behindReplicas.set(replicaIndex, status.getExecutedSequence() < polledSequence);
+    // A restored group is behind too, and its next block proves the restore.
+    behindReplicas.set(
+        replicaIndex, status.getExecutedSequence() < polledSequence && !status.hasPendingRestore());
     if (behindReplicas.cardinality() >= Quorums.QUORUM) {
       throw createFailure(
           Code.POSITION_BEYOND_HEAD,

@@ -36,6 +36,8 @@ final class LyingReplicaTest extends ScriptedTestBase {
     Result.Builder otherAttempt =
         createReleased(getAttempt(batch), ReleaseReason.CANCELLED).toBuilder();
     otherAttempt.getVerdictBuilder().setAttemptId(ByteString.copyFromUtf8("another"));
+    Result.Builder replayedOutcome = genuine.toBuilder();
+    replayedOutcome.getVerdictBuilder().setAttemptId(ByteString.copyFromUtf8("lost"));
     Result.Builder otherBatch = Result.newBuilder();
     otherBatch.getRefusedBuilder().getRefusalBuilder().setCode(ErrorCode.PERMISSION_DENIED);
     SubmitReply.Builder fourSigners = home.certify(batch, genuine);
@@ -54,6 +56,7 @@ final class LyingReplicaTest extends ScriptedTestBase {
             home.certify(batch, genuine).clearResults(),
             home.certify(batch, otherDecision.build()),
             home.certify(batch, otherAttempt.build()),
+            home.certify(batch, replayedOutcome.build()),
             home.certify(batch, otherBatch.build()))) {
       home.reply(0, lie);
       assertThat(outcome).isNotDone();

@@ -93,6 +93,11 @@ public final class Digests {
     return computeDigest(Domain.BRANCH, content);
   }
 
+  /** Returns the attempt id in the verdict of an abort. Its length differs from any digest's. */
+  public static ByteString encodeAbortId(long nonce) {
+    return ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(nonce).array());
+  }
+
   public static String formatHex(ByteString bytes) {
     return HexFormat.of().formatHex(bytes.toByteArray());
   }
