@@ -2,6 +2,8 @@ package dev.fenceline.cli.gateway;
 
 import static dev.fenceline.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -12,6 +14,7 @@ import dev.fenceline.protocol.json.Json;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.HashMap;
@@ -268,6 +271,32 @@ class GatewayIT {
       commitBranch("live", createLease("T02/quay-2/berth", 0, 1));
       assertThat(readEvent(iterator, "effects").data().at("/branches/0/decision/name").asText())
           .isEqualTo("live");
+    }
+  }
+
+  @Test
+  void reportsNoSuchCommandForALosingBranch() throws Exception {
+    ObjectNode request = createDecision("losing-command");
+    List<String> cranes = List.of("T01/quay-1/winner", "T01/quay-1/loser", "T01/quay-2/loser");
+    for (String crane : cranes) {
+      addBranch(
+          request,
+          Json.MAPPER
+              .createObjectNode()
+              .put("op", "external_command")
+              .put("resource", crane)
+              .put("command", "lift"));
+    }
+    gateway.postJson("/v1/decisions/commit", request, 200);
+    commitBranch("after-losing-command", createLease(cranes.get(1), 0, 1));
+    String query = "/v1/decisions/commands" + formatQuery("losing-command") + "&resource=";
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> gateway.getJson(query + cranes.get(0)).get("state").asText().equals("EXECUTED"));
+    for (String crane : cranes.subList(1, 3)) {
+      assertThatThrownBy(() -> gateway.getJson(query + crane))
+          .hasMessageContainingAll("status=404", "NO_SUCH_COMMAND");
     }
   }
 
