@@ -23,7 +23,7 @@ final class BlockBudget {
   static final int LIMIT = 48 << 20;
 
   /** For the first request of each sender. */
-  static final int RESERVE = 48 << 20;
+  static final int RESERVE = 24 << 20;
 
   /** An effect may have to read its resource and a lease page from the store. */
   static final int EFFECT_COST = 512;

@@ -17,7 +17,7 @@ final class DecisionFilter {
   /** Above the number of days that a group accepts by default, so no request displaces today. */
   private static final int MAX_DATE_COUNT = 32;
 
-  private static final int MAX_TOTAL_WORD_COUNT = 6 << 20;
+  private static final int MAX_TOTAL_WORD_COUNT = 5 << 20;
 
   /** The filters of one date grow eightfold, from 4 KiB to 16 MiB. The last one then saturates. */
   private static final int FIRST_WORD_COUNT = 1 << 9;

@@ -57,13 +57,6 @@ public final class ProvisionalStore {
     this.generation = Math.floorDiv(nowNanos, generationNanos);
   }
 
-  /** Returns the most memory that the segments take with this {@code provisional_total_bytes}. */
-  public static long computeMaxByteCount(long totalLimitBytes) {
-    return totalLimitBytes
-        + totalLimitBytes / LIMIT_PER_RESERVED_BYTE
-        + (long) SegmentPool.MAX_SPARE_COUNT * Segment.MAX_BYTES;
-  }
-
   /** Fences every entry of an earlier epoch. */
   public void enterEpoch(long newEpoch) {
     if (newEpoch != epoch) {

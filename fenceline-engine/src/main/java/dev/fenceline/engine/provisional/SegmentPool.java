@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Allocates segments, and reuses or gradually frees the released ones. */
 final class SegmentPool {
-  static final int MAX_SPARE_COUNT = 16;
+  private static final int MAX_SPARE_COUNT = 16;
 
   /** Lists of released segments, so that a fence releases any number in constant time. */
   private final Deque<List<Segment>> releasedLists = new ArrayDeque<>();

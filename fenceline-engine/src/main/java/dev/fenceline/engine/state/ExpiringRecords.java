@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class ExpiringRecords {
   public static final int NO_OWNER = -1;
 
-  public static final int LIMIT_BYTES = 48 << 20;
+  public static final int LIMIT_BYTES = 32 << 20;
   private static final int RESERVE_BYTES = 1 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 160;
 

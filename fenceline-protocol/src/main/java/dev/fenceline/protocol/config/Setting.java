@@ -20,7 +20,7 @@ public enum Setting {
   EXCLUSIVE_RESERVATIONS(0, 0, 1),
 
   // Speculation and admission.
-  ENGINE_CACHE_BYTES(160 << 20, 0, 1L << 40),
+  ENGINE_CACHE_BYTES(144 << 20, 0, 1L << 40),
   REQUEST_POOL_BYTES(24 << 20, 1 << 20, 1L << 40),
   LAUNCH_RATE_FLOOR(1_500, 1, 10_000_000),
   PROVISIONAL_TTL_MS(15_000, 100, 3_600_000),
@@ -62,7 +62,7 @@ public enum Setting {
   ALL_TO_ALL_VOTES(0, 0, 1),
 
   // Storage.
-  ROCKSDB_CACHE_BYTES(64 << 20, 1 << 20, 1L << 40),
+  ROCKSDB_CACHE_BYTES(48 << 20, 1 << 20, 1L << 40),
   STATE_FLUSH_INTERVAL_MS(30_000, 0, 3_600_000),
   /** Checkpoints, flushes and compactions yield the core to the event loop by this nice value. */
   STATE_THREAD_NICE(8, 0, 19),

@@ -22,6 +22,9 @@ final class BlockValidator {
   /** Bounds the time that one block takes to execute, and the size of its results. */
   static final int MAX_REQUESTS_PER_BLOCK = 1024;
 
+  /** Unlike parts, batches take many times their size once they are parsed. */
+  static final int MAX_BATCH_BYTES_PER_BLOCK = 1 << 20;
+
   private final Environment environment;
   private final InputParser parser;
 

@@ -80,7 +80,13 @@ final class InputParser {
       BlockPayload message = BlockContent.parsePayload(bytes);
       List<ParsedBatch> batches = new ArrayList<>(message.getBatchesCount());
       int requestCount = 0;
+      int batchByteCount = 0;
       for (SignedBatch signed : message.getBatchesList()) {
+        batchByteCount += signed.getSerializedSize();
+        if (batchByteCount > BlockValidator.MAX_BATCH_BYTES_PER_BLOCK) {
+          throw new IllegalArgumentException(
+              "the block's batches exceed " + BlockValidator.MAX_BATCH_BYTES_PER_BLOCK + " bytes");
+        }
         ParsedBatch batch = ParsedBatch.parseBatch(config, group, signed);
         batch.checkRequestKinds(group);
         requestCount += batch.requests().size();

@@ -38,7 +38,7 @@ final class RequestPool {
   static final int MAX_MEMBER_QUEUE_BYTES = 2 * RequestForwarder.MAX_FORWARDED_BYTES;
 
   /** Beyond {@code request_pool_bytes}, for sources that have nothing queued. */
-  static final int RESERVE_BYTES = 8 << 20;
+  static final int RESERVE_BYTES = 4 << 20;
 
   /** The parser's limits bound a batch's objects by these, for each serialized byte and request. */
   private static final int PARSED_BYTES_PER_BYTE = 14;
@@ -271,12 +271,15 @@ final class RequestPool {
     List<byte[]> parts = new ArrayList<>();
     int byteCount = payload.build().getSerializedSize();
     int requestCount = 0;
+    int batchByteCount = 0;
     while (!queues.isEmpty()) {
       SourceQueue queue = queues.firstEntry().getValue();
       PendingBatch pending = queue.batches.getFirst();
       byteCount += pending.blockByteCount;
+      batchByteCount += pending.batch.signed().getSerializedSize();
       requestCount += pending.batch.requests().size();
       if (byteCount > Limits.MAX_BLOCK_BYTES
+          || batchByteCount > BlockValidator.MAX_BATCH_BYTES_PER_BLOCK
           || requestCount > BlockValidator.MAX_REQUESTS_PER_BLOCK) {
         break;
       }

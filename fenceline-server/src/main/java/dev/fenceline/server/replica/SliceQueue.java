@@ -17,7 +17,7 @@ final class SliceQueue {
   private static final int MAX_SOURCE_BYTES = 2 << 20;
 
   /** Above this size of all jobs, the source that adds one runs its own at once. */
-  static final int MAX_TOTAL_BYTES = 12 << 20;
+  static final int MAX_TOTAL_BYTES = 8 << 20;
 
   /** A few large jobs are no sign of overload. */
   private static final int FULL_JOB_COUNT = 512;

@@ -32,7 +32,7 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
   private static final int WRITE_THRESHOLD_BYTES = 1 << 20;
 
   /** At this size {@link #append} blocks until the disk has caught up. */
-  private static final int MAX_BUFFER_BYTES = 32 << 20;
+  private static final int MAX_BUFFER_BYTES = 8 << 20;
 
   /** After a slower sync, the next one runs on the sync thread whatever its size. */
   private static final long MAX_INLINE_SYNC_NANOS = 2_000_000;

@@ -11,6 +11,7 @@ import java.util.Arrays;
 final class RecordBuffer implements RecordCodec.Source {
   private static final int INITIAL_BYTES = 64 << 10;
   private static final int MAX_RETAINED_BYTES = 8 << 20;
+  private static final int MAX_GROWTH_BYTES = 4 << 20;
   private static final int PAGE_BYTES = 4096;
 
   private final RecordCodec codec;
@@ -48,7 +49,11 @@ final class RecordBuffer implements RecordCodec.Source {
     int payloadOffset = byteCount + RecordCodec.HEADER_BYTES;
     int endOffset = byteCount + RecordCodec.getRecordBytes(payloadBytes);
     if (endOffset + PAGE_BYTES > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(endOffset + PAGE_BYTES, 2 * bytes.length));
+      bytes =
+          Arrays.copyOf(
+              bytes,
+              Math.max(
+                  endOffset + PAGE_BYTES, bytes.length + Math.min(bytes.length, MAX_GROWTH_BYTES)));
     }
     try {
       record.writeTo(CodedOutputStream.newInstance(bytes, payloadOffset, payloadBytes));

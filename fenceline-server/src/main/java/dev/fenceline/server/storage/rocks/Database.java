@@ -31,8 +31,8 @@ final class Database {
   /** The empty key belongs to no key space. Its value is the checkpoint's sequence. */
   static final byte[] SEQUENCE_KEY = {};
 
-  static final long FLUSH_THRESHOLD_BYTES = 48 << 20;
-  static final long MAX_MEMTABLE_BYTES = 64 << 20;
+  static final long FLUSH_THRESHOLD_BYTES = 40 << 20;
+  private static final long MAX_MEMTABLE_BYTES = 48 << 20;
 
   /** Approximate memtable bytes per row, beyond its key and value. */
   private static final int ROW_OVERHEAD_BYTES = 32;

@@ -34,10 +34,9 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   private static final int CHECKPOINT_PERMIT_COUNT = 8;
 
   /** The heap's size, divided by these, limits the queued checkpoints and one write batch. */
-  public static final int HEAP_PER_PENDING_BYTE = 16;
+  private static final int HEAP_PER_PENDING_BYTE = 20;
 
-  public static final int HEAP_PER_BATCH_BYTE = 32;
-  public static final long MAX_MEMTABLE_BYTES = Database.MAX_MEMTABLE_BYTES;
+  private static final int HEAP_PER_BATCH_BYTE = 32;
 
   private static final long FREE_SPACE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 

@@ -22,8 +22,8 @@ class StagedBatchesTest {
   private final StorageFixture fixture = new StorageFixture();
 
   /**
-   * The memtables are flushed whenever they reach 64 MiB, and closing loses the rest. That flush
-   * comes halfway through the application of 40 rows, and during the staging of 70.
+   * The memtables are flushed whenever they reach 48 MiB, and closing loses the rest. That flush
+   * comes during the application of 40 rows, and during the staging of 70.
    */
   @ParameterizedTest
   @CsvSource({"40, false, 40", "70, true, 0"})
