@@ -46,7 +46,7 @@ final class OldMessageScenarioTest {
     Scenario scenario = createScenario(Behavior.OLD_REPORTS);
     SimulatedCluster cluster = scenario.cluster;
     scenario.commitCommands(0, 1, Duration.ofMillis(200));
-    long sequence = cluster.getMonitor().getState().getChain(0).size() + 1;
+    long sequence = cluster.getMonitor().getState().getChain(0).size() + 1L;
     Set<Long> certifiedEpochs = new HashSet<>();
     // Only the next leader receives the certificate of epoch 0.
     scenario.dropFrames(
