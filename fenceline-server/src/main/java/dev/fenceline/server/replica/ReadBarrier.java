@@ -3,6 +3,7 @@ package dev.fenceline.server.replica;
 import dev.fenceline.engine.StateMachine;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.SharedCapacity;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
@@ -11,9 +12,7 @@ import dev.fenceline.protocol.wire.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 
 /**
@@ -23,10 +22,10 @@ import java.util.function.Predicate;
  */
 final class ReadBarrier {
 
-  /** Once all principals together hold this much, each is limited to its guaranteed bytes. */
-  static final long MAX_SHARED_WAITING_BYTES = 16 << 20;
+  /** For all principals together. */
+  private static final long MAX_WAITING_BYTES = 20 << 20;
 
-  static final long GUARANTEED_BYTES_PER_PRINCIPAL = 128 << 10;
+  private static final long RESERVED_WAITING_BYTES = 4 << 20;
 
   /** A request that waits at the barrier. */
   abstract static class Waiter {
@@ -58,8 +57,8 @@ final class ReadBarrier {
   private final List<Waiter> suspendedWaiters = new ArrayList<>();
   private final List<Waiter> awaitingSettlement = new ArrayList<>();
   private final Deque<Waiter> awaitingCommit = new ArrayDeque<>();
-  private final Map<Principal, Long> waitingBytes = new HashMap<>();
-  private long totalWaitingBytes;
+  private final SharedCapacity<Principal> waitingBytes =
+      new SharedCapacity<>(MAX_WAITING_BYTES, RESERVED_WAITING_BYTES);
 
   ReadBarrier(Environment environment, ExecutionChain chain) {
     this.scheduler = environment.scheduler();
@@ -68,8 +67,7 @@ final class ReadBarrier {
   }
 
   void checkCapacity(Principal principal) throws RefusalException {
-    if (totalWaitingBytes > MAX_SHARED_WAITING_BYTES
-        && waitingBytes.getOrDefault(principal, 0L) > GUARANTEED_BYTES_PER_PRINCIPAL) {
+    if (!waitingBytes.hasRoom(principal)) {
       throw new RefusalException(
           ErrorCode.RESOURCE_EXHAUSTED, principal + " has too many requests at the read barrier");
     }
@@ -86,8 +84,7 @@ final class ReadBarrier {
   /** Counts retained bytes against the capacity of the waiter's principal. */
   void chargeWaiter(Waiter waiter, int byteCount) {
     waiter.byteCount += byteCount;
-    totalWaitingBytes += byteCount;
-    waitingBytes.merge(waiter.connection.getPeer(), (long) byteCount, Long::sum);
+    waitingBytes.addUsage(waiter.connection.getPeer(), byteCount);
   }
 
   void onBlockExecuted() {
@@ -164,7 +161,6 @@ final class ReadBarrier {
   }
 
   private void releaseQuota(Waiter waiter) {
-    totalWaitingBytes -= waiter.byteCount;
-    waitingBytes.merge(waiter.connection.getPeer(), (long) -waiter.byteCount, Long::sum);
+    waitingBytes.addUsage(waiter.connection.getPeer(), -waiter.byteCount);
   }
 }

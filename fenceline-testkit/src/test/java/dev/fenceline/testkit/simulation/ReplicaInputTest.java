@@ -315,15 +315,15 @@ class ReplicaInputTest {
       cluster.getReplica(0, 0).getReplica().onFrame(connection, read.build());
     }
     assertThat(connection.frames)
-        .hasSizeBetween(700, 750)
+        .hasSizeBetween(820, 840)
         .allMatch(
             frame -> frame.getReadReply().getRefusal().getCode() == ErrorCode.RESOURCE_EXHAUSTED);
-    // Another principal still gets its guaranteed bytes, which hold 3 of these answers.
+    // Another principal still gets half of what is left.
     RecordingConnection other = new RecordingConnection(Principal.ofCoordinator(2));
     for (int index = 0; index < 1000; index++) {
       cluster.getReplica(0, 0).getReplica().onFrame(other, read.build());
     }
-    assertThat(other.frames).hasSize(997);
+    assertThat(other.frames).hasSizeBetween(905, 925);
     restoreNetwork.run();
     scenario.awaitCommit(pending);
   }
