@@ -1,8 +1,10 @@
 import assert from "node:assert/strict";
+import { generateKeyPairSync, sign } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { findGroup, verifyCertificate, verifyDocument } from "./certificate.mjs";
 import { parseJson } from "./json.mjs";
+import { Message } from "./protobuf.mjs";
 
 /** @type {(name: string) => any} */
 const readVectorFile = (name) =>
@@ -55,4 +57,42 @@ test("rejects every change of one bit", () => {
       `bit=${bit}`,
     );
   }
+});
+
+/** Encodes a field of less than 16 KiB. @type {(number: number, ...parts: Buffer[]) => Buffer} */
+function encodeField(number, ...parts) {
+  const value = Buffer.concat(parts);
+  const length = value.length < 128 ? [value.length] : [value.length | 128, value.length >> 7];
+  return Buffer.concat([Buffer.from([(number << 3) | 2, ...length]), value]);
+}
+
+test("accepts a verdict after a restore only with an operator signature", () => {
+  const { publicKey, privateKey } = generateKeyPairSync("ed25519");
+  const keyHex = publicKey.export({ type: "spki", format: "der" }).subarray(-32).toString("hex");
+  const signers = structuredClone(cluster);
+  for (const replica of signers.replicas) {
+    replica.public_key = keyHex;
+  }
+  const vector = vectors.valid.committed;
+  const original = new Message(Buffer.from(vector.bytes, "base64"));
+  /** @type {(operatorSignature: Buffer) => unknown} */
+  const verifyRestored = (operatorSignature) => {
+    const receipt = Buffer.concat([
+      original.getMessage(3).getBytes(1),
+      encodeField(9, encodeField(4, operatorSignature)),
+    ]);
+    const prefix = [Buffer.from("fenceline/1/commit\0"), Buffer.from(cluster.cluster_id, "hex")];
+    const signature = encodeField(2, sign(null, Buffer.concat([...prefix, receipt]), privateKey));
+    const votes = [0, 1, 2, 3, 4].map((index) =>
+      encodeField(2, Buffer.from([8, index]), signature),
+    );
+    const bytes = Buffer.concat([
+      Buffer.from([8, 1]),
+      encodeField(2, original.getBytes(2)),
+      encodeField(3, encodeField(1, receipt), ...votes),
+    ]);
+    return verifyCertificate(signers, { ...vector, bytes: bytes.toString("base64") }).outcome;
+  };
+  assert.equal(verifyRestored(Buffer.alloc(64, 1)), "COMMITTED");
+  assert.throws(() => verifyRestored(Buffer.alloc(0)), /without operator_signature/);
 });
