@@ -56,6 +56,9 @@ final class BlockFetcher {
 
   private long failureCount;
 
+  /** The committed sequence at the latest request for a snapshot, or -1. */
+  private long snapshotRequestSequence = -1;
+
   /** The last block of a page whose certificate is for a later block. */
   private @Nullable ChainBlock cursor;
 
@@ -94,6 +97,7 @@ final class BlockFetcher {
     }
     if (discardedCount >= Quorums.WEAK_QUORUM && (best == null || best.failureNumber > 0)) {
       sources.forEach(source -> source.discardedSequence = 0);
+      snapshotRequestSequence = context.chain.getCommitted().getSequence();
       context.application.requestSnapshot();
     }
     if (best != null) {
@@ -129,7 +133,11 @@ final class BlockFetcher {
     source.requestedSequence = 0;
     source.unansweredSequence = 0;
     source.discardedSequence = page.getIsDiscarded() ? page.getFromSequence() : 0;
-    if (page.getBlocksCount() == 0 && !page.getIsDiscarded() && isAnswerNeeded(peer)) {
+    // Of 4 honest peers, 2 that have discarded the block are too few for a snapshot.
+    boolean isAwaitingSnapshot =
+        page.getIsDiscarded()
+            && snapshotRequestSequence == context.chain.getCommitted().getSequence();
+    if (page.getBlocksCount() == 0 && !isAwaitingSnapshot && isAnswerNeeded(peer)) {
       sourcesWithoutProof.set(peer.index);
     }
     long elapsedNanos = context.getNowNanos() - source.requestNanos;

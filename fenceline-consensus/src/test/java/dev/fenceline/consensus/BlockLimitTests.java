@@ -5,10 +5,12 @@ import static dev.fenceline.consensus.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.BlockData;
 import dev.fenceline.protocol.wire.BlockId;
+import dev.fenceline.protocol.wire.BlockPage;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.PrepareCertificate;
 import dev.fenceline.protocol.wire.Proposal;
@@ -74,18 +76,58 @@ final class BlockLimitTests {
 
   @Test
   void commitsCarriedBlocksAboveEveryLimit() {
-    group.links = (_, recipient) -> recipient != follower;
-    group.filter = (_, _, message) -> message.toBuilder().clearCommitVotes().build();
-    group.runLoad(20 * MILLISECOND, 5 * MILLISECOND);
-    // The first block of each epoch holds all of the uncommitted requests again.
-    group.waitUntil("6 epochs fail", () -> group.getHighestEpoch() == 6, 60 * SECOND);
-    assertThat(countUncommittedBlocks(group.getReplica(2))).isGreaterThanOrEqualTo(7);
+    certifyBlocksWithoutFollower();
     group.getReplica(0).kill();
     group.getReplica(1).kill();
 
     group.healNetwork();
     group.commitRequest(40 * SECOND);
     group.waitUntilAllActive();
+  }
+
+  @Test
+  void fetchesAboveTheLimitWhileTooFewPeersHaveDiscardedForASnapshot() {
+    certifyBlocksWithoutFollower();
+    group.filter =
+        (senderIndex, _, message) ->
+            message.hasPage() && (senderIndex == 2 || senderIndex == 3)
+                ? message.toBuilder()
+                    .setPage(
+                        BlockPage.newBuilder()
+                            .setFromSequence(message.getPage().getFromSequence())
+                            .setIsDiscarded(true))
+                    .build()
+                : message;
+    group.commitRequest(40 * SECOND);
+    group.runFor(SECOND);
+    assertThat(countUncommittedBlocks(group.getReplica(2))).isZero();
+
+    group.getReplica(0).kill();
+    group.getReplica(1).kill();
+    group.links = (_, _) -> true;
+
+    group.commitRequest(40 * SECOND);
+    assertThat(follower.application.snapshotCount).isZero();
+  }
+
+  private void certifyBlocksWithoutFollower() {
+    group.links = (_, recipient) -> recipient != follower;
+    group.filter = (_, _, message) -> message.toBuilder().clearCommitVotes().build();
+    Receipt committed = group.getReplica(2).application.committed;
+    List<Long> requests = new ArrayList<>();
+    // Only an epoch's first block is exempt from the limit on proposals.
+    while (group.getHighestEpoch() < 7) {
+      long epoch = group.getHighestEpoch();
+      for (int count = 0; count < 3; count++) {
+        requests.add(group.submitRequest(1));
+      }
+      group.waitUntil("the epoch fails", () -> group.getHighestEpoch() > epoch, 60 * SECOND);
+    }
+    // The checker counts the commit votes that the filter drops.
+    assertThat(requests)
+        .filteredOn(group.checker::isCommitted)
+        .hasSizeGreaterThan((BlockLimits.FETCHED_BYTES + Limits.MAX_BLOCK_BYTES) >> 20);
+    assertThat(group.getReplica(2).application.committed).isEqualTo(committed);
   }
 
   /** Returns a chain of blocks whose one request is known to the follower. */
