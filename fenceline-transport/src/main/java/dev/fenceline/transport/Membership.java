@@ -28,11 +28,12 @@ final class Membership {
 
   private final Path clusterFile;
   private volatile Snapshot snapshot;
-  private FileTime modifiedTime;
+
+  /** Null until the first reload, because the file may have changed since the process read it. */
+  private @Nullable FileTime modifiedTime;
 
   Membership(ClusterDirectory directory) {
     clusterFile = directory.getClusterFile();
-    modifiedTime = readModifiedTime();
     snapshot = createSnapshot(directory.getConfig());
   }
 

@@ -90,6 +90,19 @@ class AdmissionTest extends TransportFixture {
   }
 
   @Test
+  void reloadsAClusterFileThatWasEditedDuringTheStart() throws Exception {
+    Files.writeString(
+        directory.getClusterFile(),
+        Files.readString(directory.getClusterFile()).replaceAll(".*gateway_port.*\n", ""));
+    var membership = new Membership(directory);
+
+    assertThat(membership.reloadIfModified()).isTrue();
+
+    assertThat(membership.findMember(COORDINATOR)).isNull();
+    assertThat(membership.reloadIfModified()).isFalse();
+  }
+
+  @Test
   void disconnectsAndRefusesTheOldKeysOfAMemberThatHasNewOnes() throws Exception {
     TestNode server = startNode(REPLICA_0);
     Keyring oldKeyring = directory.loadKeyring(COORDINATOR);
