@@ -65,12 +65,13 @@ public final class Ed25519Keyring implements Keyring {
     }
   }
 
-  private Ed25519Keyring(Ed25519Keyring original, Map<Principal, ByteString> addedKeys) {
+  private Ed25519Keyring(Ed25519Keyring original, Map<Principal, ByteString> memberKeys) {
     principal = original.principal;
     signer = original.signer;
     messagePrefixes.putAll(original.messagePrefixes);
     publicKeys.putAll(original.publicKeys);
-    publicKeys.putAll(addedKeys);
+    publicKeys.keySet().removeIf(member -> member.role() != Principal.Role.REPLICA);
+    publicKeys.putAll(memberKeys);
   }
 
   /** Returns a keyring that cannot sign, for offline verification. */
@@ -107,8 +108,8 @@ public final class Ed25519Keyring implements Keyring {
   }
 
   @Override
-  public Keyring withPublicKeys(Map<Principal, ByteString> addedKeys) {
-    return new Ed25519Keyring(this, addedKeys);
+  public Keyring withPublicKeys(Map<Principal, ByteString> memberKeys) {
+    return new Ed25519Keyring(this, memberKeys);
   }
 
   @Override

@@ -32,8 +32,8 @@ public interface Keyring {
   Principal getPrincipal();
 
   /**
-   * Returns a keyring in which {@code publicKeys} add to or replace the members' keys. One that
-   * uses no keys returns itself.
+   * Returns a keyring in which {@code publicKeys} replace the keys of all members but the replicas.
+   * One that uses no keys returns itself.
    */
   default Keyring withPublicKeys(Map<Principal, ByteString> publicKeys) {
     return this;

@@ -18,8 +18,9 @@ final class GroupKeyring implements Keyring {
     this.current = fileKeyring;
   }
 
+  /** A configuration of rules version 1 has no {@code memberKeys}, so those of the file apply. */
   void setMemberKeys(Map<Principal, ByteString> memberKeys) {
-    current = fileKeyring.withPublicKeys(memberKeys);
+    current = memberKeys.isEmpty() ? fileKeyring : fileKeyring.withPublicKeys(memberKeys);
   }
 
   @Override
