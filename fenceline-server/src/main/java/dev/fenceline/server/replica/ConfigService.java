@@ -69,7 +69,9 @@ final class ConfigService {
   void onClusterFileChanged(ClusterConfig editedFile) {
     ClusterConfig mergedFile = file.withMembers(editedFile.members());
     try {
-      fileConfig = createFileConfig(mergedFile, self.group());
+      GroupConfig mergedConfig = createFileConfig(mergedFile, self.group());
+      GroupConfigs.checkFixedEntries(mergedConfig, fileConfig);
+      fileConfig = mergedConfig;
       file = mergedFile;
       updateNextConfig();
     } catch (ConfigException exception) {

@@ -100,6 +100,20 @@ class ClusterFileScenarioTest {
   }
 
   @Test
+  void ignoresAnEditedFileThatChangesAReplicasKey() {
+    reloadFile(
+        replicas.subList(0, 2),
+        changeMembers(members -> members.put(Principal.ofReplica(0, 6), createCoordinator())));
+
+    reloadFile(
+        replicas.subList(2, 7), changeMembers(members -> members.put(SECOND, createCoordinator())));
+    awaitGeneration(1);
+
+    assertThat(replicas).allMatch(Node::isRunning);
+    scenario.awaitSettlement();
+  }
+
+  @Test
   void ignoresReplaysOfWithdrawnVotes() {
     List<Scenario.HeldFrame> votes = new ArrayList<>();
     scenario.dropFrames(
