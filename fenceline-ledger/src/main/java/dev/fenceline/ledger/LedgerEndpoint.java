@@ -6,6 +6,7 @@ import dev.fenceline.client.stream.StreamConsumer;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.evidence.EvidenceFiles;
 import dev.fenceline.protocol.evidence.EvidenceVerifier;
 import dev.fenceline.protocol.evidence.Fork;
@@ -73,6 +74,11 @@ final class LedgerEndpoint implements Endpoint {
     } else {
       consumer.onFrame(connection, frame);
     }
+  }
+
+  @Override
+  public void onClusterFileChanged(ClusterConfig config) {
+    requests.setConfig(config);
   }
 
   @Override

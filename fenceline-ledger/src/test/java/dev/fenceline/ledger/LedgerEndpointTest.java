@@ -1,0 +1,122 @@
+package dev.fenceline.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.ClusterGenerator;
+import dev.fenceline.protocol.config.ClusterLayout;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.Frame;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LedgerEndpointTest {
+  private static final Principal COORDINATOR = Principal.ofCoordinator(0);
+
+  @Test
+  void followsTheGrantsOfAnEditedClusterFile(@TempDir Path root) throws IOException {
+    ClusterDirectory directory =
+        new ClusterGenerator(ClusterLayout.createLocal(1, 1, 2, 1, 15_900), Map.of())
+            .writeTo(root.resolve("cluster"));
+    ClusterConfig original = directory.getConfig();
+    List<Runnable> workerTasks = new ArrayList<>();
+    var endpoint =
+        new LedgerEndpoint(
+            new Environment(
+                original,
+                directory.loadKeyring(Principal.ofConsumer(0)),
+                new StoppedScheduler(),
+                RecordingConnection::new,
+                new SplittableRandom(0)),
+            Map.of(0, new GroupWorker(0, null, workerTasks::add, new CompletableFuture<>())),
+            root.resolve("evidence"),
+            Runnable::run);
+    workerTasks.clear();
+    var connection = new RecordingConnection(COORDINATOR);
+    Frame.Builder request = Frame.newBuilder();
+    request.getLedgerBuilder().getRecordBuilder();
+    Map<Principal, ClusterConfig.Member> members = new HashMap<>(original.members());
+    members.put(
+        COORDINATOR, new ClusterConfig.Member(ByteString.EMPTY, "", 0, 0, Set.of(), List.of()));
+
+    endpoint.onClusterFileChanged(original.withMembers(members));
+    endpoint.onFrame(connection, request.build());
+
+    assertThat(workerTasks).isEmpty();
+    assertThat(connection.frames)
+        .extracting(frame -> frame.getLedgerReply().getRefusal().getCode())
+        .containsExactly(ErrorCode.PERMISSION_DENIED);
+
+    endpoint.onClusterFileChanged(original);
+    endpoint.onFrame(connection, request.build());
+
+    assertThat(workerTasks).hasSize(1);
+  }
+
+  private static final class RecordingConnection implements Connection {
+    final List<Frame> frames = new ArrayList<>();
+    private final Principal peer;
+
+    RecordingConnection(Principal peer) {
+      this.peer = peer;
+    }
+
+    @Override
+    public Principal getPeer() {
+      return peer;
+    }
+
+    @Override
+    public boolean send(Frame frame) {
+      return frames.add(frame);
+    }
+
+    @Override
+    public boolean isConnected() {
+      return true;
+    }
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private static final class StoppedScheduler implements Scheduler {
+    @Override
+    public long getMonotonicNanos() {
+      return 0;
+    }
+
+    @Override
+    public long getWallClockMillis() {
+      return 0;
+    }
+
+    @Override
+    public Timer schedule(long delayNanos, Runnable task) {
+      return () -> {};
+    }
+
+    @Override
+    public void execute(Runnable task) {}
+  }
+}
