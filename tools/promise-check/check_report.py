@@ -3,8 +3,11 @@
 from collections import Counter
 from collections.abc import Callable, Iterator
 
+import compensation_checks
 import decision_checks
 import resource_checks
+import restore_checks
+import retention_checks
 from reference_model import Json, find_group
 from run_record import RunRecord
 
@@ -12,21 +15,39 @@ CHECKS: dict[str, Callable[[RunRecord], Iterator[str]]] = {
     "P1 single_outcome": decision_checks.check_single_outcome,
     "P1 atomicity": decision_checks.check_atomicity,
     "P1 choice": decision_checks.check_choice,
+    "P1 reversing_effects": compensation_checks.check_reversing_effects,
+    "P1 lease_origins": compensation_checks.check_lease_origins,
+    "P2 retention": retention_checks.check_retention,
+    "P2 pruning": retention_checks.check_pruning,
+    "P2 restore_report": restore_checks.check_restore_report,
+    "P2 reinstated_effects": restore_checks.check_reinstated_effects,
     "P2 certificates": decision_checks.check_certificates,
     "P2 durability": decision_checks.check_durability,
     "P3 only_winners_visible": resource_checks.check_only_winners_visible,
     "P3 read_values": resource_checks.check_read_values,
     "P3 deliveries": resource_checks.check_deliveries,
     "P3 effect_streams": resource_checks.check_effect_streams,
+    "P3 lost_cursor": restore_checks.check_lost_cursor,
+    "P3 command_states": decision_checks.check_command_states,
     "P4 commit_order": resource_checks.check_commit_order,
     "P4 feasibility": resource_checks.check_feasibility,
     "P4 read_freshness": resource_checks.check_read_freshness,
     "P4 real_time_order": resource_checks.check_real_time_order,
     "P5 statuses": decision_checks.check_statuses,
+    "P5 compensation_statuses": compensation_checks.check_compensation_statuses,
+    "P5 suspension": restore_checks.check_suspension,
     "P5 hints": decision_checks.check_hints,
     "P5 no_quorum": decision_checks.check_no_quorum,
     "P5 progress": decision_checks.check_progress,
     "P6 no_alarm": decision_checks.check_no_alarm,
+}
+# The checks that apply only to a record with this kind of fault.
+REQUIRED_FAULTS = {
+    "P2 pruning": "pruning",
+    "P2 restore_report": "restore",
+    "P2 reinstated_effects": "restore",
+    "P3 lost_cursor": "restore",
+    "P5 suspension": "restore",
 }
 
 
@@ -53,6 +74,12 @@ def count_coverage(record: RunRecord) -> Json:
                 for hint in call["response"]["branches"]
             )
         ),
+        "compensations": dict(
+            Counter(call["response"]["status"] for call in record.select_calls("compensate"))
+        ),
+        "implicit_date_calls": sum("has_implicit_date" in call for call in load_calls),
+        "pruned_pages": len(retention_checks.list_pruned_pages(record)),
+        "decisions_with_missing_effects": len(record.loss.missing_keys),
         "certificates": sum(map(len, record.answers.values())),
         "deliveries": len(record.final_state["deliveries"]),
         "stream_events": len(record.select_calls("stream")),
@@ -69,6 +96,8 @@ def print_report(record: RunRecord) -> bool:
     if not has_passed:
         print("FAIL the record has no commit or no read")
     for name, check in CHECKS.items():
+        if name in REQUIRED_FAULTS and REQUIRED_FAULTS[name] not in coverage["faults"]:
+            continue
         violations = list(check(record))
         print(f"FAIL {name}: {len(violations)} violations" if violations else f"ok   {name}")
         for violation in violations[:5]:

@@ -10,9 +10,15 @@ from reference_model import (
     group_by_resource,
     select_writes,
 )
-from run_record import FINAL_OUTCOMES, RunRecord, find_certificate_errors
+from run_record import FINAL_OUTCOMES, RunRecord, find_certificate_errors, should_retry
 
 OUTCOME_FIELDS = ("outcome", "branch_id", "commit_timestamp")
+# Other checks decide whether these errors, and status 410, are true.
+EXPECTED_ERRORS = {
+    ("commands", 404, "NO_SUCH_COMMAND"),
+    ("commands", 409, "NOT_COMMITTED"),
+    ("lost_stream", 409, "COMMITS_LOST"),
+}
 
 
 def check_certificates(record: RunRecord) -> Iterator[str]:
@@ -22,7 +28,7 @@ def check_certificates(record: RunRecord) -> Iterator[str]:
     for call, certificate, error in zip(calls, certificates, errors, strict=True):
         if error:
             yield f"{call['decision']}: invalid certificate: {error}"
-        elif certificate.get("decision") != call["decision"] | {"is_compensation": False}:
+        elif certificate.get("decision") != {"is_compensation": False} | call["decision"]:
             yield f"{call['decision']}: the certificate is for {certificate.get('decision')}"
         elif any(certificate.get(key) != call["response"].get(key) for key in OUTCOME_FIELDS):
             yield f"{call['decision']}: the response disagrees with its certificate"
@@ -45,6 +51,8 @@ def check_atomicity(record: RunRecord) -> Iterator[str]:
         for resource, effects in group_by_resource(writes).items():
             entries = applied.get((resource, winner["branch_id"]), [])
             actual = [(e["commit_timestamp"], select_writes(e["effects"])) for e in entries]
+            if not actual and record.loss.is_reported_missing(name, resource):
+                continue
             if actual != [(winner["commit_timestamp"], effects)]:
                 yield f"decision={name}: {resource} has {actual}, expected {effects} once"
 
@@ -52,10 +60,10 @@ def check_atomicity(record: RunRecord) -> Iterator[str]:
 def could_be_infeasible(record: RunRecord, branch_id: str, start_us: int, end_us: int) -> bool:
     """Whether the branch fails on a version that may have been current in [start_us, end_us]."""
     for resource, effects in group_by_resource(record.branches[branch_id]).items():
-        lowest = record.certified[resource].get_version_before(start_us)
-        highest = record.requested[resource].get_version_before(end_us)
-        states = record.states[resource][lowest : highest + 1]
-        if any(apply_effects(state, effects) is None for state in states):
+        versions = record.list_possible_versions(resource, start_us, end_us)
+        if record.loss.is_lost_version(resource, versions.stop, start_us) or any(
+            apply_effects(record.states[resource][version], effects) is None for version in versions
+        ):
             return True
     return False
 
@@ -86,8 +94,11 @@ def check_choice(record: RunRecord) -> Iterator[str]:
 
 def find_constant_feasibility(record: RunRecord, effects: Effects) -> str | None:
     """Returns the feasibility of `effects` if it is the same on every state of the run."""
-    if any(e.get("version", 0) > len(record.histories[e["resource"]]) for e in effects):
-        return "INFEASIBLE"
+    for effect in effects:
+        resource = effect["resource"]
+        highest = max(len(record.histories[resource]), record.loss.lost_versions.get(resource, 0))
+        if effect.get("version", 0) > highest:
+            return "INFEASIBLE"
     is_unconditional = all(
         e["op"] in ("external_command", "post_ledger_line") and "min_balance" not in e
         for e in effects
@@ -106,11 +117,32 @@ def check_hints(record: RunRecord) -> Iterator[str]:
 
 
 def check_durability(record: RunRecord) -> Iterator[str]:
-    for call in record.select_calls("lookup"):
+    for call in record.select_calls("lookup") + record.select_calls("explain"):
         answers = record.answers.get(call["decision"]["name"])
         is_undecided = call["response"]["outcome"] not in FINAL_OUTCOMES
         if answers and is_undecided and answers[0]["end_us"] < call["start_us"]:
             yield f"{call['decision']} is undecided at {call['start_us']}, after its certificate"
+
+
+def check_command_states(record: RunRecord) -> Iterator[str]:
+    """Only a command of the winning branch has a state."""
+    for call in record.calls:
+        if call["kind"] != "commands":
+            continue
+        name, response = call["decision"]["name"], call["response"]
+        has_command = any(
+            effect["op"] == "external_command" and effect["resource"] == call["resource"]
+            for effect in record.get_winning_effects(name)
+        )
+        is_correct = {
+            200: has_command and response.get("state") in ("PENDING", "EXECUTED"),
+            404: name in record.winners and not has_command,
+            409: not record.was_committed_before(name, call["start_us"]),
+        }
+        if record.loss.is_reported_missing(name, call["resource"]):
+            is_correct[404] = True
+        if not is_correct.get(call["status"], True):
+            yield f"decision={name}: {call['resource']} has {response}, with {has_command=}"
 
 
 def check_statuses(record: RunRecord) -> Iterator[str]:
@@ -120,9 +152,11 @@ def check_statuses(record: RunRecord) -> Iterator[str]:
         is_allowed = (
             status == 0
             or (status == 200 and (is_decided or call["kind"] not in ("commit", "abort")))
-            or (status == 504 and response.get("outcome") == "UNKNOWN")
+            or (status == 504 and "UNKNOWN" in (response.get("outcome"), response.get("status")))
             or (status in (429, 503, 507) and response.get("retryable"))
             or (status == 409 and response.get("code") in ("NOT_LAUNCHED", "CLOSED"))
+            or (status == 410 and response.get("code") == "DATE_OUT_OF_RETENTION")
+            or (call["kind"], status, response.get("code")) in EXPECTED_ERRORS
         )
         if call["kind"] == "commit" and response.get("outcome") == "COMMITTED":
             is_allowed = status == (200 if response["branch_id"] in call["ranked_ids"] else 409)
@@ -146,6 +180,9 @@ def check_no_quorum(record: RunRecord) -> Iterator[str]:
 def check_progress(record: RunRecord) -> Iterator[str]:
     for name in record.decision_calls.keys() - record.answers.keys():
         yield f"decision={name} has no outcome"
+    last_calls = {c["decision"]["name"]: c for c in record.calls if c["kind"] == "compensate"}
+    for call in filter(should_retry, last_calls.values()):
+        yield f"{call['decision']}: the compensation has no final answer: {call['response']}"
     for fault in record.faults:
         if "failure" in fault:
             yield fault["failure"]

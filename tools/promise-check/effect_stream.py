@@ -11,10 +11,10 @@ from reference_model import Json
 
 
 class EffectStream:
-    """Records each `effects` or `error` event as a call of the kind `stream`."""
+    """Records each `effects` or `error` event as a call of the given `kind`."""
 
-    def __init__(self, terminal: str, earlier_calls: list[Json]) -> None:
-        self.terminal = terminal
+    def __init__(self, terminal: str, earlier_calls: list[Json], kind: str = "stream") -> None:
+        self.terminal, self.kind = terminal, kind
         self.cursor = "start"
         self.versions: dict[str, int] = {}
         for call in earlier_calls:
@@ -28,11 +28,15 @@ class EffectStream:
 
     def record_event(self, gateway: Gateway, status: int, cursor: str, response: Json) -> None:
         time_us = get_time_us()
-        call: Json = {"kind": "stream", "client": gateway.name, "terminal": self.terminal}
+        call: Json = {"kind": self.kind, "client": gateway.name, "terminal": self.terminal}
         call |= {"start_us": time_us, "end_us": time_us, "cursor": cursor}
         call |= {"status": status, "response": response}
         gateway.log.append_row(call)
         self.advance_cursor(call)
+
+    def follow_for(self, gateway: Gateway, seconds: float) -> None:
+        deadline = time.monotonic() + seconds
+        self.follow_until(gateway, lambda: time.monotonic() > deadline)
 
     def follow_until(self, gateway: Gateway, is_done: Callable[[], bool]) -> None:
         """Also returns when the connection fails, or is silent for 15 s."""

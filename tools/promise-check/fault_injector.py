@@ -5,6 +5,7 @@ import shutil
 import signal
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 from itertools import product
@@ -29,7 +30,7 @@ class FaultInjector:
     def __init__(self, cluster: LocalCluster, group: int, seed: int, log: JsonLinesLog) -> None:
         self.cluster, self.group, self.log = cluster, group, log
         self.generator = random.Random(f"{seed}/faults/{group}")
-        self.replicas = [f"replica-{group}-{index}" for index in range(7)]
+        self.replicas = cluster.list_replicas(group)
         # The two injectors run concurrently, so each owns different client processes.
         self.clients = [GATEWAY_NAMES[group], *([LEDGER_NAME] if group == 0 else [])]
         self.assign_behaviors(self.replicas[0])
@@ -212,3 +213,13 @@ class FaultInjector:
         self.cluster.start_members([replica])
         time.sleep(4)
         self.request_handover()
+
+
+def run_concurrently(
+    injectors: list[FaultInjector], run_schedule: Callable[[FaultInjector], None]
+) -> None:
+    with ThreadPoolExecutor() as pool:
+        futures = [pool.submit(run_schedule, injector) for injector in injectors]
+    for injector, future in zip(injectors, futures, strict=True):
+        if error := future.exception():
+            injector.cluster.failures.append(f"the fault schedule stopped: {error!r}")

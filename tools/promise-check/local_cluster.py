@@ -67,9 +67,13 @@ class LocalCluster:
         """Each member runs under its own Unix group id, by which nftables tells its sockets."""
         return 20000 + self.members.index(member)
 
+    def list_replicas(self, group: int) -> list[str]:
+        return [name for name, replica in self.replicas.items() if replica["group"] == group]
+
     def build_arguments(self, member: str) -> list[str]:
         if member == LEDGER_NAME:
-            return ["ledger", "--index", "0"]
+            # The checks need the whole record, also under a short `retention_seconds`.
+            return ["ledger", "--index", "0", "--record-retention-seconds", "604800"]
         if member in GATEWAY_NAMES:
             index = GATEWAY_NAMES.index(member)
             port = GATEWAY_URLS[index].rpartition(":")[2]

@@ -39,12 +39,9 @@ class OutageScenario:
         for index, lead_seconds in enumerate(CLOCK_LEADS_SECONDS):
             home_group = index % 2
             offset_seconds += lead_seconds
-            self.cluster.set_clock_offset(self.list_replicas(home_group), offset_seconds)
+            self.cluster.set_clock_offset(self.cluster.list_replicas(home_group), offset_seconds)
             time.sleep(2)
             self.run_round(f"round-{index}", home_group)
-
-    def list_replicas(self, group: int) -> list[str]:
-        return [f"replica-{group}-{index}" for index in range(7)]
 
     def commit_credit(
         self, gateway: Gateway, prefix: str, index: int, home: str, accounts: list[str]
@@ -65,7 +62,9 @@ class OutageScenario:
 
     def count_reservations(self, group: int) -> int:
         """Returns the lowest number that an honest replica of `group` holds."""
-        honest = [r for r in self.list_replicas(group) if r not in self.cluster.liar_options]
+        honest = [
+            r for r in self.cluster.list_replicas(group) if r not in self.cluster.liar_options
+        ]
         metrics = map(self.cluster.read_metrics, honest)
         return int(min(each.get("fenceline_reservations", 0) for each in metrics))
 
@@ -75,7 +74,7 @@ class OutageScenario:
         accounts = [f"{participant}/account-{index}" for index in range(ACCOUNT_COUNT)]
         first_index = self.generator.randrange(2)
         first, second = self.gateways[first_index], self.gateways[1 - first_index]
-        paused = [GATEWAY_NAMES[first_index], *self.list_replicas(home_group)]
+        paused = [GATEWAY_NAMES[first_index], *self.cluster.list_replicas(home_group)]
 
         def commit_credits(gateway: Gateway, zone: str, prefix: str) -> list[Json]:
             commit = partial(self.commit_credit, gateway, f"{name}-{prefix}")

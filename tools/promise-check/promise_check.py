@@ -10,19 +10,21 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
 from check_report import print_report
-from fault_injector import FaultInjector
+from fault_injector import FaultInjector, run_concurrently
 from final_state import FinalStateCollector
+from follow_up_workload import FollowUpWorkload
 from fork_scenario import COLLUDERS, check_fork
 from local_cluster import FAKETIME_LIBRARY, GATEWAY_URLS, LocalCluster
 from outage_scenario import OUTAGE_BEHAVIORS, OUTAGE_SETTINGS, OutageScenario
+from pruning_scenario import PRUNING_SETTINGS, PruningScenario
 from recording_client import LAUNCHER, CommandLineClient, Gateway, JsonLinesLog
+from restore_scenario import RESTORE_BEHAVIORS, RestoreScenario
 from run_record import load_record
-from workload import Workload
+from workload import Step, Workload
 
 # By default only a client with hundreds of live decisions uses the relay and assigned hints.
 LAUNCH_PATH_SETTINGS = {
@@ -41,13 +43,18 @@ class RecordingSession:
         self.log = JsonLinesLog(output_directory / "calls.jsonl")
         urls = urls or {0: f"http://127.0.0.1:{self.cluster['coordinators'][0]['gateway_port']}"}
         self.gateways = [Gateway(directory, index, url, self.log) for index, url in urls.items()]
+        self.collector = FinalStateCollector(directory, self.gateways[0])
 
-    def run_load(self, seed: int, wait_for_end: Callable[[], None]) -> None:
+    def create_workload(self, seed: int) -> Workload:
         command_line = CommandLineClient(self.directory, self.log)
-        Workload(self.cluster, self.gateways, command_line, seed).run_until(wait_for_end)
+        return Workload(self.cluster, self.gateways, command_line, seed)
 
     def collect_final_state(self) -> None:
-        FinalStateCollector(self.directory, self.gateways[0]).collect_state(self.output_directory)
+        self.collector.collect_state(self.output_directory)
+
+
+def run_load(workload: Workload, wait_for_end: Callable[[], None], *extra_steps: Step) -> None:
+    workload.run_until(wait_for_end, [*FollowUpWorkload(workload).list_steps(), *extra_steps])
 
 
 @contextmanager
@@ -72,13 +79,10 @@ def run_fault_scenario(seed: int, settings: dict[str, int], output_directory: Pa
     injectors = [FaultInjector(cluster, group, seed, fault_log) for group in range(2)]
 
     def inject_faults() -> None:
-        with ThreadPoolExecutor() as pool:
-            for future in [pool.submit(injector.run_schedule) for injector in injectors]:
-                if error := future.exception():
-                    cluster.failures.append(f"the fault schedule stopped: {error!r}")
+        run_concurrently(injectors, FaultInjector.run_schedule)
 
     with record_cluster(cluster, output_directory, fault_log) as session:
-        session.run_load(seed, inject_faults)
+        run_load(session.create_workload(seed), inject_faults)
     return print_report(load_record(output_directory))
 
 
@@ -95,6 +99,36 @@ def run_outage_scenario(seed: int, settings: dict[str, int], output_directory: P
     if not any(counts):
         print("FAIL no outage left a reservation in doubt")
     return print_report(record) and any(counts)
+
+
+def run_pruning_scenario(seed: int, settings: dict[str, int], output_directory: Path) -> bool:
+    cluster = LocalCluster(output_directory / "cluster", 2, settings | PRUNING_SETTINGS)
+    fault_log = JsonLinesLog(output_directory / "faults.jsonl")
+    injectors = [FaultInjector(cluster, group, seed, fault_log) for group in range(2)]
+    with record_cluster(cluster, output_directory, fault_log) as session:
+        workload = session.create_workload(seed)
+        scenario = PruningScenario(injectors, workload, session.collector)
+        run_load(workload, scenario.inject_faults, *scenario.list_steps())
+    return print_report(load_record(output_directory))
+
+
+def run_restore_scenario(seed: int, settings: dict[str, int], output_directory: Path) -> bool:
+    cluster = LocalCluster(output_directory / "cluster", 2, settings)
+    fault_log = JsonLinesLog(output_directory / "faults.jsonl")
+    for replica in ("replica-0-6", "replica-1-6"):
+        cluster.liar_options[replica] = ["--behavior", RESTORE_BEHAVIORS]
+    with record_cluster(cluster, output_directory, fault_log) as session:
+        workload = session.create_workload(seed)
+        run_load(workload, RestoreScenario(cluster, workload, seed % 2, fault_log).run_procedure)
+    return print_report(load_record(output_directory))
+
+
+RECORDED_SCENARIOS = {
+    "faults": run_fault_scenario,
+    "outage": run_outage_scenario,
+    "pruning": run_pruning_scenario,
+    "restore": run_restore_scenario,
+}
 
 
 def run_fork_scenario(output_directory: Path) -> bool:
@@ -132,10 +166,10 @@ def run_scenarios(seed: int, scenario: str, settings: dict[str, int]) -> bool:
     output_directory = Path(tempfile.mkdtemp(prefix=f"promise-check-{seed}-"))
     print(f"seed={seed}; {output_directory} is kept if a check fails", flush=True)
     has_passed = True
-    if scenario in ("all", "faults"):
-        has_passed &= run_fault_scenario(seed, settings, output_directory / "faults")
-    if scenario in ("all", "outage"):
-        has_passed &= run_outage_scenario(seed, settings, output_directory / "outage")
+    for name, run_scenario in RECORDED_SCENARIOS.items():
+        if scenario in ("all", name):
+            print(f"scenario={name}", flush=True)
+            has_passed &= run_scenario(seed, settings, output_directory / name)
     if scenario in ("all", "fork"):
         has_passed &= run_fork_scenario(output_directory / "fork")
     if has_passed:
@@ -152,7 +186,7 @@ def build_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", help="start a cluster, inject faults under load, and check")
-    run.add_argument("--scenario", choices=["all", "faults", "outage", "fork"], default="all")
+    run.add_argument("--scenario", choices=["all", *RECORDED_SCENARIOS, "fork"], default="all")
     run.add_argument(
         "--launch-path",
         choices=LAUNCH_PATH_SETTINGS,
@@ -188,7 +222,7 @@ def run_main() -> int:
             sys.exit(f"--output={arguments.output} already has a record.")
         session = RecordingSession(arguments.directory, arguments.output, dict(arguments.gateway))
         if arguments.command == "load":
-            session.run_load(arguments.seed, lambda: time.sleep(arguments.seconds))
+            run_load(session.create_workload(arguments.seed), lambda: time.sleep(arguments.seconds))
             return 0
         if not (arguments.output / "final.json").exists():
             session.collect_final_state()

@@ -14,6 +14,7 @@ from reference_model import Json
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 LAUNCHER = str(REPOSITORY_ROOT / "bin/fenceline")
 SHORT_RUN_JAVA_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:-UsePerfData -XX:+UseSerialGC -Xmx640m"
+QUERY_ROUTES = {"lookup": "", "explain": "/explanation", "commands": "/commands"}
 CLOCK_ORIGIN_NS = time.time_ns() - time.monotonic_ns()
 
 
@@ -33,6 +34,11 @@ def run_command(*arguments: object, stdin: str = "") -> subprocess.CompletedProc
     )
 
 
+def record_command(*arguments: object) -> Json:
+    result = run_command(*arguments)
+    return {"exit_code": result.returncode, "output": result.stdout + result.stderr}
+
+
 def parse_json_lines(text: str) -> list[Json]:
     return [json.loads(line) for line in text.splitlines()]
 
@@ -41,10 +47,12 @@ class JsonLinesLog:
     def __init__(self, path: Path) -> None:
         self.file = path.open("a", buffering=1)
         self.lock = threading.Lock()
+        self.rows: list[Json] = []
 
     def append_row(self, row: Json) -> None:
         with self.lock:
             self.file.write(json.dumps(row) + "\n")
+            self.rows.append(row)
 
 
 class Gateway:
@@ -79,8 +87,9 @@ class Gateway:
     def call_decision(self, kind: str, decision: Json, **fields: object) -> Json:
         """`ranking` is recorded and not sent: the branches that `branch_ids` stands for."""
         recorded = {"kind": kind, "decision": decision} | fields
-        if kind == "lookup":
-            return self.send_request(f"/v1/decisions?{urlencode(decision)}", None, recorded)
+        if kind in QUERY_ROUTES:
+            path = f"/v1/decisions{QUERY_ROUTES[kind]}?{urlencode(decision | fields)}"
+            return self.send_request(path, None, recorded)
         body = decision | {key: value for key, value in fields.items() if key != "ranking"}
         return self.send_request(f"/v1/decisions/{kind}", body, recorded)
 
@@ -120,10 +129,12 @@ class CommandLineClient:
         return call
 
     def commit_decision(self, decision: Json, branches: list[Json]) -> Json:
-        day = time.strftime("%Y-%m-%d", time.gmtime(decision["date"]))
+        date = str(decision["date"])
+        if decision["date"] % 86400 == 0:
+            date = time.strftime("%Y-%m-%d", time.gmtime(decision["date"]))
         arguments = ["decision", "commit", "--home", decision["home"], "--name", decision["name"]]
         fields = {"kind": "commit", "decision": decision, "branches": branches}
-        arguments += ["--date", day, "--timeout-ms", "5000", "-"]
+        arguments += ["--date", date, "--timeout-ms", "5000", "-"]
         return self.run_call(fields, arguments, json.dumps({"branches": branches}))
 
     def read_resource(self, resource: str) -> Json:

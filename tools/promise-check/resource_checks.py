@@ -5,14 +5,22 @@ from collections.abc import Iterator
 from functools import cache
 from itertools import pairwise
 
-from reference_model import Json, group_by_resource, parse_state, select_writes
+from reference_model import (
+    Json,
+    get_decision_key,
+    get_observed_version,
+    get_page_offset,
+    group_by_resource,
+    parse_state,
+    select_writes,
+)
 from run_record import RunRecord, VersionTimeline
 
 
 def check_only_winners_visible(record: RunRecord) -> Iterator[str]:
     for resource, entries in record.histories.items():
         for entry in entries:
-            winner_id = record.winners.get(entry["decision"]["name"], {}).get("branch_id")
+            winner_id = record.winners.get(get_decision_key(entry["decision"]), {}).get("branch_id")
             resources = group_by_resource(record.branches.get(entry["branch_id"], []))
             if entry["branch_id"] != winner_id or resource not in resources:
                 yield f"{resource} shows an effect that no winner has: {entry}"
@@ -26,7 +34,7 @@ def check_read_values(record: RunRecord) -> Iterator[str]:
         elif state.version > record.requested[resource].get_version_before(call["end_us"]):
             yield f"{resource}: version={state.version} was read before its commit was requested"
     for call in record.select_calls("history"):
-        entries, offset = call["response"]["entries"], call["from_version"] - 1
+        entries, offset = call["response"]["entries"], get_page_offset(call)
         if entries != record.histories[call["resource"]][offset : offset + len(entries)]:
             yield f"{call['resource']}: the page at {call['start_us']} differs from the final one"
 
@@ -80,7 +88,8 @@ def check_feasibility(record: RunRecord) -> Iterator[str]:
             yield f"{resource}: version={len(record.states[resource])} is infeasible"
     for name, winner in record.winners.items():
         for effect in record.branches.get(winner["branch_id"], []):
-            if effect["op"] == "expect_version":
+            is_missing = record.loss.is_reported_missing(name, effect["resource"])
+            if effect["op"] == "expect_version" and not is_missing:
                 entries, timestamp = (
                     record.histories[effect["resource"]],
                     winner["commit_timestamp"],
@@ -101,10 +110,7 @@ def check_read_freshness(record: RunRecord) -> Iterator[str]:
         resource, response = call["resource"], call["response"]
         timelines = [record.certified[resource], observed.get(resource, VersionTimeline([]))]
         lowest = max(timeline.get_version_before(call["start_us"]) for timeline in timelines)
-        if call["kind"] == "read":
-            version = response["version"]
-        else:
-            version = call["from_version"] - 1 + len(response["entries"])
+        version = get_observed_version(call)
         if version < lowest and not response.get("next_version"):
             yield f"{resource}: {call['kind']} at {call['start_us']} has {version=}, below {lowest}"
 

@@ -10,7 +10,16 @@ from itertools import accumulate
 from pathlib import Path
 
 from recording_client import parse_json_lines
-from reference_model import Effects, Json, ResourceState, apply_effects, compute_branch_id
+from reference_model import (
+    IMPLICIT_DATE,
+    Effects,
+    Json,
+    ResourceState,
+    apply_effects,
+    compute_branch_id,
+    get_decision_key,
+)
+from restore_loss import RestoreLoss
 
 FINAL_OUTCOMES = ("COMMITTED", "REJECTED", "ABORTED")
 
@@ -22,6 +31,47 @@ def find_certificate_errors(cluster: Json, certificates: list[Json]) -> list[str
         subprocess.check_output(["node", script], input=request, text=True)
     )
     return errors
+
+
+def should_retry(call: Json) -> bool:
+    return call["status"] in (0, 504) or bool(call["response"].get("retryable"))
+
+
+def resolve_implicit_dates(calls: list[Json]) -> list[Json]:
+    """Replaces each implicit date with the date of the first outcome for its name."""
+    implicit = [c for c in calls if c.get("decision", {}).get("date") == IMPLICIT_DATE]
+    decisions = {
+        call["decision"]["name"]: call["decision"] | {"date": call["response"]["decision"]["date"]}
+        for call in reversed(implicit)
+        if call["response"].get("outcome") in FINAL_OUTCOMES
+    }
+    return [
+        call | {"decision": decisions[call["decision"]["name"]], "has_implicit_date": True}
+        if call.get("decision", {}).get("name") in decisions
+        else call
+        for call in calls
+    ]
+
+
+def derive_compensation_commits(calls: list[Json]) -> list[Json]:
+    """Restates the calls of each committed compensation as commits, for the checks of P1 to P4."""
+    compensations = [call for call in calls if call["kind"] == "compensate"]
+    reversing_effects = {
+        call["decision"]["name"]: call["response"]["reversing_effects"]
+        for call in reversed(compensations)
+        if call["response"].get("status") == "REVERSED"
+    }
+    return [
+        call
+        | {
+            "kind": "commit",
+            "decision": call["decision"] | {"is_compensation": True},
+            "branches": [{"effects": reversing_effects[call["decision"]["name"]]}],
+            "response": call["response"].get("compensation") or {},
+        }
+        for call in compensations
+        if call["decision"]["name"] in reversing_effects
+    ]
 
 
 class VersionTimeline:
@@ -38,17 +88,19 @@ class VersionTimeline:
 
 class RunRecord:
     def __init__(self, calls: list[Json], faults: list[Json], final_state: Json) -> None:
+        self.loss = RestoreLoss(final_state["cluster"], faults)
+        calls = self.loss.remove_lost_reads(resolve_implicit_dates(calls))
         self.calls = sorted(calls, key=lambda call: call["start_us"])
         self.faults, self.final_state = faults, final_state
         self.cluster: Json = final_state["cluster"]
         self.histories: dict[str, list[Json]] = final_state["histories"]
         self.decision_calls: dict[str, list[Json]] = defaultdict(list)
-        # The calls that returned an outcome, by decision name, in order of their end.
+        # The calls that returned an outcome, by decision key, in order of their end.
         self.answers: dict[str, list[Json]] = defaultdict(list)
         self.branches: dict[str, Effects] = {}
         self.commit_calls: dict[str, list[Json]] = defaultdict(list)
         self.launch_times: dict[tuple[str, str], int] = {}
-        for call in self.calls:
+        for call in self.calls + derive_compensation_commits(self.calls):
             if "decision" in call:
                 self.index_decision_call(call)
         for answers in self.answers.values():
@@ -66,10 +118,12 @@ class RunRecord:
 
     def index_decision_call(self, call: Json) -> None:
         decision = call["decision"]
-        self.decision_calls[decision["name"]].append(call)
+        self.decision_calls[get_decision_key(decision)].append(call)
         if call["response"].get("outcome") in FINAL_OUTCOMES:
-            self.answers[decision["name"]].append(call)
+            self.answers[get_decision_key(decision)].append(call)
         call["ranked_ids"] = []
+        if decision["date"] == IMPLICIT_DATE:
+            return
         for branch in call.get("branches") or call.get("ranking", []):
             branch_id = compute_branch_id(self.cluster, decision, branch["effects"])
             call["ranked_ids"].append(branch_id)
@@ -92,7 +146,7 @@ class RunRecord:
         return VersionTimeline(
             (call["end_us"], entry["version"])
             for entry in self.histories[resource]
-            for call in self.answers.get(entry["decision"]["name"], [])
+            for call in self.answers.get(get_decision_key(entry["decision"]), [])
             if client in (None, call["client"])
         )
 
@@ -100,6 +154,18 @@ class RunRecord:
         """Returns the start of the first commit call that names the branch, or infinity."""
         calls = self.commit_calls.get(branch_id)
         return calls[0]["start_us"] if calls else math.inf
+
+    def list_possible_versions(self, resource: str, start_us: int, end_us: int) -> range:
+        """Returns the replayed versions that may have been current in [start_us, end_us]."""
+        lowest = self.certified[resource].get_version_before(start_us)
+        highest = self.requested[resource].get_version_before(end_us)
+        return range(lowest, min(highest + 1, len(self.states[resource])))
+
+    def was_committed_before(self, key: str, time_us: int) -> bool:
+        return key in self.winners and self.answers[key][0]["end_us"] < time_us
+
+    def get_winning_effects(self, key: str) -> Effects:
+        return self.branches.get(self.winners.get(key, {}).get("branch_id", ""), [])
 
     def select_calls(self, kind: str) -> list[Json]:
         return [call for call in self.calls if call["kind"] == kind and call["status"] == 200]

@@ -1,87 +1,25 @@
 """Each check passes a correct record, and fails a record that was altered to violate it."""
 
-import json
 import unittest
 from collections.abc import Callable
-from copy import deepcopy
+from typing import TypeVar
 
 from check_report import CHECKS
-from recording_client import REPOSITORY_ROOT
-from reference_model import Json, compute_branch_id
-from run_record import RunRecord
+from sample_runs import (
+    CERTIFICATE,
+    COMMAND,
+    DISTANT_VERSION,
+    FollowUpRun,
+    PrunedRun,
+    RestoredRun,
+    SampleRun,
+    build_call,
+)
 
-VECTOR_DIRECTORY = REPOSITORY_ROOT / "docs/certificate-vectors"
-CLUSTER = json.loads((VECTOR_DIRECTORY / "cluster.json").read_text())
-CERTIFICATE = json.loads((VECTOR_DIRECTORY / "vectors.json").read_text())["valid"]["committed"]
-ACCOUNT = "T01/quay-2/account"
-COMMAND = {"op": "external_command", "command": "lift"}
-DISTANT_VERSION = {"op": "expect_version", "version": 3}
-
-
-def build_call(kind: str, start_us: int, response: Json, **fields: object) -> Json:
-    call = {"kind": kind, "client": "a", "status": 200, "response": response}
-    return call | {"start_us": start_us, "end_us": start_us + 5} | fields
-
-
-def build_commit(name: str, start_us: int, amount: int) -> Json:
-    decision = {"home": "T01/quay-2", "date": 0, "name": name}
-    effects = [{"op": "post_ledger_line", "resource": ACCOUNT, "amount": amount, "min_balance": 0}]
-    branch_id = compute_branch_id(CLUSTER, decision, effects)
-    response = {"outcome": "COMMITTED", "branch_id": branch_id, "commit_timestamp": start_us}
-    return build_call(
-        "commit", start_us, response, decision=decision, branches=[{"effects": effects}]
-    )
-
-
-class SampleRun:
-    """A credit of 10, a debit of 4, a rejected debit of 7, a read, a history page and a lookup."""
-
-    def __init__(self) -> None:
-        self.credit, self.debit = build_commit("credit", 10, 10), build_commit("debit", 20, -4)
-        self.rejected = build_commit("rejected", 30, -7) | {"response": {"outcome": "REJECTED"}}
-        self.entries: list[Json] = []
-        self.deliveries: list[Json] = []
-        for version, call in enumerate([self.credit, self.debit], 1):
-            (effect,) = call["branches"][0]["effects"]
-            fields = {"decision": call["decision"], "version": version, "effects": [dict(effect)]}
-            self.entries.append(call["response"] | fields)
-            delivery = {"time_us": call["end_us"], "effects": [effect | {"version": version}]}
-            self.deliveries.append(call["response"] | delivery)
-        self.state = {"version": 2, "balance": 6, "leases": []}
-        self.page = deepcopy(self.entries)
-        self.read = build_call("read", 40, self.state, resource=ACCOUNT)
-        history = build_call(
-            "history", 40, {"entries": self.page}, resource=ACCOUNT, from_version=1
-        )
-        self.lookup = build_call(
-            "lookup", 50, dict(self.debit["response"]), decision=self.debit["decision"]
-        )
-        self.calls = [self.credit, self.debit, self.rejected, self.read, history, self.lookup]
-        self.add_launch(COMMAND, "FEASIBLE")
-        self.add_launch(DISTANT_VERSION, "INFEASIBLE")
-        self.calls.append(build_call("stream", 60, {"branches": self.deliveries}))
-        self.faults: list[Json] = []
-        self.audit = {"exit_code": 0, "output": ""}
-
-    def add_launch(self, effect: Json, feasibility: str) -> None:
-        decision, effects = self.credit["decision"], [effect | {"resource": ACCOUNT}]
-        branch_id = compute_branch_id(CLUSTER, decision, effects)
-        response = {"branches": [{"branch_id": branch_id, "feasibility": feasibility}]}
-        fields = {"decision": decision, "branches": [{"effects": effects}]}
-        self.calls.append(build_call("launch", 70, response, **fields))
-
-    def find_violations(self, check_name: str) -> list[str]:
-        final_state = {
-            "cluster": CLUSTER,
-            "histories": {ACCOUNT: self.entries},
-            "deliveries": self.deliveries,
-            "commands": {"audit": self.audit},
-        }
-        return list(CHECKS[check_name](RunRecord(self.calls, self.faults, final_state)))
-
-
+Run = TypeVar("Run", bound=SampleRun)
+Alterations = list[tuple[str, Callable[[Run], object]]]
 NO_QUORUM = {"group": CERTIFICATE["group"], "has_no_quorum": True, "start_us": 18, "end_us": 28}
-ALTERATIONS: list[tuple[str, Callable[[SampleRun], object]]] = [
+ALTERATIONS: Alterations[SampleRun] = [
     ("P1 single_outcome", lambda run: run.lookup["response"].update(branch_id="rival")),
     ("P1 atomicity", lambda run: run.entries.pop()),
     ("P1 atomicity", lambda run: run.entries.append(run.entries[1] | {"version": 3})),
@@ -90,6 +28,10 @@ ALTERATIONS: list[tuple[str, Callable[[SampleRun], object]]] = [
     ("P1 choice", lambda run: run.rejected["branches"][0]["effects"][0].update(amount=-6)),
     ("P1 choice", lambda run: run.debit["branches"].insert(0, run.credit["branches"][0])),
     ("P2 durability", lambda run: run.lookup.update(response={"outcome": "UNDECIDED"})),
+    (
+        "P2 durability",
+        lambda run: run.lookup.update(kind="explain", response={"outcome": "UNDECIDED"}),
+    ),
     ("P3 only_winners_visible", lambda run: run.debit["response"].update(outcome="ABORTED")),
     ("P3 read_values", lambda run: run.state.update(balance=-1)),
     ("P3 read_values", lambda run: run.read.update(start_us=16, end_us=19)),
@@ -116,19 +58,93 @@ ALTERATIONS: list[tuple[str, Callable[[SampleRun], object]]] = [
     ("P5 progress", lambda run: run.rejected.update(status=504, response={"outcome": "UNKNOWN"})),
     ("P6 no_alarm", lambda run: run.audit.update(exit_code=1)),
 ]
+FOLLOW_UP_ALTERATIONS: Alterations[FollowUpRun] = [
+    (
+        "P1 single_outcome",
+        lambda run: run.repeated["response"]["compensation"].update(commit_timestamp=150),
+    ),
+    ("P1 single_outcome", FollowUpRun.commit_retry_on_next_date),
+    ("P1 atomicity", lambda run: run.entries.pop()),
+    ("P1 atomicity", lambda run: run.entries.append(run.entries[-1] | {"version": 7})),
+    ("P1 reversing_effects", lambda run: run.repeated["response"]["reversing_effects"].pop()),
+    ("P1 reversing_effects", lambda run: run.repeated["response"]["irreversible_commands"].pop()),
+    ("P1 lease_origins", lambda run: run.entries[-1]["decision"].update(name="first")),
+    (
+        "P3 only_winners_visible",
+        lambda run: run.entries[-1].update(decision={"name": "first", "is_compensation": True}),
+    ),
+    ("P3 command_states", lambda run: run.command_state.update(decision=run.credit["decision"])),
+    ("P3 command_states", lambda run: run.command_state.update(status=404)),
+    ("P3 command_states", lambda run: run.command_state.update(status=409)),
+    (
+        "P5 compensation_statuses",
+        lambda run: run.repeated.update(response={"status": "INFEASIBLE"}),
+    ),
+    (
+        "P5 compensation_statuses",
+        lambda run: run.repeated.update(start_us=141, response={"status": "INFEASIBLE"}),
+    ),
+    ("P5 compensation_statuses", lambda run: run.infeasible.update(start_us=106, end_us=109)),
+    (
+        "P5 compensation_statuses",
+        lambda run: run.infeasible["response"].update(status="NOT_COMMITTED"),
+    ),
+    (
+        "P5 compensation_statuses",
+        lambda run: run.infeasible["response"].update(status="NOTHING_TO_REVERSE"),
+    ),
+    ("P5 progress", lambda run: run.repeated.update(status=503, response={"retryable": True})),
+]
+PRUNED_ALTERATIONS: Alterations[PrunedRun] = [
+    ("P2 retention", lambda run: run.refused_commit.update(start_us=80, end_us=85)),
+    ("P2 retention", lambda run: run.pruned_page.update(start_us=80, end_us=85)),
+    ("P2 pruning", lambda run: run.calls.remove(run.pruned_page)),
+    ("P2 pruning", lambda run: run.calls.remove(run.refused_commit)),
+    ("P2 pruning", lambda run: run.pruned_stream.update(status=200)),
+    ("P3 read_values", lambda run: run.pruned_page["response"].update(is_pruned=False)),
+]
+RESTORED_ALTERATIONS: Alterations[RestoredRun] = [
+    ("P1 atomicity", lambda run: run.report.pop()),
+    ("P2 restore_report", lambda run: run.report.pop(0)),
+    ("P2 restore_report", lambda run: run.report[0].update(branch_id="rival")),
+    ("P2 restore_report", lambda run: run.report[-1].update(name="debit")),
+    ("P2 restore_report", lambda run: run.restore.update(kept_sequence=2)),
+    ("P2 restore_report", lambda run: run.restore["audit"].update(exit_code=0)),
+    ("P2 reinstated_effects", lambda run: run.entries.pop()),
+    ("P3 read_values", lambda run: run.lost_read.update(start_us=310, end_us=315)),
+    ("P3 lost_cursor", lambda run: run.calls.remove(run.stream_error)),
+    ("P3 lost_cursor", lambda run: run.calls.remove(run.lost_event)),
+    ("P3 lost_cursor", lambda run: run.calls.append(run.lost_event | {"start_us": 305})),
+    ("P5 suspension", lambda run: run.read.update(start_us=220, end_us=225)),
+    ("P5 suspension", lambda run: run.refused_read["response"].update(code="UNAVAILABLE")),
+]
 
 
 class CheckTests(unittest.TestCase):
-    def test_each_alteration_fails_its_check(self) -> None:
-        for index, (check_name, alter_run) in enumerate(ALTERATIONS):
-            with self.subTest(index=index, check_name=check_name):
-                self.assertEqual(SampleRun().find_violations(check_name), [])
-                run = SampleRun()
+    def assert_alterations_fail(
+        self, create_run: Callable[[], Run], alterations: Alterations[Run]
+    ) -> None:
+        for index, (check_name, alter_run) in enumerate(alterations):
+            with self.subTest(create_run=create_run, index=index, check_name=check_name):
+                self.assertEqual(create_run().find_violations(check_name), [])
+                run = create_run()
                 alter_run(run)
                 self.assertNotEqual(run.find_violations(check_name), [])
 
+    def test_each_alteration_fails_its_check(self) -> None:
+        self.assert_alterations_fail(SampleRun, ALTERATIONS)
+        self.assert_alterations_fail(FollowUpRun, FOLLOW_UP_ALTERATIONS)
+        self.assert_alterations_fail(PrunedRun, PRUNED_ALTERATIONS)
+        self.assert_alterations_fail(RestoredRun, RESTORED_ALTERATIONS)
+
     def test_every_check_has_an_alteration(self) -> None:
-        self.assertEqual({name for name, _ in ALTERATIONS} | {"P2 certificates"}, set(CHECKS))
+        alterations = [
+            *ALTERATIONS,
+            *FOLLOW_UP_ALTERATIONS,
+            *PRUNED_ALTERATIONS,
+            *RESTORED_ALTERATIONS,
+        ]
+        self.assertEqual({name for name, _ in alterations} | {"P2 certificates"}, set(CHECKS))
 
     def test_certificate_must_verify_and_match_the_call(self) -> None:
         decision = {key: CERTIFICATE["decision"][key] for key in ("home", "date", "name")}

@@ -15,6 +15,8 @@ from reference_model import Effects, Json, ResourceState, compute_branch_id, par
 PLANNER_COUNT = 32
 READER_COUNT = 8
 LEASE_ORIGIN_SECONDS = 4_000_000_000
+TIMEOUTS_MS = [10, 100, 1000, 3000, 3000]
+Step = Callable[[random.Random], None]
 
 
 class Workload:
@@ -31,12 +33,14 @@ class Workload:
         self.recent_decisions: deque[Json] = deque(maxlen=64)
         self.stop_event = threading.Event()
         self.race_pool = ThreadPoolExecutor(2 * PLANNER_COUNT)
+        self.are_streams_paused = False
 
-    def run_until(self, wait_for_end: Callable[[], None]) -> None:
-        steps: list[Callable[[random.Random], None]] = [self.run_decision] * PLANNER_COUNT
+    def run_until(self, wait_for_end: Callable[[], None], extra_steps: list[Step]) -> None:
+        steps: list[Step] = [self.run_decision] * PLANNER_COUNT
         steps += [self.run_read] * READER_COUNT
         steps.append(self.run_command_line)
         steps += [partial(self.run_stream, stream) for stream in self.streams]
+        steps += extra_steps
         with ThreadPoolExecutor(len(steps)) as pool, self.race_pool:
             futures = [pool.submit(self.repeat_step, *each) for each in enumerate(steps)]
             try:
@@ -46,7 +50,7 @@ class Workload:
             for future in futures:
                 future.result()
 
-    def repeat_step(self, index: int, step: Callable[[random.Random], None]) -> None:
+    def repeat_step(self, index: int, step: Step) -> None:
         generator = random.Random(f"{self.seed}/worker/{index}")
         while not self.stop_event.wait(generator.uniform(0, 0.05)):
             step(generator)
@@ -93,9 +97,13 @@ class Workload:
         branch_count = generator.randint(1, 4)
         return [{"effects": self.draw_effects(generator, zones)} for _ in range(branch_count)]
 
+    def draw_name(self, generator: random.Random) -> str:
+        return f"{self.run_id}-{generator.getrandbits(48):x}"
+
     def draw_decision(self, generator: random.Random) -> Json:
-        name = f"{self.run_id}-{generator.getrandbits(48):x}"
-        date = int(time.time()) // 86400 * 86400
+        name = self.draw_name(generator)
+        granularity = self.cluster.get("settings", {}).get("date_granularity_seconds", 86400)
+        date = int(time.time()) // granularity * granularity
         decision = {"home": generator.choice(self.zones), "date": date, "name": name}
         self.recent_decisions.append(decision)
         return decision
@@ -113,7 +121,7 @@ class Workload:
                 ids = [compute_branch_id(self.cluster, decision, b["effects"]) for b in ranking]
                 fields = {"branch_ids": ids, "ranking": ranking}
         for _ in range(generator.choice([1, 3, 6])):
-            timeout_ms = generator.choice([10, 100, 1000, 3000, 3000])
+            timeout_ms = generator.choice(TIMEOUTS_MS)
             call = gateway.call_decision("commit", decision, timeout_ms=timeout_ms, **fields)
             if call["response"].get("certificate") or self.stop_event.is_set():
                 return
@@ -160,10 +168,14 @@ class Workload:
 
     def run_stream(self, stream: EffectStream, generator: random.Random) -> None:
         deadline = time.monotonic() + generator.uniform(5, 20)
-        stream.follow_until(
-            generator.choice(self.gateways),
-            lambda: self.stop_event.is_set() or time.monotonic() > deadline,
-        )
+
+        def is_done() -> bool:
+            return (
+                self.stop_event.is_set() or self.are_streams_paused or time.monotonic() > deadline
+            )
+
+        if not is_done():
+            stream.follow_until(generator.choice(self.gateways), is_done)
 
     def run_command_line(self, generator: random.Random) -> None:
         decision = self.draw_decision(generator)

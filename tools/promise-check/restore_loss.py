@@ -1,0 +1,47 @@
+"""What a restore may lose, according to docs/restore.md. Without a restore, that is nothing."""
+
+from reference_model import Json, find_group, get_decision_key, get_observed_version
+
+
+class RestoreLoss:
+    def __init__(self, cluster: Json, faults: list[Json]) -> None:
+        self.cluster = cluster
+        self.restore: Json = next((f for f in faults if f.get("kind") == "restore"), {})
+        self.time_us: int = self.restore.get("start_us", 0)
+        self.missing_keys = {
+            get_decision_key(row)
+            for row in self.restore.get("accept", {}).get("rows", [])
+            if row["type"] == "missing_effects"
+        }
+        self.surviving_versions: dict[str, int] = {
+            effect["resource"]: effect["version"]
+            for row in self.restore.get("deliveries", [])
+            for effect in row["effects"]
+        }
+        # The highest version of each resource that a client read and the restore lost.
+        self.lost_versions: dict[str, int] = {}
+
+    def is_restored(self, resource: str) -> bool:
+        return bool(self.restore) and find_group(self.cluster, resource) == self.restore["group"]
+
+    def is_reported_missing(self, key: str, resource: str) -> bool:
+        return key in self.missing_keys and self.is_restored(resource)
+
+    def is_lost_version(self, resource: str, version: int, start_us: int) -> bool:
+        """Whether a call from before the loss saw `version` beyond the ledger's record."""
+        return (
+            start_us < self.time_us
+            and self.is_restored(resource)
+            and version > self.surviving_versions.get(resource, 0)
+        )
+
+    def remove_lost_reads(self, calls: list[Json]) -> list[Json]:
+        remaining = []
+        for call in calls:
+            if call["kind"] in ("read", "history") and call["status"] == 200:
+                resource, version = call["resource"], get_observed_version(call)
+                if self.is_lost_version(resource, version, call["start_us"]):
+                    self.lost_versions[resource] = max(version, self.lost_versions.get(resource, 0))
+                    continue
+            remaining.append(call)
+        return remaining
