@@ -56,3 +56,13 @@ at a crash under load. The operator's inspection therefore lists queued commits 
 Review found one more hole. A client accepted any certified outcome of its decision, because an outcome never changed.
 After a restore, one lying leader could answer with a lost outcome that was never imported. Every verdict now names its
 attempt, or the nonce of its abort.
+
+Three more holes were each confirmed by a failing test:
+
+- A consumer's acknowledgement named only a sequence. One liar could replay it once the new history was that long, which
+  allowed pruning of undelivered blocks and would stop the consumer with `POSITION_ACKNOWLEDGED`. It now names its block's epoch.
+  That replaced a rule by which a consumer acknowledged only within 2 s of a complete poll.
+- The survey took any reservation of a decision for its winner's, so a backup with only a losing attempt hid missing effects.
+- After a change of the operator's key, a lost receipt and an earlier receipt of the new history verified as a fork. Signing
+  again did not help, since certified receipts cannot change. The cluster file now lists retired keys. Signing with the
+  certificate authority's key was rejected, because no process needs that key and an operator may not have kept it.

@@ -32,9 +32,6 @@ public interface ClusterOperations {
   /** As the operator, orders one step of the acceptance of a restore, and certifies its reply. */
   CompletableFuture<Certificate> submitRestoreStep(int group, RestoreRequest step);
 
-  /** As a consumer, records that every block up to {@code sequence} is durably processed. */
-  CompletableFuture<Void> acknowledgeBlocks(int group, long sequence);
-
   /** Runs any query, with the guarantees of a read. */
   CompletableFuture<QueryResult> runQuery(int group, Query query);
 

@@ -11,6 +11,7 @@ import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.ConsumerAcknowledgement;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.OrderedRead;
 import dev.fenceline.protocol.wire.ReadResult;
@@ -76,7 +77,7 @@ final class BlockExecutor {
     this.queries = queries;
     this.home = new HomeRequests(state);
     this.participant = new ParticipantRequests(state);
-    this.restores = new RestoreRequests(state, queries);
+    this.restores = new RestoreRequests(state, queries, participant);
   }
 
   ResultList executeRequests(StateMachine.BlockInput block) {
@@ -231,7 +232,7 @@ final class BlockExecutor {
       throws RefusalException {
     switch (request.getKindCase()) {
       case FINALIZE -> participant.finalizeVerdict(request.getFinalize().getVerdict());
-      case ACKNOWLEDGE -> recordAcknowledgement(sender, request.getAcknowledge().getSequence());
+      case ACKNOWLEDGE -> recordAcknowledgement(sender, request.getAcknowledge());
       case REPORT_WATERMARK -> recordWatermark(request.getReportWatermark().getWatermark());
       case ADVANCE_CLOCK ->
           Authorizer.checkRole(sender.isReplicaOf(state.group), sender, "advance the clock");
@@ -284,8 +285,15 @@ final class BlockExecutor {
         .toByteString();
   }
 
-  private void recordAcknowledgement(Principal sender, long sequence) throws RefusalException {
+  private void recordAcknowledgement(Principal sender, ConsumerAcknowledgement request)
+      throws RefusalException {
     Authorizer.checkRole(state.authorizer.isConsumer(sender), sender, "acknowledge blocks");
+    long sequence = request.getSequence();
+    if (state.restores.isLost(request.getEpoch(), sequence)) {
+      throw new RefusalException(
+          ErrorCode.INVALID_ARGUMENT,
+          "a restore has discarded the block with sequence=" + sequence);
+    }
     if (Long.compareUnsigned(sequence, state.sequence) >= 0) {
       throw new RefusalException(
           ErrorCode.INVALID_ARGUMENT,

@@ -24,6 +24,7 @@ import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.protocol.wire.Vote;
 import dev.fenceline.protocol.wire.Watermark;
+import dev.fenceline.protocol.wire.WinnerPart;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -102,6 +103,18 @@ final class ParticipantRequests {
         releaseAttempt(decisionId, verdict);
       }
     }
+  }
+
+  /** Returns whether the decision's verdict would commit {@code part} from a reservation. */
+  boolean hasWinningReservation(RowKey decisionId, WinnerPart part) {
+    DecisionOutcome outcome =
+        DecisionOutcome.newBuilder()
+            .setAttemptId(part.getAttemptId())
+            .setBranchId(part.getBranchId())
+            .setCommitTimestamp(part.getCommitTimestamp())
+            .build();
+    ByteString attemptId = identifyAttempt(decisionId, outcome).getAttemptId();
+    return state.reservations.findAttempt(decisionId, attemptId) != null;
   }
 
   ByteString issueWatermark(Principal sender, int homeGroup) throws RefusalException {

@@ -21,6 +21,7 @@ import dev.fenceline.protocol.wire.RestoreProgress;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
+import dev.fenceline.protocol.wire.WinnerPart;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the steps of the operator's acceptance of a restore. See docs/restore.md. */
@@ -30,8 +31,10 @@ final class RestoreRequests {
 
   private final GroupState state;
   private final CommitImport commits;
+  private final ParticipantRequests participant;
 
-  RestoreRequests(GroupState state, Queries queries) {
+  RestoreRequests(GroupState state, Queries queries, ParticipantRequests participant) {
+    this.participant = participant;
     this.state = state;
     this.commits = new CommitImport(state, queries);
   }
@@ -95,11 +98,12 @@ final class RestoreRequests {
 
   private RestoreAnswer.Builder inspectState(RestoreInspection inspection) throws RefusalException {
     RestoreAnswer.Builder answer = RestoreAnswer.newBuilder();
-    for (DecisionKey decision : inspection.getDecisionsList()) {
+    for (WinnerPart part : inspection.getPartsList()) {
+      DecisionKey decision = part.getDecision();
       state.authorizer.checkDecision(decision);
       RowKey decisionId = DecisionIndex.createDecisionId(decision);
       answer.addHasPart(
-          state.reservations.findDecision(decisionId) != null
+          participant.hasWinningReservation(decisionId, part)
               || state.commitOrder.isQueued(decisionId)
               || state.decisions.getRow(decisionId).getAppliedLocationsCount() > 0);
     }

@@ -82,6 +82,11 @@ final class RestoreState {
     }
   }
 
+  /** Returns whether a restore of this group has discarded the block with these numbers. */
+  boolean isLost(long epoch, long sequence) {
+    return restores.stream().anyMatch(restore -> Restores.isLost(restore, epoch, sequence));
+  }
+
   /** Records the operator's signature. A later one replaces it, as after a change of the key. */
   void acceptRestore(long restartEpoch, ByteString signature) throws RefusalException {
     for (int index = 0; index < restores.size(); index++) {

@@ -144,6 +144,40 @@ class RestoreTest {
   }
 
   @Test
+  void refusesAReplayedAcknowledgementOfALostBlock() {
+    commitLines(3);
+    long lostEpoch = cluster.getGroup(0).engine.getLastReceipt().getEpoch();
+    TestRestore restore = new TestRestore(cluster, 0, 1);
+    restore.importEverything();
+    assertThat(acknowledgeBlock(lostEpoch, 3).result().hasRefused()).isTrue();
+    assertThat(acknowledgeBlock(lostEpoch, 1).result().hasAcknowledged()).isTrue();
+    assertThat(acknowledgeBlock(restore.group.restartEpoch, 3).result().hasAcknowledged()).isTrue();
+  }
+
+  @Test
+  void reportsAPartAsPresentOnlyIfTheWinningAttemptHasReservedIt() {
+    Attempt loser = cluster.createAttempt(postLine(REMOTE_ACCOUNT, 1));
+    Attempt winner =
+        cluster.createAttempt(loser.getDecision(), List.of(List.of(postLine(REMOTE_ACCOUNT, 7))));
+    cluster.reserveAttempt(1, loser);
+    DecisionOutcome outcome =
+        cluster.commitAttempt(winner, cluster.reserveAttempt(1, winner)).getOutcome();
+    RestoreRequest.Builder inspection = RestoreRequest.newBuilder();
+    inspection
+        .getInspectBuilder()
+        .addPartsBuilder()
+        .setDecision(winner.getDecision())
+        .setBranchId(outcome.getBranchId())
+        .setCommitTimestamp(outcome.getCommitTimestamp())
+        .setAttemptId(outcome.getAttemptId());
+    TestGroup original = cluster.getGroup(1);
+    assertThat(List.of(1, 2))
+        .map(original::createRestored)
+        .map(group -> TestRestore.submitStep(group, inspection).result().getRestore().getHasPart(0))
+        .containsExactly(false, true);
+  }
+
+  @Test
   void voidsTheVoteOfALostReservation() {
     Attempt attempt = cluster.createAttempt(acquireLease(REMOTE_BERTH, 0, 10));
     Reply lostVote = cluster.reserveAttempt(1, attempt);
@@ -311,12 +345,18 @@ class RestoreTest {
     }
   }
 
+  private Reply acknowledgeBlock(long epoch, long sequence) {
+    Request.Builder request = Request.newBuilder();
+    request.getAcknowledgeBuilder().setEpoch(epoch).setSequence(sequence);
+    return cluster.getGroup(0).submitRequest(Principal.ofConsumer(0), request.build());
+  }
+
   private void commitLines(int commitCount) {
     IntStream.range(0, commitCount).forEach(_ -> cluster.commitEffects(postLine(ACCOUNT, 1)));
   }
 
   /** Checks that a consumer at any block of {@code history} gets the later versions, each once. */
-  private static void checkConsumers(TestGroup history, TestGroup restored) throws Exception {
+  private void checkConsumers(TestGroup history, TestGroup restored) throws Exception {
     long version = 0;
     for (BlockResults block : history.blockResults) {
       version += listVersions(block.getResultsList()).size();
@@ -328,7 +368,7 @@ class RestoreTest {
     }
   }
 
-  private static List<Long> listVersionsAfter(Receipt position, TestGroup group)
+  private List<Long> listVersionsAfter(Receipt position, TestGroup group)
       throws Rebase.DivergenceException {
     Restore loss =
         Restores.findLoss(
@@ -337,6 +377,7 @@ class RestoreTest {
         loss == null
             ? null
             : new Rebase(
+                cluster.config,
                 new DigestKeyring(Principal.ofConsumer(0)),
                 position.getEpoch(),
                 position.getSequence());

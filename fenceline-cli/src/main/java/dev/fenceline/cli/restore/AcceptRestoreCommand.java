@@ -98,7 +98,7 @@ public final class AcceptRestoreCommand implements Callable<Integer> {
   }
 
   /**
-   * Reaches the groups that an earlier run ignored, and signs again with a replaced operator key.
+   * Reaches the groups that an earlier run ignored, and signs again if the signing key is unlisted.
    */
   private void repeatAcceptance(RestoreSession session, Inspection restored) throws IOException {
     if (!files.isEmpty()) {
@@ -115,7 +115,7 @@ public final class AcceptRestoreCommand implements Callable<Integer> {
   private void signRestores(RestoreSession session, Inspection restored) throws IOException {
     Keyring keyring = session.verifier.getKeyring();
     for (Restore restore : restored.receipt().getRestoresList()) {
-      if (!Restores.isAccepted(keyring, group, restore)) {
+      if (!Restores.isAccepted(session.config, keyring, group, restore)) {
         RestoreSession.awaitResult(
             session.submitStep(
                 group,

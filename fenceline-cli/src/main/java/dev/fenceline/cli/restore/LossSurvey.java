@@ -174,14 +174,13 @@ public final class LossSurvey {
     }
   }
 
-  /** A part that the backup holds as a reservation is applied once the group has resumed. */
+  /** If the backup holds the winner's reservation, it is applied once the group has resumed. */
   private void reportMissingParts(List<WinnerPart> parts, String cause) throws IOException {
     for (int start = 0; start < parts.size(); start += Limits.MAX_REQUESTS_PER_BATCH) {
       List<WinnerPart> page =
           parts.subList(start, Math.min(parts.size(), start + Limits.MAX_REQUESTS_PER_BATCH));
       RestoreInspection.Builder request =
-          RestoreInspection.newBuilder().setAfterTimestamp(Long.MAX_VALUE);
-      page.forEach(part -> request.addDecisions(part.getDecision()));
+          RestoreInspection.newBuilder().setAfterTimestamp(Long.MAX_VALUE).addAllParts(page);
       RestoreAnswer answer = session.inspectGroup(group, request).answer();
       for (int index = 0; index < page.size(); index++) {
         if (!answer.getHasPart(index)) {

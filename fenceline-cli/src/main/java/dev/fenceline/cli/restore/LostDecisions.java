@@ -274,6 +274,7 @@ final class LostDecisions {
               .setBranchId(outcome.getBranchId())
               .setCommitTimestamp(outcome.getCommitTimestamp())
               .setPart(part)
+              .setAttemptId(outcome.getAttemptId())
               .build());
     }
   }

@@ -4,7 +4,6 @@ import dev.fenceline.client.ClusterOperations;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.wire.Certificate;
-import dev.fenceline.protocol.wire.ConsumerAcknowledgement;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ReplicaStatus;
@@ -55,13 +54,6 @@ final class Operations implements ClusterOperations {
   public CompletableFuture<Certificate> submitRestoreStep(int group, RestoreRequest step) {
     checkAccess(group, Principal.Role.OPERATOR);
     return dispatcher.startCall(new RestoreCall(context, group, step));
-  }
-
-  @Override
-  public CompletableFuture<Void> acknowledgeBlocks(int group, long sequence) {
-    checkAccess(group, Principal.Role.CONSUMER);
-    var request = ConsumerAcknowledgement.newBuilder().setSequence(sequence);
-    return submitRequest(group, Request.newBuilder().setAcknowledge(request));
   }
 
   @Override

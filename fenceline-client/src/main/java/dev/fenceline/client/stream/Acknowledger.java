@@ -22,6 +22,7 @@ final class Acknowledger {
   private final int group;
 
   private long durableSequence;
+  private long durableEpoch;
   private long confirmedSequence;
 
   /** The last block with a result other than maintenance. */
@@ -51,8 +52,11 @@ final class Acknowledger {
     }
   }
 
-  void setDurableSequence(long sequence) {
-    durableSequence = Math.max(durableSequence, sequence);
+  void setDurableBlock(long epoch, long sequence) {
+    if (sequence > durableSequence) {
+      durableEpoch = epoch;
+      durableSequence = sequence;
+    }
   }
 
   /** Sends what is still unconfirmed, without waiting for the interval. */
@@ -72,7 +76,10 @@ final class Acknowledger {
     nextSendTimeMs = context.getTimeMs() + INTERVAL_MS;
     Request request =
         Request.newBuilder()
-            .setAcknowledge(ConsumerAcknowledgement.newBuilder().setSequence(durableSequence))
+            .setAcknowledge(
+                ConsumerAcknowledgement.newBuilder()
+                    .setEpoch(durableEpoch)
+                    .setSequence(durableSequence))
             .build();
     Batches.Signed signed =
         Batches.signBatch(context.environment().keyring(), group, List.of(request));

@@ -56,9 +56,6 @@ public final class GroupStream {
   private long nextHeadPollMs;
   private boolean isProbeArmed;
 
-  /** Until this time, the last complete poll shows that the group has not been restored. */
-  private long headExpiryMs = Long.MIN_VALUE;
-
   GroupStream(
       StreamContext context,
       int group,
@@ -98,12 +95,12 @@ public final class GroupStream {
 
   /** Allows the group to prune up to {@code sequence}. Only a registered consumer may call it. */
   public void acknowledge(long sequence) {
-    acknowledger.setDurableSequence(sequence);
+    acknowledger.setDurableBlock(positionCheck.getPosition().getEpoch(), sequence);
   }
 
   void acknowledgePosition(Position saved) {
     if (!isLost(saved.getEpoch(), saved.getSequence())) {
-      acknowledge(saved.getSequence());
+      acknowledger.setDurableBlock(saved.getEpoch(), saved.getSequence());
     }
   }
 
@@ -215,7 +212,7 @@ public final class GroupStream {
 
   /** A position from another history would let the group prune blocks that were never delivered. */
   private boolean mayAcknowledge() {
-    return positionCheck.isConfirmed() && context.getTimeMs() < headExpiryMs;
+    return positionCheck.isConfirmed();
   }
 
   private void discardUnprovenData() {
@@ -347,7 +344,6 @@ public final class GroupStream {
       if (positionCheck.isSuspended(getHead())) {
         throw positionCheck.createSuspensionFailure(getHead());
       }
-      headExpiryMs = context.getTimeMs() + 2 * HEAD_POLL_INTERVAL_MS;
       if (!isClosed) {
         listener.onHead(getHead().getSequence());
       }

@@ -2,6 +2,7 @@ package dev.fenceline.client.stream;
 
 import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.Position;
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.restore.Rebase;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Marks the results of a restored group that a subscription had before the restore. */
 final class RepeatFilter {
+  private final ClusterConfig config;
   private final Keyring keyring;
 
   /** The position after the blocks so far. It stays in the lost history during a rebase. */
@@ -18,14 +20,15 @@ final class RepeatFilter {
 
   private @Nullable Rebase rebase;
 
-  RepeatFilter(Keyring keyring, Position position) {
+  RepeatFilter(ClusterConfig config, Keyring keyring, Position position) {
+    this.config = config;
     this.keyring = keyring;
     this.position = position;
   }
 
   /** Declares that the next block follows the last one that a restore has kept. */
   void startRebase() {
-    rebase = new Rebase(keyring, position.getEpoch(), position.getSequence());
+    rebase = new Rebase(config, keyring, position.getEpoch(), position.getSequence());
   }
 
   /**

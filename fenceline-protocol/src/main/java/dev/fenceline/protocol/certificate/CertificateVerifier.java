@@ -55,6 +55,10 @@ public final class CertificateVerifier {
     return new CertificateVerifier(newConfig, keyring, verifiedProofs);
   }
 
+  public ClusterConfig getConfig() {
+    return config;
+  }
+
   public Keyring getKeyring() {
     return keyring;
   }

@@ -31,6 +31,7 @@ public record ClusterConfig(
    * @param metricsPort the HTTP port for metrics and health checks, otherwise 0
    * @param grantedTerminals the terminals on which a coordinator may act
    * @param consumedGroups the groups that a consumer streams, and whose pruning waits for it
+   * @param retiredPublicKeys the operator's earlier keys, which verify only accepted restores
    */
   public record Member(
       ByteString publicKey,
@@ -38,7 +39,18 @@ public record ClusterConfig(
       int port,
       int metricsPort,
       Set<String> grantedTerminals,
-      List<Integer> consumedGroups) {}
+      List<Integer> consumedGroups,
+      List<ByteString> retiredPublicKeys) {
+    public Member(
+        ByteString publicKey,
+        String host,
+        int port,
+        int metricsPort,
+        Set<String> grantedTerminals,
+        List<Integer> consumedGroups) {
+      this(publicKey, host, port, metricsPort, grantedTerminals, consumedGroups, List.of());
+    }
+  }
 
   /** The groups that hold a terminal's zones, and the zones that are assigned explicitly. */
   public record Terminal(List<Integer> groups, Map<String, Integer> zoneOverrides) {}
@@ -70,7 +82,8 @@ public record ClusterConfig(
               member.port(),
               member.metricsPort(),
               member.grantedTerminals(),
-              member.consumedGroups()));
+              member.consumedGroups(),
+              member.retiredPublicKeys()));
     }
     return withMembers(movedMembers);
   }

@@ -84,11 +84,16 @@ public final class ClusterFileReader {
     root.getField("coordinators").getElements().forEach(this::readCoordinator);
     root.getField("consumers").getElements().forEach(this::readConsumer);
     ConfigNode operator = root.getField("operator");
-    operator.checkKeys("public_key");
+    operator.checkKeys("public_key", "retired_public_keys");
+    List<ByteString> retiredKeys =
+        operator.findField("retired_public_keys").stream()
+            .flatMap(field -> field.getElements().stream())
+            .map(ClusterFileReader::parsePublicKey)
+            .toList();
     addMember(
         operator,
         Principal.OPERATOR,
-        new Member(readPublicKey(operator), "", 0, 0, Set.of(), List.of()));
+        new Member(readPublicKey(operator), "", 0, 0, Set.of(), List.of(), retiredKeys));
     return new ClusterConfig(
         root.getField("cluster_id").getHex(CLUSTER_ID_BYTES),
         authority.getString(),
@@ -206,7 +211,10 @@ public final class ClusterFileReader {
   }
 
   private static ByteString readPublicKey(ConfigNode node) {
-    ConfigNode field = node.getField("public_key");
+    return parsePublicKey(node.getField("public_key"));
+  }
+
+  private static ByteString parsePublicKey(ConfigNode field) {
     ByteString key = field.getHex(Ed25519.PUBLIC_KEY_SIZE);
     if (!Ed25519.validatePublicKeyFull(key.toByteArray(), 0)) {
       throw field.createError("public_key is not a canonical Ed25519 point of prime order");

@@ -77,6 +77,9 @@ public final class ClusterFileWriter {
       node.put("metrics_port", member.metricsPort());
     }
     node.put("public_key", Digests.formatHex(member.publicKey()));
+    member
+        .retiredPublicKeys()
+        .forEach(key -> node.withArrayProperty("retired_public_keys").add(Digests.formatHex(key)));
     if (role == Role.COORDINATOR) {
       node.set("terminals", JSON.valueToTree(member.grantedTerminals()));
     } else if (role == Role.CONSUMER) {

@@ -30,7 +30,7 @@ public final class EvidenceVerifier {
 
   public EvidenceVerifier(CertificateVerifier verifier) {
     this.verifier = verifier;
-    this.exemption = new RestoreExemption(verifier.getKeyring());
+    this.exemption = new RestoreExemption(verifier.getConfig(), verifier.getKeyring());
   }
 
   /** Pairs {@code first} with {@code second} and the receipts that directly precede it. */

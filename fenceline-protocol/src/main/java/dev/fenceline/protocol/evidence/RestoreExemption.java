@@ -1,5 +1,6 @@
 package dev.fenceline.protocol.evidence;
 
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Receipt;
@@ -7,9 +8,11 @@ import dev.fenceline.protocol.wire.Restore;
 
 /** Decides whether a restore of the group explains a conflict between two certified receipts. */
 final class RestoreExemption {
+  private final ClusterConfig config;
   private final Keyring keyring;
 
-  RestoreExemption(Keyring keyring) {
+  RestoreExemption(ClusterConfig config, Keyring keyring) {
+    this.config = config;
     this.keyring = keyring;
   }
 
@@ -47,6 +50,6 @@ final class RestoreExemption {
   private boolean isValid(Receipt receipt, Restore restore) {
     return receipt.getEpoch() >= restore.getRestartEpoch()
         && (Restores.awaitsAcceptance(receipt)
-            || Restores.isAccepted(keyring, receipt.getGroup(), restore));
+            || Restores.isAccepted(config, keyring, receipt.getGroup(), restore));
   }
 }

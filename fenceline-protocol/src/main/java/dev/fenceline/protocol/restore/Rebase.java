@@ -2,6 +2,7 @@ package dev.fenceline.protocol.restore;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.Receipt;
@@ -30,12 +31,14 @@ public final class Rebase {
     }
   }
 
+  private final ClusterConfig config;
   private final Keyring keyring;
   private final long epoch;
   private final long sequence;
 
   /** {@code epoch} and {@code sequence} are those of the last block that the consumer processed. */
-  public Rebase(Keyring keyring, long epoch, long sequence) {
+  public Rebase(ClusterConfig config, Keyring keyring, long epoch, long sequence) {
+    this.config = config;
     this.keyring = keyring;
     this.epoch = epoch;
     this.sequence = sequence;
@@ -94,7 +97,8 @@ public final class Rebase {
   }
 
   private void checkAcceptance(Receipt receipt) throws DivergenceException {
-    if (!Restores.isAccepted(keyring, receipt.getGroup(), Restores.getLastRestore(receipt))) {
+    if (!Restores.isAccepted(
+        config, keyring, receipt.getGroup(), Restores.getLastRestore(receipt))) {
       throw new DivergenceException(
           "the receipt with sequence=%d of group=%d declares a restore without a valid operator_signature"
               .formatted(receipt.getSequence(), receipt.getGroup()));

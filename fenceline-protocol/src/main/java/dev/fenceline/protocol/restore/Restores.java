@@ -5,6 +5,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.DecisionOutcome;
@@ -17,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Interprets the restores that a receipt declares. See docs/restore.md. */
@@ -73,13 +75,20 @@ public final class Restores {
     return keyring.sign(Keyring.Domain.RESTORE, encodeAcceptance(group, restore));
   }
 
-  /** Returns whether {@code restore} has the operator's valid signature for {@code group}. */
-  public static boolean isAccepted(Keyring keyring, int group, Restore restore) {
-    return keyring.verify(
-        Principal.OPERATOR,
-        Keyring.Domain.RESTORE,
-        encodeAcceptance(group, restore),
-        restore.getOperatorSignature());
+  /**
+   * Returns whether a current or retired operator key has signed {@code restore} for {@code group}.
+   * Receipts outlive the key, and would otherwise become evidence of a fork.
+   */
+  public static boolean isAccepted(
+      ClusterConfig config, Keyring keyring, int group, Restore restore) {
+    if (isSignedBy(keyring, group, restore)) {
+      return true;
+    }
+    ClusterConfig.Member operator = config.getMember(Principal.OPERATOR);
+    // A running replica's keyring follows a change of the key, and its config does not.
+    return Stream.concat(Stream.of(operator.publicKey()), operator.retiredPublicKeys().stream())
+        .map(key -> keyring.withPublicKeys(Map.of(Principal.OPERATOR, key)))
+        .anyMatch(earlier -> isSignedBy(earlier, group, restore));
   }
 
   /**
@@ -137,6 +146,14 @@ public final class Restores {
         + " was restored from a backup and may lack commits; it waits for 'fenceline group accept-restore --group "
         + group
         + "'";
+  }
+
+  private static boolean isSignedBy(Keyring keyring, int group, Restore restore) {
+    return keyring.verify(
+        Principal.OPERATOR,
+        Keyring.Domain.RESTORE,
+        encodeAcceptance(group, restore),
+        restore.getOperatorSignature());
   }
 
   private static ByteString encodeAcceptance(int group, Restore restore) {
