@@ -3,12 +3,12 @@ package dev.fenceline.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.doubles.RecordingConnection;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ClusterGenerator;
 import dev.fenceline.protocol.config.ClusterLayout;
-import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -66,38 +66,6 @@ class LedgerEndpointTest {
     endpoint.onFrame(connection, request.build());
 
     assertThat(workerTasks).hasSize(1);
-  }
-
-  private static final class RecordingConnection implements Connection {
-    final List<Frame> frames = new ArrayList<>();
-    private final Principal peer;
-
-    RecordingConnection(Principal peer) {
-      this.peer = peer;
-    }
-
-    @Override
-    public Principal getPeer() {
-      return peer;
-    }
-
-    @Override
-    public boolean send(Frame frame) {
-      return frames.add(frame);
-    }
-
-    @Override
-    public boolean isConnected() {
-      return true;
-    }
-
-    @Override
-    public boolean isWritable() {
-      return true;
-    }
-
-    @Override
-    public void close() {}
   }
 
   private static final class StoppedScheduler implements Scheduler {

@@ -9,6 +9,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.Outcome;
+import dev.fenceline.doubles.RecordingConnection;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
@@ -18,7 +19,6 @@ import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.limit.FrameLimits;
-import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitRequest;
@@ -36,7 +36,6 @@ import dev.fenceline.protocol.wire.Submit;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -58,39 +57,6 @@ class ReplicaInputTest {
   private final Scenario scenario = new Scenario(ClusterPlan.createDefault(2));
   private final SimulatedCluster cluster = scenario.cluster;
   private final SplittableRandom random = new SplittableRandom(1);
-
-  /** A connection that records what the replica sends. */
-  private static final class RecordingConnection implements Connection {
-    final List<Frame> frames = new ArrayList<>();
-    private final Principal peer;
-
-    RecordingConnection(Principal peer) {
-      this.peer = peer;
-    }
-
-    @Override
-    public Principal getPeer() {
-      return peer;
-    }
-
-    @Override
-    public boolean send(Frame frame) {
-      return frames.add(frame);
-    }
-
-    @Override
-    public boolean isConnected() {
-      return true;
-    }
-
-    @Override
-    public boolean isWritable() {
-      return true;
-    }
-
-    @Override
-    public void close() {}
-  }
 
   @BeforeEach
   void commitFirstBlock() {
