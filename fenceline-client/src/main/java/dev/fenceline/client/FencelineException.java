@@ -12,6 +12,8 @@ public final class FencelineException extends RuntimeException {
     INVALID_ARGUMENT(false),
     PERMISSION_DENIED(false),
     DATE_OUT_OF_RETENTION(false),
+    /** The decision has committed, but a restore has lost its effects in a group. */
+    EFFECTS_LOST(false),
     /** The client holds evidence that more than 2 members of a group are faulty. */
     GROUP_DISTRUSTED(false),
     /** The client or the decision is closed. */

@@ -88,7 +88,7 @@ final class CommitImport {
         queries.answerQuery(
             Principal.OPERATOR,
             Query.newBuilder().setAppliedEffects(applied.getDecision()).build());
-    if (answer.hasRefusal()) {
+    if (answer.hasRefusal() && answer.getRefusal().getCode() != ErrorCode.EFFECTS_LOST) {
       throw createRefusal(answer.getRefusal().getMessage());
     }
     List<Applied> earlier = answer.getAppliedEffects().getAppliedList();

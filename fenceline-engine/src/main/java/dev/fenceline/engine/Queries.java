@@ -181,8 +181,14 @@ final class Queries {
   /** Merges the decision's results into one, since each of them repeats the whole part. */
   private AppliedEffectsAnswer readApplied(Principal reader, DecisionKey decision)
       throws RefusalException {
+    DecisionRow row = readDecision(decision);
+    if (row.getIsPartMissing() && row.getAppliedLocationsCount() == 0) {
+      throw new RefusalException(
+          ErrorCode.EFFECTS_LOST,
+          "the decision has committed, but a restore from a backup has lost its effects in this group");
+    }
     Applied merged = null;
-    for (long location : readDecision(decision).getAppliedLocationsList()) {
+    for (long location : row.getAppliedLocationsList()) {
       Applied applied =
           Outbox.getSequence(location) > state.retention.getPrunedSequence()
               ? readOutbox(location)
@@ -200,7 +206,14 @@ final class Queries {
         cursor.advance(); ) {
       state.authorizer.checkReader(reader, cursor.getResource());
     }
-    return AppliedEffectsAnswer.newBuilder().addApplied(merged).build();
+    boolean isCompensationMissing =
+        state.lastReceipt.getRestoresCount() > 0
+            && readDecision(decision.toBuilder().setIsCompensation(true).build())
+                .getIsPartMissing();
+    return AppliedEffectsAnswer.newBuilder()
+        .addApplied(merged)
+        .setIsCompensationMissing(isCompensationMissing)
+        .build();
   }
 
   private Applied readOutbox(long location) {

@@ -84,6 +84,7 @@ final class RestoreRequests {
       }
       case REINSTATE_RESULT -> reinstateResult(request.getReinstateResult());
       case COMPLETE_COMMIT -> completeCommit(request.getCompleteCommit());
+      case MARK_MISSING_PART -> markMissingPart(request.getMarkMissingPart());
       case RESUME_AFTER_TIMESTAMP -> {
         checkTimestamp(request.getResumeAfterTimestamp());
         state.clock.observeTimestamp(request.getResumeAfterTimestamp());
@@ -189,6 +190,19 @@ final class RestoreRequests {
   private void completeCommit(Applied applied) throws RefusalException {
     if (commits.completeCommit(applied, state.restores.getProgress().getCompletedTimestamp() + 1)) {
       state.restores.updateProgress().setCompletedTimestamp(applied.getCommitTimestamp());
+    }
+  }
+
+  private void markMissingPart(DecisionKey decision) throws RefusalException {
+    state.authorizer.checkDecision(decision);
+    if (!state.retention.isPruned(decision.getDate())) {
+      RowKey decisionId = DecisionIndex.createDecisionId(decision);
+      state.decisions.putRow(
+          decisionId,
+          state.decisions.getRow(decisionId).toBuilder()
+              .setIsPartMissing(true)
+              .build()
+              .toByteArray());
     }
   }
 

@@ -49,6 +49,10 @@ final class LossImport {
     for (Applied part : lost.listIncompleteParts()) {
       completeCommit(part, report);
     }
+    for (DecisionKey decision : report.listMissingParts()) {
+      addStep(createStep().setMarkMissingPart(decision));
+    }
+    flushSteps();
     report.syncFile();
     runStep(createStep().setResumeAfterTimestamp(lost.getHighestTimestamp()));
   }

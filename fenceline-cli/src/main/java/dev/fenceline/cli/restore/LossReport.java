@@ -49,7 +49,7 @@ final class LossReport implements Closeable {
   private final Map<String, Map<Finding, LongSet>> listedByHolder = new LinkedHashMap<>();
 
   private final List<String> notes = new ArrayList<>();
-  private long missingCount;
+  private final List<DecisionKey> missingParts = new ArrayList<>();
   private boolean isComplete = true;
 
   /** Replaces the file of {@code command} for this restore. */
@@ -93,10 +93,12 @@ final class LossReport implements Closeable {
     writeLine(
         createLine(Finding.MISSING_EFFECTS, decision, part.getBranchId(), part.getCommitTimestamp())
             .put("cause", cause));
-    if (++missingCount <= MAX_PRINTED_DECISIONS) {
+    missingParts.add(decision);
+    if (missingParts.size() <= MAX_PRINTED_DECISIONS) {
       notes.add(
-          "MISSING EFFECTS: home=%s date=%d name=%s has committed, but %s"
+          "MISSING EFFECTS: %s home=%s date=%d name=%s has committed, but %s"
               .formatted(
+                  decision.getIsCompensation() ? "the compensation of" : "the decision",
                   Names.quote(decision.getHome()),
                   decision.getDate(),
                   Names.quote(decision.getName()),
@@ -128,6 +130,10 @@ final class LossReport implements Closeable {
             + " is an application and serves no record; it stops if it holds more than is imported");
   }
 
+  List<DecisionKey> listMissingParts() {
+    return missingParts;
+  }
+
   boolean isComplete() {
     return isComplete;
   }
@@ -152,8 +158,8 @@ final class LossReport implements Closeable {
                       + " without a certificate");
         });
     notes.forEach(note -> output.println("  " + note));
-    if (missingCount > MAX_PRINTED_DECISIONS) {
-      output.printf("  MISSING EFFECTS: %d decisions in all%n", missingCount);
+    if (missingParts.size() > MAX_PRINTED_DECISIONS) {
+      output.printf("  MISSING EFFECTS: %d decisions in all%n", missingParts.size());
     }
     output.println("  Each decision is listed in " + file);
   }

@@ -141,15 +141,21 @@ class RestoreIT {
 
   /** The same backup again, after commits that the external service has not received. */
   private void importFromAnotherGroupAndFiles() throws Exception {
+    Outcome.Committed reversed = commitBranch(0, "reversed", createLease(200));
+    commitTransfers(1);
+    awaitDelivery();
     cluster.stopMember(LEDGER);
+    Outcome reversal = client.compensate(reversed.decision()).join().outcome().orElseThrow();
     Outcome.Committed remote = commitBranch(0, "remote", createCommand(1, "first"));
-    Outcome.Committed certified = commitBranch(0, "certified", createCommand(0, "first"));
+    Outcome.Committed certified =
+        commitBranch(
+            0,
+            "certified",
+            createCommand(0, "first"),
+            new Effect.PostLedgerLine(zones.get(1) + "/fees", 5, 0, ""));
     Outcome.Committed recorded = commitBranch(1, "recorded", createLease(100));
     client.awaitApplied(remote).join();
-    Path certificate =
-        Files.writeString(
-            root.resolve("certificate.json"),
-            CertificateJson.formatCertificate(certified.certificate()).toString());
+
     Path history = writeHistory(recorded, createLease(100));
     restoreGroup(0);
     cluster.start(List.of(LEDGER));
@@ -160,15 +166,25 @@ class RestoreIT {
                     "accept-restore",
                     "--group=0",
                     "--certificate",
-                    certificate,
+                    writeCertificate(certified),
+                    writeCertificate((Outcome.Certified) reversal),
                     "--history",
                     history)
                 .getOutput())
-        .containsOnlyOnce("MISSING EFFECTS")
+        .doesNotContain("name=\"remote\"", "name=\"recorded\"")
+        .containsOnlyOnce("MISSING EFFECTS: the compensation of")
+        .containsOnlyOnce("MISSING EFFECTS: the decision")
         .contains("name=\"certified\" has committed, but no holder has its effects");
     assertKeepsWinner(remote);
     assertKeepsWinner(certified);
-    assertThat(client.readResource(zones.get(0) + "/berth").join().leases()).hasSize(1);
+    assertThat(client.readResource(zones.get(0) + "/berth").join().leases()).hasSize(2);
+    assertThatThrownBy(() -> client.awaitApplied(certified).join())
+        .hasMessageContaining("EFFECTS_LOST");
+    assertThatThrownBy(() -> client.compensate(reversed.decision()).join())
+        .hasMessageContaining("EFFECTS_LOST");
+    assertThat(client.compensate(certified.decision()).join().status())
+        .isEqualTo(Compensation.Status.REVERSED);
+    assertThat(client.readResource(zones.get(1) + "/fees").join().balance()).isZero();
     subscribeAgain();
     assertSubscriptionFails("does not cover this consumer's position");
     commitTransfers(4);
@@ -267,6 +283,12 @@ class RestoreIT {
             .join();
     assertThat(outcome).isInstanceOf(Outcome.Committed.class);
     return (Outcome.Committed) outcome;
+  }
+
+  private Path writeCertificate(Outcome.Certified outcome) throws IOException {
+    return Files.writeString(
+        Files.createTempFile(root, "certificate", ".json"),
+        CertificateJson.formatCertificate(outcome.certificate()).toString());
   }
 
   private Path writeHistory(Outcome.Committed committed, Effect effect) throws IOException {

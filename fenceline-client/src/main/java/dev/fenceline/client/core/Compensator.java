@@ -8,6 +8,8 @@ import dev.fenceline.client.Infeasibility;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.AppliedEffectsAnswer;
 import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import java.io.ByteArrayOutputStream;
@@ -50,7 +52,9 @@ final class Compensator {
 
   private CompletableFuture<Compensation> reverseBranch(DecisionId original, Candidate branch) {
     DecisionId id = original.toCompensationId();
-    return mapConcurrently(branch.getPartsList(), part -> readReversal(original, part.getGroup()))
+    return mapConcurrently(
+            branch.getPartsList(), part -> readSurvivingReversal(original, part.getGroup()))
+        .thenApply(parts -> parts.stream().flatMap(Optional::stream).toList())
         .thenCompose(
             reversals ->
                 readRecordedResult(id, reversals)
@@ -61,18 +65,42 @@ final class Compensator {
                                 .orElseGet(() -> commitReversals(id, reversals))));
   }
 
+  /** A part that a restore has lost has left nothing to reverse. */
+  private CompletableFuture<Optional<Reversal>> readSurvivingReversal(DecisionId id, int group) {
+    return queries
+        .readAppliedAnswer(id, group)
+        .thenApply(Optional::of)
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof FencelineException refusal
+                        && refusal.getCode() == FencelineException.Code.EFFECTS_LOST
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : CompletableFuture.failedFuture(failure))
+        .thenApply(
+            surviving -> {
+              if (surviving.filter(AppliedEffectsAnswer::getIsCompensationMissing).isPresent()) {
+                throw new FencelineException(
+                    FencelineException.Code.EFFECTS_LOST,
+                    "the compensation has committed, but a restore has lost its effects in group="
+                        + group);
+              }
+              return surviving.map(answer -> createReversal(group, answer.getAppliedList()));
+            });
+  }
+
   private CompletableFuture<Reversal> readReversal(DecisionId id, int group) {
     return queries
         .readAppliedEffects(id, group)
-        .thenApply(
-            results -> {
-              if (results.isEmpty()) {
-                throw new FencelineException(
-                    FencelineException.Code.UNAVAILABLE,
-                    "group=" + group + " has no record of its part of the committed branch");
-              }
-              return Reversal.createReversal(group, results.get(0));
-            });
+        .thenApply(results -> createReversal(group, results));
+  }
+
+  private static Reversal createReversal(int group, List<Applied> results) {
+    if (results.isEmpty()) {
+      throw new FencelineException(
+          FencelineException.Code.UNAVAILABLE,
+          "group=" + group + " has no record of its part of the committed branch");
+    }
+    return Reversal.createReversal(group, results.get(0));
   }
 
   /** Returns nothing if the home group has no outcome for the compensation {@code id}. */

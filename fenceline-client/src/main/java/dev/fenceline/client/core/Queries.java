@@ -14,6 +14,7 @@ import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.AppliedEffectsAnswer;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.HistoryAnswer;
 import dev.fenceline.protocol.wire.HistoryQuery;
@@ -149,9 +150,13 @@ final class Queries {
 
   /** Completes once {@code group} has applied its part of a committed decision. */
   CompletableFuture<List<Applied>> readAppliedEffects(DecisionId id, int group) {
+    return readAppliedAnswer(id, group).thenApply(AppliedEffectsAnswer::getAppliedList);
+  }
+
+  CompletableFuture<AppliedEffectsAnswer> readAppliedAnswer(DecisionId id, int group) {
     return operations
         .runQuery(group, Query.newBuilder().setAppliedEffects(id.toKey()).build())
-        .thenApply(result -> result.answer().getAppliedEffects().getAppliedList());
+        .thenApply(result -> result.answer().getAppliedEffects());
   }
 
   /**

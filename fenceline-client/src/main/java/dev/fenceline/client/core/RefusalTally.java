@@ -25,7 +25,12 @@ final class RefusalTally {
   /** Returns whether sending the same request again soon may succeed. */
   static boolean isTransient(Refusal refusal) {
     return switch (refusal.getCode()) {
-      case INVALID_ARGUMENT, PERMISSION_DENIED, DATE_OUT_OF_RETENTION, DISK_FULL, RESTORE_PENDING ->
+      case INVALID_ARGUMENT,
+          PERMISSION_DENIED,
+          DATE_OUT_OF_RETENTION,
+          DISK_FULL,
+          RESTORE_PENDING,
+          EFFECTS_LOST ->
           false;
       default -> true;
     };
@@ -39,6 +44,7 @@ final class RefusalTally {
           case RESOURCE_EXHAUSTED -> FencelineException.Code.RESOURCE_EXHAUSTED;
           case DATE_OUT_OF_RETENTION -> FencelineException.Code.DATE_OUT_OF_RETENTION;
           case DISK_FULL -> FencelineException.Code.DISK_FULL;
+          case EFFECTS_LOST -> FencelineException.Code.EFFECTS_LOST;
           case RESTORE_PENDING -> FencelineException.Code.RESTORE_PENDING;
           default -> FencelineException.Code.UNAVAILABLE;
         };
