@@ -25,7 +25,7 @@ class ArchitectureTest {
     "dev.fenceline.consensus..",
     "dev.fenceline.engine..",
     "dev.fenceline.server.replica..",
-    "dev.fenceline.client.core..",
+    "dev.fenceline.client.internal..",
     "dev.fenceline.client.stream.."
   };
 

@@ -3,6 +3,7 @@ package dev.fenceline.client.core;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.delivery.EffectConsumer;
+import dev.fenceline.client.internal.decision.ClientNode;
 import dev.fenceline.client.stream.ConsumerEndpoint;
 import dev.fenceline.client.stream.StreamConsumer;
 import dev.fenceline.protocol.Principal;

@@ -1,0 +1,147 @@
+package dev.fenceline.client.internal.decision;
+
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.protocol.AmbiguousNames;
+import dev.fenceline.protocol.InputRules;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.batch.ParsedAttempt;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartWriter;
+import dev.fenceline.protocol.wire.DecisionKey;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** Routes names to groups, checks grants and encodes branches, on the caller's thread. */
+final class BranchEncoder {
+
+  private static final class ZoneRoute {
+    final byte[] zone;
+    final int group;
+
+    ZoneRoute(byte[] zone, int group) {
+      this.zone = zone;
+      this.group = group;
+    }
+  }
+
+  private static final ThreadLocal<PartSplitter> SPLITTER =
+      ThreadLocal.withInitial(PartSplitter::new);
+
+  /**
+   * A direct-mapped cache of the zones with a grant. Its entries are immutable, so threads share it
+   * without a lock.
+   */
+  private final @Nullable ZoneRoute[] recentZones = new ZoneRoute[1 << 12];
+
+  private final ClusterConfig config;
+  private final Principal principal;
+
+  BranchEncoder(ClusterConfig config, Principal principal) {
+    this.config = config;
+    this.principal = principal;
+  }
+
+  /** Validates the key of a decision that the principal acts on, and returns its home group. */
+  int routeDecision(DecisionKey decision) {
+    checkDecision(decision);
+    byte[] home = decision.getHome().getBytes(StandardCharsets.UTF_8);
+    return routeZone(home, home.length);
+  }
+
+  void checkDecision(DecisionKey decision) {
+    checkTerminalSpelling(decision.getHome());
+    InputRules.throwIfPresent(InputRules.describeTime("date", decision.getDate()));
+    ParsedAttempt.checkDecision(config, decision);
+  }
+
+  /** Returns the group of a zone or resource that the principal reads. */
+  int routeRead(String zoneOrResource) {
+    checkTerminalSpelling(zoneOrResource);
+    int group = config.getGroup(zoneOrResource);
+    if (principal.role() == Principal.Role.COORDINATOR) {
+      checkGrant(zoneOrResource);
+    }
+    return group;
+  }
+
+  EncodedBranch encodeBranch(DecisionKey decision, int homeGroup, Branch branch) {
+    // A compensation repeats stored names and times.
+    boolean isNewInput = !decision.getIsCompensation();
+    if (isNewInput) {
+      InputRules.throwIfPresent(InputRules.describeDecision(decision));
+    }
+    PartSplitter splitter = SPLITTER.get();
+    splitter.clear();
+    byte[] partIndexes = new byte[branch.effects().size()];
+    int effectIndex = 0;
+    boolean hasAmbiguousRelease = false;
+    for (Effect effect : branch.effects()) {
+      if (isNewInput) {
+        InputRules.checkEffect(effect, branch.effects());
+        hasAmbiguousRelease |= InputRules.describeRelease(effect).isPresent();
+      }
+      byte[] resource = effect.resource().getBytes(StandardCharsets.UTF_8);
+      int zoneLength = PartWriter.findZoneLength(resource);
+      int writerIndex =
+          splitter.appendEffect(routeZone(resource, zoneLength), effect, resource, zoneLength);
+      if (writerIndex < 0) {
+        throw createSpanException(homeGroup, branch);
+      }
+      partIndexes[effectIndex++] = (byte) writerIndex;
+    }
+    var encoded = new EncodedBranch(decision, splitter.createParts(partIndexes), partIndexes);
+    encoded.hasAmbiguousRelease = hasAmbiguousRelease;
+    if (encoded.parts.size() == Limits.MAX_GROUPS_PER_ATTEMPT
+        && encoded.findPart(homeGroup) == null) {
+      throw createSpanException(homeGroup, branch);
+    }
+    return encoded;
+  }
+
+  private IllegalArgumentException createSpanException(int homeGroup, Branch branch) {
+    BitSet groups = new BitSet();
+    groups.set(homeGroup);
+    branch.effects().forEach(effect -> groups.set(config.getGroup(effect.resource())));
+    return new IllegalArgumentException(
+        "the branch and its home span %d groups; the limit is %d"
+            .formatted(groups.cardinality(), Limits.MAX_GROUPS_PER_ATTEMPT));
+  }
+
+  /** Returns the group of the zone in the first {@code length} elements of {@code name}. */
+  private int routeZone(byte[] name, int length) {
+    int hash = 0;
+    for (int index = 0; index < length; index++) {
+      hash = hash * 31 + name[index];
+    }
+    int slot = hash & (recentZones.length - 1);
+    ZoneRoute route = recentZones[slot];
+    if (route == null || !Arrays.equals(route.zone, 0, route.zone.length, name, 0, length)) {
+      String zone = new String(name, 0, length, StandardCharsets.UTF_8);
+      route = new ZoneRoute(Arrays.copyOf(name, length), config.getGroup(zone));
+      checkGrant(zone);
+      recentZones[slot] = route;
+    }
+    return route.group;
+  }
+
+  /** No stored terminal is ambiguous, and "unknown terminal" would not show the cause. */
+  private static void checkTerminalSpelling(String zoneOrResource) {
+    InputRules.throwIfPresent(
+        AmbiguousNames.describeName("terminal", Names.getTerminal(zoneOrResource)));
+  }
+
+  private void checkGrant(String zoneOrResource) {
+    String terminal = Names.getTerminal(zoneOrResource);
+    if (!config.isGranted(principal, terminal)) {
+      throw new FencelineException(
+          FencelineException.Code.PERMISSION_DENIED,
+          "the cluster file does not grant terminal " + Names.quote(terminal) + " to " + principal);
+    }
+  }
+}

@@ -1,0 +1,366 @@
+package dev.fenceline.client.internal.decision;
+
+import dev.fenceline.client.BranchId;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.Infeasibility;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.EffectFailure;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.Release;
+import dev.fenceline.protocol.wire.Verdict;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Makes attempts, one at a time, until the decision has an outcome or the call times out. */
+final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner {
+  private static final long MIN_BACKOFF_NANOS = ClientContext.toNanos(2);
+
+  /** Well below {@code claim_lifetime_ms}, so that a blocked decision keeps its claims. */
+  private static final long MAX_BACKOFF_NANOS = ClientContext.toNanos(50);
+
+  private static final int MAX_INVALID_ATTEMPTS = 3;
+
+  /**
+   * One attempt in this many goes to the home group whatever the votes say. The home group may find
+   * the blocked candidate infeasible, or know an outcome.
+   */
+  private static final int HOME_VISIT_INTERVAL = 6;
+
+  /** Ends a call for a compensation whose branch is infeasible, with the decision undecided. */
+  static final class InfeasibleException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final transient Optional<Infeasibility> failure;
+
+    InfeasibleException(Optional<Infeasibility> failure) {
+      super("the branch is infeasible", null, false, false);
+      this.failure = failure;
+    }
+  }
+
+  private final LiveDecision decision;
+  private final List<EncodedBranch> ranking;
+  private final boolean isRejectionAllowed;
+  private final List<Infeasibility> failures = new ArrayList<>(0);
+
+  /** The branches ranked above this index are certified as infeasible. */
+  private int firstOpenIndex;
+
+  private @Nullable AttemptRun attempt;
+  private @Nullable PartLaunch missingLaunch;
+  private @Nullable Certificate ageProof;
+  private @Nullable Release lastRelease;
+  private Scheduler.@Nullable Timer backoffTimer;
+
+  /** Set once the home group has named another date for the implicit one. No attempt follows. */
+  private @Nullable DecisionKey decidedKey;
+
+  private long backoffNanos;
+  private long callId;
+  private int attemptCount;
+  private int invalidAttemptCount;
+  private boolean areStalledGroupsProbed;
+
+  /** Once the home group has blocked the decision, each attempt renews the claim there. */
+  private boolean isBlockedAtHome;
+
+  /** Set once every branch has failed, and none because of an ambiguous release. */
+  private boolean areReleasesChecked;
+
+  CommitCall(
+      ClientContext context, LiveDecision decision, List<EncodedBranch> ranking, Duration timeout) {
+    super(context, timeout);
+    this.decision = decision;
+    this.ranking = ranking;
+    // A rejection is final, and would make the original decision irreversible.
+    this.isRejectionAllowed = !decision.id.isCompensation();
+  }
+
+  @Override
+  void onStart() {
+    callId = context.createMessageId();
+    decision.addCommit(this, ranking);
+    startAttemptIfReady();
+  }
+
+  @Override
+  void onTick(long nowNanos) {
+    if (attempt == null) {
+      startAttemptIfReady();
+    } else {
+      attempt.checkExpiry(nowNanos);
+    }
+  }
+
+  @Override
+  void interrupt(FencelineException cause) {
+    complete(new Outcome.Unknown(decision.id, String.valueOf(cause.getMessage()), attemptCount));
+  }
+
+  @Override
+  void onFinish() {
+    if (backoffTimer != null) {
+      backoffTimer.cancel();
+    }
+    if (attempt != null) {
+      attempt.detach();
+    }
+    decision.removeCommit(this);
+  }
+
+  @Override
+  String describeWait() {
+    String wait =
+        attempt != null
+            ? "the " + attempt.describeWait()
+            : missingLaunch != null ? missingLaunch.describeWait() : "the next attempt";
+    if (lastRelease == null) {
+      return wait;
+    }
+    return "%s; an earlier attempt ended as %s %s"
+        .formatted(wait, lastRelease.getReason(), Names.quote(lastRelease.getMessage()));
+  }
+
+  void startAttemptIfReady() {
+    if (isFinished() || attempt != null || backoffTimer != null || decidedKey != null) {
+      return;
+    }
+    var selection =
+        new CandidateSelector(
+            context, decision.homeGroup, firstOpenIndex > 0 || ageProof != null, attemptCount == 0);
+    if (!decision.getHomeLaunch().isAcknowledged()) {
+      awaitLaunch(decision.getHomeLaunch());
+    } else if (!selection.selectCandidates(listEligibleBranches())) {
+      awaitLaunch(selection.getMissingLaunch());
+    } else if (probeStalledGroups(selection)) {
+      startAttemptIfReady();
+    } else {
+      areStalledGroupsProbed = false;
+      boolean isLast =
+          firstOpenIndex + selection.getCandidates().size() == ranking.size()
+              && !needsReleaseCheck(ranking.size() - 1);
+      boolean isLate = attemptCount > 0 || missingLaunch != null || selection.hasExtraRound();
+      missingLaunch = null;
+      attemptCount++;
+      attempt =
+          new AttemptRun(
+              context, decision, selection, callId, isLast && isRejectionAllowed, ageProof);
+      attempt.start(this, !isBlockedAtHome && attemptCount % HOME_VISIT_INTERVAL != 0, isLate);
+    }
+  }
+
+  @Override
+  public void onOutcome(Verdict verdict, Certificate certificate) {
+    AttemptRun ended = takeAttempt();
+    DecisionOutcome outcome = verdict.getOutcome();
+    if (ended.isNamedBy(outcome)) {
+      addFailures(outcome.getFailuresList());
+      recordLeases(ended, outcome);
+    } else {
+      failures.clear();
+    }
+    complete(
+        Outcomes.createOutcome(decision.id, outcome, certificate, failures, attemptCount)
+            .applyRanking(listBranchIds()));
+  }
+
+  @Override
+  public void onReleased(Release release, Certificate certificate) {
+    AttemptRun ended = takeAttempt();
+    lastRelease = release;
+    addFailures(release.getFailuresList());
+    if (endCallOnFailures()) {
+      return;
+    }
+    switch (release.getReason()) {
+      case CANDIDATES_EXHAUSTED -> backoffNanos = 0;
+      case TIMESTAMP_WINDOW_EXCEEDED -> decision.exceededWindowCount++;
+      case DECIDED_ON_OTHER_DATE -> {
+        DecisionId decided = decision.id.withDate(release.getDecidedDate());
+        decidedKey = decided.toKey();
+        decision.decidedKey = decidedKey;
+        VerdictCall.redirectCall(this, decided, outcome -> outcome.applyRanking(listBranchIds()));
+        return;
+      }
+      case CONTENDED -> {
+        ageProof = ageProof == null ? certificate : ageProof;
+        isBlockedAtHome |= ended.isBlockedOnlyAtHome();
+      }
+      case EXPIRED -> {
+        decision.expiredAttemptCount++;
+        renewLaunches(ended);
+      }
+      case INVALID_ATTEMPT -> {
+        // An expiry beyond the cap is invalid too, and a new reading of the group's clock cures it.
+        if (++invalidAttemptCount == MAX_INVALID_ATTEMPTS) {
+          fail(
+              new FencelineException(
+                  FencelineException.Code.INVALID_ARGUMENT,
+                  "the attempt is invalid: " + Names.quote(release.getMessage())));
+          return;
+        }
+        renewLaunches(ended);
+      }
+      default -> {}
+    }
+    retryAfterBackoff();
+  }
+
+  @Override
+  public void onFailed(FencelineException failure, boolean isInDoubt) {
+    attempt = null;
+    if (isInDoubt) {
+      interrupt(failure);
+    } else {
+      fail(failure);
+    }
+  }
+
+  /** With one group, a stale hint costs no round unless the fallback fails too. */
+  private void recordLeases(AttemptRun ended, DecisionOutcome outcome) {
+    int index = outcome.getCandidateIndex();
+    if (outcome.getKind() == OutcomeKind.COMMITTED
+        && context.config.groupCount() > 1
+        && index >= 0
+        && index < ended.candidates.size()) {
+      for (EncodedBranch.Part part : ended.candidates.get(index).parts) {
+        context.recentLeases.recordCommit(part.bytes, context.getNowNanos());
+      }
+    }
+  }
+
+  /** Returns the ids that the ranking has under the date of the outcome. */
+  private List<BranchId> listBranchIds() {
+    DecisionKey key = decidedKey;
+    List<BranchId> ids = new ArrayList<>(ranking.size());
+    for (EncodedBranch branch : ranking) {
+      ids.add(key == null ? branch.id : branch.computeId(key));
+    }
+    return ids;
+  }
+
+  /**
+   * An ambiguous release that finds no lease is invalid input. It must lead to neither a lower rank
+   * nor a rejection, so its branch is the last candidate of an attempt that cannot reject.
+   */
+  private boolean needsReleaseCheck(int index) {
+    return ranking.get(index).hasAmbiguousRelease && !areReleasesChecked;
+  }
+
+  private List<EncodedBranch> listEligibleBranches() {
+    int lastIndex = firstOpenIndex;
+    while (lastIndex < ranking.size() - 1 && !needsReleaseCheck(lastIndex)) {
+      lastIndex++;
+    }
+    return ranking.subList(firstOpenIndex, lastIndex + 1);
+  }
+
+  /** Returns whether the failures of released attempts have ended the call. */
+  private boolean endCallOnFailures() {
+    if (!isRejectionAllowed && firstOpenIndex == ranking.size()) {
+      fail(new InfeasibleException(failures.stream().findFirst()));
+      return true;
+    }
+    for (Infeasibility failure : failures) {
+      if (isRejectionAllowed && failure.findWarning().isPresent()) {
+        fail(
+            new FencelineException(
+                FencelineException.Code.INVALID_ARGUMENT, failure.formatMessage()));
+        return true;
+      }
+    }
+    if (firstOpenIndex == ranking.size()) {
+      // The last branch is judged again, in an attempt that can reject.
+      areReleasesChecked = true;
+      BranchId lastId = ranking.get(--firstOpenIndex).id;
+      failures.removeIf(failure -> failure.branchId().equals(lastId));
+    }
+    return false;
+  }
+
+  private AttemptRun takeAttempt() {
+    AttemptRun ended = Objects.requireNonNull(attempt);
+    attempt = null;
+    return ended;
+  }
+
+  private void awaitLaunch(PartLaunch launch) {
+    missingLaunch = launch;
+    if (launch.failure == null) {
+      launch.link.launcher.run(launch, true);
+    } else {
+      fail(launch.failure);
+    }
+  }
+
+  private void addFailures(List<EffectFailure> certified) {
+    for (int index = 0; index < certified.size() && firstOpenIndex < ranking.size(); index++) {
+      EffectFailure failure = certified.get(index);
+      ranking
+          .get(firstOpenIndex++)
+          .locateFailure(failure.getGroup(), failure)
+          .ifPresent(failures::add);
+    }
+  }
+
+  /**
+   * Renews the launches in groups that seem to have no quorum, once for each attempt, and returns
+   * whether it did. The attempt would otherwise strand reservations in its other groups.
+   */
+  private boolean probeStalledGroups(CandidateSelector selection) {
+    if (areStalledGroupsProbed || selection.getGroups().cardinality() == 1) {
+      return false;
+    }
+    probeIfStalled(decision.getHomeLaunch());
+    for (EncodedBranch candidate : selection.getCandidates()) {
+      candidate.parts.forEach(part -> probeIfStalled(part.getLaunch()));
+    }
+    return areStalledGroupsProbed;
+  }
+
+  private void probeIfStalled(PartLaunch launch) {
+    if (launch.link.isQuorumInDoubt()) {
+      launch.renew();
+      areStalledGroupsProbed = true;
+    }
+  }
+
+  /**
+   * Makes the next attempt wait for new acknowledgements. They carry each group's clock, and keep
+   * the call from reserving resources again while one of its groups has no quorum.
+   */
+  private void renewLaunches(AttemptRun ended) {
+    decision.getHomeLaunch().renew();
+    for (EncodedBranch candidate : ended.candidates) {
+      candidate.parts.forEach(part -> part.getLaunch().renew());
+    }
+  }
+
+  /** The first retry is immediate. Later ones wait for a random, growing delay. */
+  private void retryAfterBackoff() {
+    if (backoffNanos == 0) {
+      backoffNanos = MIN_BACKOFF_NANOS;
+      startAttemptIfReady();
+      return;
+    }
+    long delayNanos = backoffNanos / 2 + context.environment.random().nextLong(backoffNanos / 2);
+    backoffNanos = Math.min(backoffNanos * 3 / 2, MAX_BACKOFF_NANOS);
+    backoffTimer =
+        context.scheduler.schedule(
+            delayNanos,
+            () -> {
+              backoffTimer = null;
+              startAttemptIfReady();
+            });
+  }
+}

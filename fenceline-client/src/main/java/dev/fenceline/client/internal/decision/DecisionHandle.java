@@ -1,0 +1,165 @@
+package dev.fenceline.client.internal.decision;
+
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.BranchId;
+import dev.fenceline.client.Decision;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.client.Speculation;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.wire.DecisionKey;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The caller's side of a decision. It validates each call, and passes it to the client's thread.
+ */
+final class DecisionHandle implements Decision {
+  private final Dispatcher dispatcher;
+  private final BranchEncoder encoder;
+  private final LiveDecision decision;
+  private final List<EncodedBranch> branches;
+  private boolean isChosen;
+  private boolean isClosed;
+
+  DecisionHandle(
+      Dispatcher dispatcher,
+      BranchEncoder encoder,
+      LiveDecision decision,
+      List<EncodedBranch> branches) {
+    this.dispatcher = dispatcher;
+    this.encoder = encoder;
+    this.decision = decision;
+    this.branches = new ArrayList<>(branches);
+  }
+
+  static void checkBranchCount(int count) {
+    if (count < 1 || count > Limits.MAX_BRANCHES) {
+      throw new IllegalArgumentException(
+          "branch count=%d; expected 1 to %d".formatted(count, Limits.MAX_BRANCHES));
+    }
+  }
+
+  @Override
+  public DecisionId getId() {
+    return decision.id;
+  }
+
+  @Override
+  public synchronized List<BranchId> getBranchIds() {
+    List<BranchId> ids = new ArrayList<>(branches.size());
+    for (EncodedBranch branch : branches) {
+      ids.add(branch.id);
+    }
+    return Collections.unmodifiableList(ids);
+  }
+
+  @Override
+  public synchronized Branch getBranch(BranchId branchId) {
+    return new Branch(findBranch(branchId).getEffects());
+  }
+
+  @Override
+  public synchronized CompletableFuture<List<Speculation>> awaitSpeculations() {
+    checkOpen();
+    return dispatcher.startWait(new SpeculationCall(dispatcher.context, decision));
+  }
+
+  @Override
+  public synchronized BranchId addBranch(Branch branch) {
+    checkThinking();
+    checkBranchCount(branches.size() + 1);
+    EncodedBranch encoded = encoder.encodeBranch(decision.key, decision.homeGroup, branch);
+    dispatcher.execute(() -> decision.addBranches(List.of(encoded)));
+    branches.add(encoded);
+    return encoded.id;
+  }
+
+  @Override
+  public synchronized void withdrawBranch(BranchId branchId) {
+    checkThinking();
+    EncodedBranch branch = findBranch(branchId);
+    dispatcher.execute(() -> decision.withdrawBranch(branch));
+    branches.remove(branch);
+  }
+
+  @Override
+  public CompletableFuture<Outcome> commit(List<BranchId> ranking) {
+    return commit(ranking, dispatcher.context.options.timeout());
+  }
+
+  @Override
+  public synchronized CompletableFuture<Outcome> commit(List<BranchId> ranking, Duration timeout) {
+    checkOpen();
+    checkBranchCount(ranking.size());
+    List<EncodedBranch> ranked = new ArrayList<>(ranking.size());
+    ranking.forEach(branchId -> ranked.add(findBranch(branchId)));
+    CompletableFuture<Outcome> outcome =
+        dispatcher.startCall(new CommitCall(dispatcher.context, decision, ranked, timeout));
+    isChosen = true;
+    return outcome;
+  }
+
+  @Override
+  public synchronized CompletableFuture<Outcome> abort() {
+    checkOpen();
+    CompletableFuture<Outcome> outcome =
+        dispatcher.startCall(VerdictCall.createAbort(dispatcher.context, decision.id));
+    isChosen = true;
+    dispatcher.executeIfOpen(() -> decision.close(true));
+    return outcome;
+  }
+
+  @Override
+  public void abandon() {
+    end(false);
+  }
+
+  @Override
+  public void close() {
+    end(true);
+  }
+
+  private synchronized void end(boolean isWithdrawn) {
+    if (!isClosed && !isChosen) {
+      dispatcher.executeIfOpen(() -> decision.close(isWithdrawn));
+    }
+    isClosed = true;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private EncodedBranch findBranch(BranchId branchId) {
+    // The caller usually passes an id from getBranchIds, which needs no comparison of the bytes.
+    for (EncodedBranch branch : branches) {
+      if (branch.id == branchId) {
+        return branch;
+      }
+    }
+    DecisionKey decidedKey = decision.decidedKey;
+    for (EncodedBranch branch : branches) {
+      if (branch.id.equals(branchId)
+          || (decidedKey != null && branch.computeId(decidedKey).equals(branchId))) {
+        return branch;
+      }
+    }
+    throw new IllegalArgumentException("the decision has no branch " + branchId);
+  }
+
+  private void checkOpen() {
+    if (isClosed) {
+      throw new FencelineException(FencelineException.Code.CLOSED, "the decision is closed");
+    }
+  }
+
+  private void checkThinking() {
+    checkOpen();
+    if (isChosen) {
+      throw new FencelineException(
+          FencelineException.Code.CLOSED, "branches cannot change after a commit or an abort");
+    }
+  }
+}

@@ -1,0 +1,201 @@
+package dev.fenceline.client.internal.decision;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.fenceline.client.BranchId;
+import dev.fenceline.client.Infeasibility;
+import dev.fenceline.client.Speculation;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.effect.EffectList;
+import dev.fenceline.protocol.effect.PartRecords;
+import dev.fenceline.protocol.wire.Candidate;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.EffectFailure;
+import dev.fenceline.protocol.wire.PartReference;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A validated branch, split into its parts in ascending group order. It lives for the whole think
+ * time and so survives young collections, whose pauses grow with the number of objects. It
+ * therefore keeps no protobuf message, and the few branches that become candidates are hashed
+ * again.
+ */
+final class EncodedBranch {
+  /** A branch's effects in one group. Only the client's thread uses the mutable fields. */
+  static final class Part implements PartRecords.Source {
+    final int group;
+    final byte[] bytes;
+
+    private ByteString branchId = ByteString.EMPTY;
+    private int effectCount;
+    @Nullable PartLaunch launch;
+
+    /**
+     * Whether 3 replicas agreed on {@code hintedFailure}, which is null if the part is feasible.
+     */
+    boolean hasHint;
+
+    @Nullable EffectFailure hintedFailure;
+    int rivalHoldCount;
+
+    Part(int group, byte[] bytes) {
+      this.group = group;
+      this.bytes = bytes;
+    }
+
+    @Override
+    public ByteString getBranchId() {
+      return branchId;
+    }
+
+    @Override
+    public byte[] getPart() {
+      return bytes;
+    }
+
+    @Override
+    public int getEffectCount() {
+      return effectCount;
+    }
+
+    ByteString getBytes() {
+      return UnsafeByteOperations.unsafeWrap(bytes);
+    }
+
+    int getByteCount() {
+      return bytes.length;
+    }
+
+    private long getEpoch() {
+      return launch == null ? GroupLink.UNKNOWN_EPOCH : launch.getEpoch();
+    }
+
+    PartLaunch getLaunch() {
+      return Objects.requireNonNull(launch);
+    }
+  }
+
+  final BranchId id;
+  final List<Part> parts;
+
+  /** For each effect of the branch, the index of its part. */
+  private final byte[] partIndexes;
+
+  /** Whether a release has a name or time that only an older lease can have. */
+  boolean hasAmbiguousRelease;
+
+  EncodedBranch(DecisionKey decision, List<Part> parts, byte[] partIndexes) {
+    this.partIndexes = partIndexes;
+    this.parts = List.copyOf(parts);
+    ByteString branchId = Digests.computeBranchId(decision, createCandidate(parts));
+    this.id = new BranchId(branchId);
+    parts.forEach(part -> part.branchId = branchId);
+    for (byte partIndex : partIndexes) {
+      parts.get(partIndex).effectCount++;
+    }
+  }
+
+  /** Returns the id that the same effects have in another decision. */
+  BranchId computeId(DecisionKey decision) {
+    return new BranchId(Digests.computeBranchId(decision, createCandidate(parts)));
+  }
+
+  static Candidate createCandidate(List<Part> parts) {
+    Candidate.Builder candidate = Candidate.newBuilder();
+    for (Part part : parts) {
+      candidate.addParts(
+          PartReference.newBuilder()
+              .setGroup(part.group)
+              .setDigest(Digests.computeDigest(Digests.Domain.PART, part.bytes)));
+    }
+    return candidate.build();
+  }
+
+  @Nullable Part findPart(int group) {
+    for (Part part : parts) {
+      if (part.group == group) {
+        return part;
+      }
+    }
+    return null;
+  }
+
+  /** Returns a launch that 5 replicas have not acknowledged in the current epoch, or null. */
+  @Nullable PartLaunch findUnacknowledgedLaunch() {
+    for (Part part : parts) {
+      if (!part.getLaunch().isAcknowledged()) {
+        return part.launch;
+      }
+    }
+    return null;
+  }
+
+  int countRivalHolds() {
+    long count = 0;
+    for (Part part : parts) {
+      count += part.rivalHoldCount;
+    }
+    return (int) Math.min(count, Integer.MAX_VALUE);
+  }
+
+  /** Locates a failure in the branch. It is empty if the branch has no such effect. */
+  Optional<Infeasibility> locateFailure(int group, EffectFailure failure) {
+    int remaining = failure.getEffectIndex();
+    for (int index = 0; index < partIndexes.length && remaining >= 0; index++) {
+      if (parts.get(partIndexes[index]).group == group && remaining-- == 0) {
+        return Optional.of(
+            new Infeasibility(id, index, getEffects().get(index), failure.getReason()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  EffectList getEffects() {
+    byte[][] encodings = new byte[parts.size()][];
+    Arrays.setAll(encodings, index -> parts.get(index).bytes);
+    return new EffectList(encodings, partIndexes);
+  }
+
+  Speculation createSpeculation() {
+    Optional<Infeasibility> first = Optional.empty();
+    boolean isDetermined = true;
+    for (Part part : parts) {
+      if (!part.hasHint) {
+        isDetermined = false;
+      } else if (part.hintedFailure != null) {
+        Optional<Infeasibility> failure = locateFailure(part.group, part.hintedFailure);
+        if (failure.isPresent()
+            && (first.isEmpty() || failure.get().effectIndex() < first.get().effectIndex())) {
+          first = failure;
+        }
+      }
+    }
+    Speculation.Feasibility feasibility =
+        first.isPresent()
+            ? Speculation.Feasibility.INFEASIBLE
+            : isDetermined
+                ? Speculation.Feasibility.FEASIBLE
+                : Speculation.Feasibility.UNDETERMINED;
+    return new Speculation(id, collectEpochs(), feasibility, first, countRivalHolds());
+  }
+
+  private Map<Integer, Long> collectEpochs() {
+    if (parts.size() == 1 && parts.get(0).getEpoch() != GroupLink.UNKNOWN_EPOCH) {
+      return Map.of(parts.get(0).group, parts.get(0).getEpoch());
+    }
+    Map<Integer, Long> epochs = new TreeMap<>();
+    for (Part part : parts) {
+      if (part.getEpoch() != GroupLink.UNKNOWN_EPOCH) {
+        epochs.put(part.group, part.getEpoch());
+      }
+    }
+    return Collections.unmodifiableMap(epochs);
+  }
+}

@@ -1,0 +1,78 @@
+package dev.fenceline.client.internal.decision;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.client.BranchId;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.Infeasibility;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.OutcomeAnswer;
+import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.Verdict;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalInt;
+
+/** Converts and forwards certified outcomes. */
+final class Outcomes {
+  private Outcomes() {}
+
+  static Outcome.Certified createOutcome(
+      DecisionId id,
+      DecisionOutcome outcome,
+      Certificate certificate,
+      List<Infeasibility> failures,
+      int attemptCount) {
+    return switch (outcome.getKind()) {
+      case COMMITTED ->
+          new Outcome.Committed(
+              id,
+              new BranchId(outcome.getBranchId()),
+              OptionalInt.empty(),
+              outcome.getCommitTimestamp(),
+              outcome.getEpoch(),
+              listGroups(outcome),
+              certificate,
+              attemptCount);
+      case REJECTED -> new Outcome.Rejected(id, List.copyOf(failures), certificate, attemptCount);
+      default -> new Outcome.Aborted(id, certificate, attemptCount);
+    };
+  }
+
+  /** Returns the id under which the outcome in {@code answer} is recorded. */
+  static DecisionId getDecidedId(DecisionId requested, OutcomeAnswer answer) {
+    return requested.isDateImplicit() ? requested.withDate(answer.getDate()) : requested;
+  }
+
+  /** Returns the outcome inside a certificate that the client has verified. */
+  static DecisionOutcome parseOutcome(Outcome.Certified outcome) {
+    try {
+      return Result.parseFrom(outcome.certificate().getIncluded().getResult())
+          .getVerdict()
+          .getOutcome();
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IllegalArgumentException("the certificate holds no verdict", exception);
+    }
+  }
+
+  /**
+   * Sends another attempt's outcome to the winner's participants. Its coordinator may have crashed,
+   * and this client's next commit there must still come after it.
+   */
+  static void finalizeWinner(ClientContext context, Verdict verdict, Certificate certificate) {
+    int homeGroup = context.config.getGroup(verdict.getDecision().getHome());
+    for (int group : listGroups(verdict.getOutcome())) {
+      if (group != homeGroup) {
+        context.getLink(group).submitter.submitFinalize(certificate, /* isUrgent= */ false);
+      }
+    }
+  }
+
+  private static List<Integer> listGroups(DecisionOutcome outcome) {
+    List<Integer> groups = new ArrayList<>(outcome.getBranch().getPartsCount());
+    outcome.getBranch().getPartsList().forEach(part -> groups.add(part.getGroup()));
+    return Collections.unmodifiableList(groups);
+  }
+}

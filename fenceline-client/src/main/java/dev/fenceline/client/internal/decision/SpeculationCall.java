@@ -1,0 +1,75 @@
+package dev.fenceline.client.internal.decision;
+
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.Speculation;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Waits until every branch of a decision is acknowledged. */
+final class SpeculationCall extends PendingCall<List<Speculation>> {
+  private final LiveDecision decision;
+
+  SpeculationCall(ClientContext context, LiveDecision decision) {
+    super(context, context.options.timeout());
+    this.decision = decision;
+  }
+
+  @Override
+  void onStart() {
+    if (context.options.isSpeculationEnabled()) {
+      decision.addSpeculationCall(this);
+      checkLaunches();
+    } else {
+      completeSpeculations();
+    }
+  }
+
+  @Override
+  void onFinish() {
+    decision.removeSpeculationCall(this);
+  }
+
+  @Override
+  String describeWait() {
+    for (EncodedBranch branch : decision.getBranches()) {
+      for (EncodedBranch.Part part : branch.parts) {
+        if (part.launch != null && !part.launch.isAcknowledged()) {
+          return part.launch.describeWait();
+        }
+      }
+    }
+    return "acknowledgements";
+  }
+
+  void checkLaunches() {
+    if (!decision.hasLaunches()) {
+      fail(
+          new FencelineException(
+              FencelineException.Code.CLOSED, "the decision ended before every branch had run"));
+      return;
+    }
+    boolean isComplete = true;
+    for (EncodedBranch branch : decision.getBranches()) {
+      for (EncodedBranch.Part part : branch.parts) {
+        PartLaunch launch = part.launch;
+        if (launch != null && !launch.isAcknowledged()) {
+          isComplete = false;
+          if (launch.failure != null) {
+            fail(launch.failure);
+            return;
+          }
+        }
+      }
+    }
+    if (isComplete) {
+      completeSpeculations();
+    }
+  }
+
+  private void completeSpeculations() {
+    List<Speculation> speculations = new ArrayList<>(decision.getBranches().size());
+    decision.getBranches().forEach(branch -> speculations.add(branch.createSpeculation()));
+    complete(Collections.unmodifiableList(speculations));
+  }
+}

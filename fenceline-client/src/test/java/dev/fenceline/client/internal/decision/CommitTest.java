@@ -1,0 +1,247 @@
+package dev.fenceline.client.internal.decision;
+
+import static dev.fenceline.client.internal.decision.ScriptedCluster.ID;
+import static dev.fenceline.client.internal.decision.ScriptedCluster.createBranch;
+import static dev.fenceline.client.internal.decision.ScriptedCluster.createCommitted;
+import static dev.fenceline.client.internal.decision.ScriptedCluster.createFailure;
+import static dev.fenceline.client.internal.decision.ScriptedCluster.createReleased;
+import static dev.fenceline.client.internal.decision.ScriptedCluster.createVote;
+import static dev.fenceline.client.internal.decision.ScriptedGroup.QUORUM;
+import static dev.fenceline.protocol.wire.Request.KindCase.COMMIT;
+import static dev.fenceline.protocol.wire.Request.KindCase.FINALIZE;
+import static dev.fenceline.protocol.wire.Request.KindCase.RESERVE;
+import static dev.fenceline.protocol.wire.Request.KindCase.RESOLVE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.client.ClientOptions;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.protocol.batch.ParsedAttempt;
+import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.wire.CandidateStatus;
+import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.PartHint;
+import dev.fenceline.protocol.wire.ReleaseReason;
+import dev.fenceline.protocol.wire.Result;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class CommitTest extends ScriptedTestBase {
+  @Test
+  void commitsASingleGroupChoiceWithoutWaitingForOtherGroups() {
+    var outcome = client.commit(ID, List.of(createBranch("a", 0), createBranch("b", 0, 2)));
+    home.acknowledge(QUORUM);
+    ParsedAttempt attempt = getAttempt(home.answerBatch(sent -> createCommitted(sent, 0)));
+    assertThat(attempt.attempt().getFencesCount()).isEqualTo(1);
+    assertThat(attempt.attempt().getIsLast()).isFalse();
+    assertThat(((Outcome.Committed) getResult(outcome)).branchIndex()).hasValue(0);
+    assertThat(home.takeBatches(1)).isEmpty();
+  }
+
+  @Test
+  void letsTheLogJudgeABranchThatAHintCallsInfeasible() {
+    var outcome = client.commit(ID, List.of(createBranch("a", 0), createBranch("b", 0)));
+    home.answerLaunches(
+        index -> PartHint.newBuilder().setFailure(createFailure(0, 0)).build(), QUORUM);
+    home.answerBatch(attempt -> createCommitted(attempt, 0));
+    assertThat(((Outcome.Committed) getResult(outcome)).branchIndex()).hasValue(0);
+  }
+
+  @Test
+  void skipsTheReserveOfABranchThatFailsAtHomeUntilTheHintProvesStale() {
+    var outcome = client.commit(ID, List.of(createBranch("a", 0, 1), createBranch("b", 0)));
+    Runnable answerLaunches =
+        () -> {
+          remote.acknowledge(QUORUM);
+          home.answerLaunches(
+              index -> PartHint.newBuilder().setFailure(createFailure(0, 0)).build(), QUORUM);
+        };
+    answerLaunches.run();
+    assertThat(remote.takeBatches(0)).isEmpty();
+    home.answerBatch(attempt -> createReleased(attempt, ReleaseReason.INVALID_ATTEMPT));
+    answerLaunches.run();
+    assertThat(remote.takeBatches(0)).hasSize(1);
+    assertThat(outcome).isNotDone();
+  }
+
+  @Test
+  void collectsTheFailuresOfAllAttemptsInARejection() {
+    startCluster(ClientOptions.DEFAULTS.withFallbackPolicy(ClientOptions.FallbackPolicy.BEST_ONLY));
+    var outcome = startCommit(createBranch("a", 0), createBranch("b", 0));
+    home.answerBatch(
+        attempt ->
+            createReleased(attempt, ReleaseReason.CANDIDATES_EXHAUSTED, createFailure(0, 0)));
+    ParsedBatch last =
+        home.answerBatch(
+            attempt -> {
+              var rejection =
+                  DecisionOutcome.newBuilder()
+                      .setKind(OutcomeKind.REJECTED)
+                      .setAttemptId(attempt.id())
+                      .addFailures(createFailure(0, 0));
+              return Result.newBuilder()
+                  .setVerdict(ScriptedCluster.startVerdict(attempt).setOutcome(rejection))
+                  .build();
+            });
+    assertThat(getAttempt(last).attempt().getIsLast()).isTrue();
+    Outcome.Rejected rejected = (Outcome.Rejected) getResult(outcome);
+    assertThat(rejected.failures())
+        .extracting(failure -> failure.effect().resource())
+        .containsExactly("T01/g0/a", "T01/g0/b");
+    assertThat(rejected.attemptCount()).isEqualTo(2);
+  }
+
+  @Test
+  void startsEveryBatchWithTheUnacknowledgedFinalize() {
+    var outcome = startCommit(createBranch("a", 0, 1));
+    remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.RESERVED));
+    home.answerBatch(attempt -> createCommitted(attempt, 0));
+    assertThat(getResult(outcome)).isInstanceOf(Outcome.Committed.class);
+    cluster.scheduler.advance(Setting.FINALIZE_LINGER_MS.getDefaultValue());
+    ParsedBatch dropped = remote.takeBatch();
+    assertThat(listKinds(dropped)).containsExactly(FINALIZE);
+    remote.reply(
+        0,
+        remote.certify(
+            dropped,
+            ScriptedCluster.createAcknowledged(ByteString.copyFromUtf8("earlier batch"), 0)));
+    assertThat(remote.takeBatch())
+        .as("resent after the replayed acknowledgement")
+        .isEqualTo(dropped);
+
+    assertThat(startCommit(new DecisionId("T01/g0", 0, "next"), createBranch("a", 1))).isNotDone();
+    assertThat(
+            listKinds(remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.RESERVED))))
+        .containsExactly(FINALIZE, RESERVE);
+    assertThat(startCommit(new DecisionId("T01/g0", 0, "third"), createBranch("a", 1))).isNotDone();
+    cluster.scheduler.advance(10);
+    assertThat(listKinds(remote.takeBatch())).containsExactly(RESERVE);
+  }
+
+  @Test
+  void retriesABlockedBranchWithItsAgeProofInsteadOfALowerRank() {
+    var outcome = startCommit(createBranch("a", 1), createBranch("b", 0));
+    ParsedBatch first = remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.BLOCKED));
+    cluster.scheduler.advance(Setting.FINALIZE_LINGER_MS.getDefaultValue());
+    ParsedBatch retry = remote.takeBatch();
+    assertThat(listKinds(retry)).containsExactly(RESERVE);
+    assertThat(retry.requests().get(0).request().getReserve().hasAgeProof()).isTrue();
+    assertThat(getAttempt(retry).branchIds().get(0))
+        .isEqualTo(getAttempt(first).branchIds().get(0));
+    assertThat(home.takeBatches(0)).isEmpty();
+    assertThat(outcome).isNotDone();
+  }
+
+  @Test
+  void releasesTheReservationsOfAnAttemptThatAnotherParticipantBlocks() {
+    var outcome = startCommit(createBranch("a", 1, 2));
+    cluster.groups.get(2).acknowledge(QUORUM);
+    remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.RESERVED));
+    cluster.groups.get(2).answerBatch(attempt -> createVote(attempt, CandidateStatus.BLOCKED));
+    cluster.scheduler.advance(10);
+    assertThat(listKinds(remote.takeBatch())).containsExactly(RESERVE);
+    ParsedBatch resolve =
+        home.answerBatch(attempt -> createReleased(attempt, ReleaseReason.CANCELLED));
+    assertThat(listKinds(resolve)).containsExactly(RESOLVE);
+    cluster.scheduler.advance(Setting.FINALIZE_LINGER_MS.getDefaultValue());
+    assertThat(listKinds(remote.takeBatch())).containsExactly(FINALIZE);
+    assertThat(outcome).isNotDone();
+  }
+
+  @Test
+  void asksTheHomeGroupWhileAParticipantKeepsBlocking() {
+    var outcome = startCommit(createBranch("a", 0, 1));
+    for (int attemptNumber = 1; attemptNumber <= 6; attemptNumber++) {
+      remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.BLOCKED));
+      cluster.scheduler.advance(10);
+    }
+    ParsedBatch commit =
+        home.answerBatch(attempt -> createReleased(attempt, ReleaseReason.CONTENDED));
+    assertThat(commit.requests().get(0).request().getCommit().getVotesCount()).isEqualTo(1);
+    assertThat(outcome).isNotDone();
+  }
+
+  @Test
+  void reportsATimeoutAsUnknownAndReleasesTheReservations() {
+    var outcome = client.commit(ID, List.of(createBranch("a", 1, 2)), Duration.ofMillis(100));
+    cluster.groups.forEach(group -> group.acknowledge(QUORUM));
+    remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.RESERVED));
+    cluster.scheduler.advance(120);
+    assertThat(((Outcome.Unknown) getResult(outcome)).reason()).contains("vote from group=2");
+    assertThat(
+            listKinds(
+                home.answerBatch(attempt -> createReleased(attempt, ReleaseReason.CANCELLED))))
+        .containsExactly(RESOLVE);
+    cluster.scheduler.advance(Setting.FINALIZE_LINGER_MS.getDefaultValue());
+    assertThat(listKinds(remote.takeBatch())).containsExactly(FINALIZE);
+  }
+
+  @Test
+  void movesToTheNewLeaderWithoutATimeout() {
+    var outcome = startCommit(createBranch("a", 0));
+    ParsedBatch sent = home.takeBatch();
+    home.epoch = 1;
+    home.announceEpoch(1, 1, 2, 3);
+    home.acknowledge(1, 2, 3, 4, 5);
+    assertThat(home.answerBatch(attempt -> createReleased(attempt, ReleaseReason.STALE_EPOCH)))
+        .isEqualTo(sent);
+    assertThat(
+            getAttempt(home.answerBatch(attempt -> createCommitted(attempt, 0)))
+                .findFence(0)
+                .getEpoch())
+        .isEqualTo(1);
+    assertThat(getResult(outcome).attemptCount()).isEqualTo(2);
+  }
+
+  @Test
+  void sendsThePartsToAllReplicasWhenTheLeadersConnectionCloses() {
+    assertThat(startCommit(createBranch("a", 0))).isNotDone();
+    assertThat(home.takeFrames(0, Frame.KindCase.SUBMIT).get(0).getSubmit().getPartsCount())
+        .isZero();
+    home.replicas.get(0).close();
+    assertThat(home.takeFrames(6, Frame.KindCase.SUBMIT).get(0).getSubmit().getPartsCount())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void failsARefusedCommitOnlyOnceItIsReleased() {
+    var outcome = startCommit(createBranch("a", 0));
+    ParsedBatch batch = home.takeBatch();
+    assertThat(listKinds(batch)).containsExactly(COMMIT);
+    Result.Builder refused = Result.newBuilder();
+    refused
+        .getRefusedBuilder()
+        .setBatchDigest(batch.digest())
+        .getRefusalBuilder()
+        .setCode(ErrorCode.DISK_FULL);
+    home.reply(0, home.certify(batch, refused.build()));
+    assertThat(outcome).isNotDone();
+    home.answerBatch(attempt -> createReleased(attempt, ReleaseReason.CANCELLED));
+    assertThat(getFailureCode(outcome)).isEqualTo(FencelineException.Code.DISK_FULL);
+  }
+
+  @Test
+  void splitsABurstIntoBatchesWithinTheLimits() {
+    for (int index = 0; index < 600; index++) {
+      assertThat(client.abort(new DecisionId("T01/g0", 0, "call-" + index))).isNotDone();
+    }
+    assertThat(home.takeBatches(0))
+        .extracting(batch -> batch.requests().size())
+        .containsExactly(256, 256, 88);
+  }
+
+  @Test
+  void endsARunningCommitAsUnknownOnClose() {
+    var outcome = startCommit(createBranch("a", 0));
+    client.close();
+    cluster.scheduler.advance(0);
+    assertThat(getResult(outcome)).isInstanceOf(Outcome.Unknown.class);
+  }
+}
