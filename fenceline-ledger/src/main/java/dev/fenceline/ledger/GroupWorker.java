@@ -72,9 +72,8 @@ final class GroupWorker {
           Position position = state.getPosition(group);
           if (subscription == null) {
             subscription =
-                state.getRecoveries().isInProgress()
-                    ? consumer.subscribeForReplay(position, this::handleDelivery)
-                    : consumer.subscribe(position, this::handleDelivery);
+                consumer.subscribeForReplay(
+                    position, state.getRecoveries().getReplayEndSequence(), this::handleDelivery);
             var _ =
                 subscription
                     .getTermination()

@@ -22,8 +22,8 @@ import java.util.TreeMap;
 
 /** Keeps effects, the state of commands and the positions in one SQLite database. Thread-safe. */
 final class EffectStore implements AutoCloseable {
-  /** {@code isReplay} is true until the position passes the group's head at the time of init. */
-  record SavedPosition(Position position, boolean isReplay) {}
+  /** {@code replayEnd} is the group's head at the time of init, or 0 once the position is there. */
+  record SavedPosition(Position position, long replayEnd) {}
 
   record Command(long id, String resource, String text) {}
 
@@ -99,7 +99,7 @@ final class EffectStore implements AutoCloseable {
       if (!rows.next()) {
         throw new SQLException("the database has no position for group=" + group);
       }
-      return new SavedPosition(Position.parseText(rows.getString(1)), rows.getLong(2) > 0);
+      return new SavedPosition(Position.parseText(rows.getString(1)), rows.getLong(2));
     }
   }
 

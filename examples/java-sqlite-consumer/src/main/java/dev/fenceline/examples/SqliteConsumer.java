@@ -84,9 +84,7 @@ public final class SqliteConsumer {
     while (true) {
       EffectStore.SavedPosition saved = store.loadPosition(group);
       Subscription subscription =
-          saved.isReplay()
-              ? consumer.subscribeForReplay(saved.position(), this::handleDelivery)
-              : consumer.subscribe(saved.position(), this::handleDelivery);
+          consumer.subscribeForReplay(saved.position(), saved.replayEnd(), this::handleDelivery);
       // The previous process may have ended before its acknowledgement was sent.
       consumer.acknowledge(saved.position());
       try {

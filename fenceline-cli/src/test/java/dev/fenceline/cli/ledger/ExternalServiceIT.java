@@ -15,6 +15,7 @@ import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.evidence.EvidenceFiles;
 import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.wire.CommandState;
+import dev.fenceline.protocol.wire.ConsumerPosition;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerStatus;
@@ -222,6 +223,28 @@ final class ExternalServiceIT {
     assertThat(readRecord())
         .map(line -> line.get("type").asText() + line.at("/effects/0/version").asText())
         .containsExactly("recovery", "delivery", "skipped_command", "delivery2", "delivery3");
+  }
+
+  @Test
+  void refusesAnOutdatedDiskWhoseRecoveryIsInProgress() throws Exception {
+    commitLine(group, 5);
+    cluster.killMember(SHARD);
+    runCommand(
+            "external", "recover", "--directory", root, "--index=0", "--group=0", "--commands=skip")
+        .getOutput();
+    // The shard has since run and acknowledged a command, and then returns to this disk.
+    commitEffect(group, new Effect.ExternalCommand(ACCOUNT, "already executed"));
+    ConsumerPosition acknowledged =
+        ConsumerPosition.newBuilder().setAcknowledgedSequence(2).build();
+    sources.forEach(source -> source.setStatusFilter(status -> status.addConsumers(acknowledged)));
+    cluster.start(List.of(SHARD));
+    LedgerStatus status =
+        await()
+            .atMost(TIMEOUT)
+            .until(
+                () -> operator.readStatus(0).join(),
+                current -> current.getSequence() == 2 || !current.getStreamError().isEmpty());
+    assertThat(status.getStreamError()).startsWith("POSITION_ACKNOWLEDGED");
   }
 
   @Test

@@ -38,8 +38,12 @@ public interface EffectConsumer extends AutoCloseable {
    */
   Subscription subscribe(Position position, DeliveryHandler handler);
 
-  /** Like {@link #subscribe}, but it also delivers blocks that this consumer has acknowledged. */
-  Subscription subscribeForReplay(Position position, DeliveryHandler handler);
+  /**
+   * Like {@link #subscribe}, but it also delivers acknowledged blocks, through {@code
+   * replayEndSequence}. A later acknowledgement still shows that the storage is outdated.
+   */
+  Subscription subscribeForReplay(
+      Position position, long replayEndSequence, DeliveryHandler handler);
 
   /**
    * Declares that everything up to {@code position} is durably saved, which allows the group to

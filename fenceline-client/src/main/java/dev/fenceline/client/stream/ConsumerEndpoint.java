@@ -82,12 +82,13 @@ public final class ConsumerEndpoint implements EffectConsumer {
 
   @Override
   public Subscription subscribe(Position position, DeliveryHandler handler) {
-    return startSubscription(position, handler, StreamMode.RESUME);
+    return subscribeForReplay(position, 0, handler);
   }
 
   @Override
-  public Subscription subscribeForReplay(Position position, DeliveryHandler handler) {
-    return startSubscription(position, handler, StreamMode.REPLAY);
+  public Subscription subscribeForReplay(
+      Position position, long replayEndSequence, DeliveryHandler handler) {
+    return startSubscription(position, handler, new StreamMode(true, replayEndSequence));
   }
 
   @Override

@@ -49,7 +49,7 @@ final class PositionCheck {
     this.newestHead = Position.createStart(position.getGroup());
     this.polledSequence = position.getSequence();
     this.isAcknowledgementPending =
-        mode == StreamMode.RESUME && principal.role() == Principal.Role.CONSUMER;
+        mode.isSubscription() && principal.role() == Principal.Role.CONSUMER;
   }
 
   Position getPosition() {
@@ -63,7 +63,7 @@ final class PositionCheck {
 
   /** Returns whether enough replicas have answered for the stream to request blocks. */
   boolean isReady() {
-    return mode == StreamMode.BLOCKS || (hasHonestAnswer() && !isAcknowledgementPending);
+    return !mode.isSubscription() || (hasHonestAnswer() && !isAcknowledgementPending);
   }
 
   /** Moves to {@code next}, over proven blocks of which {@code first} follows the position. */
@@ -79,7 +79,7 @@ final class PositionCheck {
 
   /** Returns whether the stream must not follow a group whose newest receipt is {@code head}. */
   boolean isSuspended(Receipt head) {
-    return head.getIsSuspended() && mode != StreamMode.BLOCKS;
+    return head.getIsSuspended() && mode.isSubscription();
   }
 
   DeliveryException createSuspensionFailure(Receipt head) {
@@ -95,7 +95,7 @@ final class PositionCheck {
   /** Checks that no restore in {@code head} has discarded the position. */
   void checkRestores(Receipt head) {
     Restore loss = Restores.findLoss(head, position.getEpoch(), position.getSequence());
-    if (loss != null && (mode != StreamMode.BLOCKS || position.getReceiptHash().isPresent())) {
+    if (loss != null && (mode.isSubscription() || position.getReceiptHash().isPresent())) {
       throw new DeliveryException(
           Code.COMMITS_LOST,
           position.getGroup(),
@@ -155,7 +155,8 @@ final class PositionCheck {
             .orElse(0));
     List<Long> later =
         acknowledgedSequences.values().stream()
-            .filter(sequence -> sequence > position.getSequence())
+            .filter(
+                sequence -> sequence > Math.max(position.getSequence(), mode.replayEndSequence()))
             .toList();
     if (later.size() >= Quorums.WEAK_QUORUM) {
       throw createFailure(

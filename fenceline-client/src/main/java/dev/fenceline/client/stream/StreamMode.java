@@ -1,11 +1,12 @@
 package dev.fenceline.client.stream;
 
-/** Selects the checks of a stream. */
-enum StreamMode {
-  /** For tools: it also reads a suspended group, and trusts a position that has no hash. */
-  BLOCKS,
-  /** For a subscription that may start before the consumer's acknowledged position. */
-  REPLAY,
-  /** For any other subscription. */
-  RESUME
+/**
+ * Selects the checks of a stream.
+ *
+ * @param isSubscription false for tools, which also read a suspended group and trust a position
+ *     that has no hash
+ * @param replayEndSequence the last acknowledged block that a subscription may deliver again
+ */
+record StreamMode(boolean isSubscription, long replayEndSequence) {
+  static final StreamMode BLOCKS = new StreamMode(false, 0);
 }

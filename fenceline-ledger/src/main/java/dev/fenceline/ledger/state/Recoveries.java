@@ -10,8 +10,13 @@ public final class Recoveries {
   private final List<LedgerRecovery.Builder> recoveries = new ArrayList<>();
 
   /** Returns whether blocks may follow that were delivered before the journal was lost. */
-  public boolean isInProgress() {
+  private boolean isInProgress() {
     return !recoveries.isEmpty() && !recoveries.getLast().getIsComplete();
+  }
+
+  /** Returns the last block that the recovery in progress may repeat, or 0. */
+  public long getReplayEndSequence() {
+    return isInProgress() ? recoveries.getLast().getThroughSequence() : 0;
   }
 
   public boolean skipsCommandsAt(long sequence) {
