@@ -27,6 +27,9 @@ lies beside the holder, so a search and an insertion's move touch the same slots
 The first design gave a restored lease the compensation's timestamp. That breaks undoing in reverse order, which 0.1.0 allowed: after compensating B, A must be compensable. So a result records
 the origins of released leases, and the compensation restores them.
 
+The first check of origins looked only at committed leases. Between the commit of B's compensation at its home and its `Finalize`, a participant then voted `INFEASIBLE` on A's,
+although B's caller already had `REVERSED`. The vote is now `BLOCKED` while another decision has reserved a lease with that start and holder.
+
 Leases from 0.1.0 all have the origin 0, so for them the client reads the history. That cannot race, because no new commit creates the origin 0, not even a restoration: a lease that still has it
 is the one that the history showed.
 

@@ -42,7 +42,9 @@ final class LeaseOrigins {
     }
     for (int index = 0; index < effects.size(); index++) {
       ResolvedEffect effect = effects.get(index);
-      if (effect.isRelease() && !isHeld(effect, origins.get(index))) {
+      if (effect.isRelease()
+          && !isHeld(effect, origins.get(index))
+          && !isAcquireReserved(state, attempt, effect)) {
         return CandidateVote.newBuilder()
             .setStatus(CandidateStatus.INFEASIBLE)
             .setFailure(
@@ -83,6 +85,20 @@ final class LeaseOrigins {
 
   private static List<Long> listNamedOrigins(GroupState state, ParsedAttempt attempt) {
     return Objects.requireNonNull(attempt.findFence(state.group)).getLeaseOriginsList();
+  }
+
+  /**
+   * Another decision's reservation may restore the named lease, and may already have committed at
+   * its home. Admission then blocks {@code release}: either its lease is absent, or that
+   * reservation releases it too.
+   */
+  private static boolean isAcquireReserved(
+      GroupState state, ParsedAttempt attempt, ResolvedEffect release) {
+    Contention contention = release.resource.contention;
+    ReservedDecision own =
+        state.reservations.findDecision(
+            DecisionIndex.createDecisionId(attempt.attempt().getDecision()));
+    return contention != null && contention.holds.acquiresLease(release, own);
   }
 
   private static boolean isHeld(ResolvedEffect release, long origin) {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaseOriginsTest {
@@ -69,6 +70,39 @@ class LeaseOriginsTest {
     cluster.finalizeVerdict(1, cluster.commitAttempt(retry, vote));
     assertThat(cluster.reserveAttempt(1, cluster.createRetry(compensation)).listStatuses())
         .containsExactly(CandidateStatus.INFEASIBLE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, 0, RESERVED",
+    "true, 0, RESERVED",
+    "false, 1, INFEASIBLE",
+    "true, 1, INFEASIBLE"
+  })
+  void blocksACompensationUntilTheRestorationOfItsLeaseIsFinalized(
+      boolean isReplaced, long restoredOriginOffset, CandidateStatus expectedStatus) {
+    Effect acquire = acquireLease(BERTH, 0, 10);
+    Effect release = releaseLease(BERTH, 0);
+    long origin = cluster.commitRemotely(acquire).getCommitTimestamp();
+    long restoredOrigin = origin + restoredOriginOffset;
+    Attempt restoration;
+    if (isReplaced) {
+      long replacementOrigin = cluster.commitRemotely(release, acquire).getCommitTimestamp();
+      restoration =
+          createCompensation(1, List.of(replacementOrigin, restoredOrigin), release, acquire);
+    } else {
+      cluster.commitRemotely(release);
+      restoration = createCompensation(1, List.of(restoredOrigin), acquire);
+    }
+    Reply verdict = cluster.commitAttempt(restoration, cluster.reserveAttempt(1, restoration));
+    assertThat(verdict.getOutcome().getKind()).isEqualTo(OutcomeKind.COMMITTED);
+
+    Attempt compensation = createCompensation(1, List.of(origin), release);
+    assertThat(cluster.reserveAttempt(1, compensation).listStatuses())
+        .containsExactly(CandidateStatus.BLOCKED);
+    cluster.finalizeVerdict(1, verdict);
+    assertThat(cluster.reserveAttempt(1, cluster.createRetry(compensation)).listStatuses())
+        .containsExactly(expectedStatus);
   }
 
   @Test
