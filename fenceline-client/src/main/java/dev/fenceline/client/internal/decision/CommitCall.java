@@ -146,16 +146,18 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
       startAttemptIfReady();
     } else {
       areStalledGroupsProbed = false;
-      boolean isLast =
-          firstOpenIndex + selection.getCandidates().size() == ranking.size()
-              && !needsReleaseCheck(ranking.size() - 1);
+      int lastIndex = firstOpenIndex + selection.getCandidates().size() - 1;
+      boolean isReleaseCheck = needsReleaseCheck(lastIndex);
+      boolean isLast = lastIndex == ranking.size() - 1 && !isReleaseCheck;
       boolean isLate = attemptCount > 0 || missingLaunch != null || selection.hasExtraRound();
       missingLaunch = null;
       attemptCount++;
       attempt =
           new AttemptRun(
               context, decision, selection, callId, isLast && isRejectionAllowed, ageProof);
-      attempt.start(this, !isBlockedAtHome && attemptCount % HOME_VISIT_INTERVAL != 0, isLate);
+      // Only the home group knows whether this decision has itself released the missing lease.
+      boolean needsHome = isReleaseCheck || isBlockedAtHome;
+      attempt.start(this, !needsHome && attemptCount % HOME_VISIT_INTERVAL != 0, isLate);
     }
   }
 
@@ -189,7 +191,8 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
         DecisionId decided = decision.id.withDate(release.getDecidedDate());
         decidedKey = decided.toKey();
         decision.decidedKey = decidedKey;
-        VerdictCall.redirectCall(this, decided, outcome -> outcome.applyRanking(listBranchIds()));
+        VerdictCall.createLookup(context, decided)
+            .startWithin(this, outcome -> outcome.applyRanking(listBranchIds()));
         return;
       }
       case CONTENDED -> {

@@ -47,12 +47,10 @@ final class VerdictCall extends OrderedCall<Outcome> {
         context, id, Request.newBuilder().setAbort(abort), Digests.encodeAbortId(abort.getNonce()));
   }
 
-  /** Completes a running {@code call} with the converted outcome of {@code decided}. */
+  /** Starts this call, and completes the running {@code call} with its converted outcome. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  static void redirectCall(
-      PendingCall<Outcome> call, DecisionId decided, UnaryOperator<Outcome.Certified> converter) {
-    VerdictCall lookup = createLookup(call.context, decided);
-    lookup.future.whenComplete(
+  void startWithin(PendingCall<Outcome> call, UnaryOperator<Outcome.Certified> converter) {
+    future.whenComplete(
         (outcome, failure) -> {
           if (failure instanceof RuntimeException refusal) {
             call.fail(refusal);
@@ -63,10 +61,10 @@ final class VerdictCall extends OrderedCall<Outcome> {
                     : outcome);
           }
         });
-    // The lookup is part of a call that already counts against maxRequestCount.
-    Permits permits = new Permits("lookupCount", 1);
+    // The outer call already counts against maxRequestCount.
+    Permits permits = new Permits("innerCallCount", 1);
     permits.acquire();
-    lookup.start(permits);
+    start(permits);
   }
 
   private static boolean isAnswer(DecisionId id, Verdict verdict) {
@@ -107,8 +105,9 @@ final class VerdictCall extends OrderedCall<Outcome> {
   void onResult(Result result, Certificate certificate) {
     Verdict verdict = result.getVerdict();
     if (verdict.hasRelease()) {
-      redirectCall(
-          this, id.withDate(verdict.getRelease().getDecidedDate()), UnaryOperator.identity());
+      // A lookup is not enough: a compensation can be undecided on the date of its original.
+      createAbort(context, id.withDate(verdict.getRelease().getDecidedDate()))
+          .startWithin(this, UnaryOperator.identity());
       return;
     }
     if (context.principal.role() == Principal.Role.COORDINATOR) {

@@ -14,6 +14,7 @@ import dev.fenceline.client.TimeWindow;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.Attempt;
+import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.FailureReason;
 import dev.fenceline.protocol.wire.OutcomeAnswer;
@@ -32,6 +33,8 @@ final class AmbiguousInputTest extends ScriptedTestBase {
   private static final DecisionId AMBIGUOUS_ID = new DecisionId("T01/g0", 0, "call\u00a01");
   private static final Branch AMBIGUOUS_RELEASE =
       Branch.of(new Effect.ReleaseLease(AMBIGUOUS_BERTH, 0, "holder"));
+  private static final EffectFailure REMOTE_FAILURE =
+      EffectFailure.newBuilder().setGroup(1).setReason(FailureReason.LEASE_NOT_HELD).build();
   private static final long MILLISECONDS = 1_896_048_000_000L;
   private static final TimeWindow MILLISECOND_WINDOW =
       new TimeWindow(MILLISECONDS, MILLISECONDS + 1);
@@ -116,6 +119,40 @@ final class AmbiguousInputTest extends ScriptedTestBase {
     assertThat(failCandidate(FailureReason.LEASE_OVERLAP).getIsLast()).isFalse();
     assertThat(getAttempt(home.takeBatch()).attempt().getIsLast()).isTrue();
     assertThat(outcome).isNotDone();
+  }
+
+  @Test
+  void returnsTheOutcomeToARepeatedCommitOfARemoteAmbiguousRelease() {
+    var outcome = startRemoteRelease();
+    assertThat(outcome).isNotDone();
+
+    home.answerBatch(attempt -> ScriptedCluster.createCommitted(attempt, 0));
+
+    assertThat(getResult(outcome)).isInstanceOf(Outcome.Committed.class);
+  }
+
+  @Test
+  void failsARemoteAmbiguousReleaseOnceTheHomeHasReleasedItsAttempt() {
+    var outcome = startRemoteRelease();
+
+    home.answerBatch(
+        attempt ->
+            ScriptedCluster.createReleased(
+                attempt, ReleaseReason.CANDIDATES_EXHAUSTED, REMOTE_FAILURE));
+
+    assertThat(getFailureCode(outcome)).isEqualTo(FencelineException.Code.INVALID_ARGUMENT);
+  }
+
+  /** Starts a commit whose participant votes that the lease is not held. */
+  private CompletableFuture<Outcome> startRemoteRelease() {
+    var outcome = startCommit(Branch.of(new Effect.ReleaseLease("T01/g1/berth ", 0, "holder")));
+    remote.answerBatch(
+        attempt -> {
+          var vote = ScriptedCluster.createVote(attempt, CandidateStatus.INFEASIBLE).toBuilder();
+          vote.getVoteBuilder().getCandidatesBuilder(0).setFailure(REMOTE_FAILURE);
+          return vote.build();
+        });
+    return outcome;
   }
 
   private Attempt failCandidate(FailureReason reason) {

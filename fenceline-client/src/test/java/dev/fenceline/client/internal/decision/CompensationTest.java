@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.client.Compensation;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
@@ -21,6 +22,8 @@ import dev.fenceline.protocol.wire.HistoryAnswer;
 import dev.fenceline.protocol.wire.OutcomeAnswer;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.ReleaseReason;
+import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.Verdict;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +65,35 @@ final class CompensationTest extends ScriptedTestBase {
             RELEASE,
             new Effect.AcquireLease(BERTH, 0, 10, "old"));
     assertThat(result.failure().orElseThrow().effectIndex()).isEqualTo(2);
+  }
+
+  @Test
+  void abortsACompensationWithAnImplicitDateOnTheDateOfItsOriginal() {
+    var implicitId =
+        new DecisionId(
+            ID.home(), 86_400, ID.name(), /* isCompensation= */ true, /* isDateImplicit= */ true);
+    var outcome = client.abort(implicitId);
+    Verdict.Builder redirection = Verdict.newBuilder();
+    redirection
+        .getReleaseBuilder()
+        .setReason(ReleaseReason.DECIDED_ON_OTHER_DATE)
+        .setDecidedDate(ID.date());
+    answerAbort(implicitId, redirection);
+
+    Verdict.Builder aborted = Verdict.newBuilder();
+    aborted.getOutcomeBuilder().setKind(OutcomeKind.ABORTED);
+    answerAbort(ID.toCompensationId(), aborted);
+
+    assertThat(getResult(outcome)).isInstanceOf(Outcome.Aborted.class);
+    assertThat(getResult(outcome).decision()).isEqualTo(ID.toCompensationId());
+  }
+
+  private void answerAbort(DecisionId expectedId, Verdict.Builder verdict) {
+    var batch = home.takeBatch();
+    var abort = batch.requests().get(0).request().getAbort();
+    assertThat(abort.getDecision()).isEqualTo(expectedId.toKey());
+    verdict.setDecision(abort.getDecision()).setAttemptId(Digests.encodeAbortId(abort.getNonce()));
+    home.reply(0, home.certify(batch, Result.newBuilder().setVerdict(verdict).build()));
   }
 
   @Test
