@@ -94,6 +94,8 @@ class ReplicaInputTest {
             case ACKNOWLEDGE -> Principal.ofConsumer(0);
             case GET_WATERMARK -> Principal.ofReplica(1, 0);
             case RESUME_PRUNING, RESTORE -> Principal.OPERATOR;
+            case FINALIZE, RESOLVE, READ ->
+                List.of(COORDINATOR, Principal.OPERATOR, Principal.ofReplica(1, 0)).get(index % 3);
             default -> COORDINATOR;
           };
       RecordingConnection connection =
