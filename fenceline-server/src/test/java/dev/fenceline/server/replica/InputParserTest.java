@@ -84,6 +84,25 @@ class InputParserTest {
     expectOnlyCertified(payload.concat(ByteString.fromHex("f80701")), "number=127");
   }
 
+  @Test
+  void usesPreparedResultsOnlyForEqualInput() {
+    List<Request> requests = List.of(Request.getDefaultInstance());
+    InputParser.Prepared prepared = new InputParser.Prepared();
+    prepared.payload = parser.parsePayload(createPayload(1, requests), false);
+    prepared.batch = prepared.payload.batches().getFirst();
+
+    parser.runWithPrepared(
+        prepared,
+        () -> {
+          assertThat(parser.parsePayload(createPayload(1, requests), false))
+              .isSameAs(prepared.payload);
+          assertThat(parser.parsePayload(createPayload(2, requests), false).batches()).hasSize(2);
+          assertThat(parser.parseBatch(prepared.batch.signed())).isSameAs(prepared.batch);
+          assertThat(parser.parseBatch(Batches.signBatch(keyring, 0, requests, 1).batch()).digest())
+              .isNotEqualTo(prepared.batch.digest());
+        });
+  }
+
   private static ByteString createPayload(int batchCount, List<Request> requests) {
     return BlockPayload.newBuilder()
         .addAllBatches(
