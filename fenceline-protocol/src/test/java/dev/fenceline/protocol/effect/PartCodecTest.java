@@ -76,6 +76,15 @@ class PartCodecTest {
   }
 
   @Test
+  void rejectsMoreRecordsThanABranchHasEffects() {
+    Effect line = new Effect.PostLedgerLine("T/z/account", 1, 0, "");
+    byte[] part =
+        PartCodec.encodePart(Collections.nCopies(Limits.MAX_EFFECTS_PER_BRANCH + 1, line));
+    assertThatThrownBy(() -> PartCodec.decodePart(part))
+        .hasMessageContaining("exceeds the limit on effects");
+  }
+
+  @Test
   void rejectsEveryTruncation() {
     byte[] part = PartCodec.encodePart(EFFECTS);
     for (int length = 1; length < part.length; length++) {
