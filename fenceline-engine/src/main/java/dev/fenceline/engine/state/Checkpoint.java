@@ -20,6 +20,7 @@ public final class Checkpoint {
   private final List<Consumer<Writer>> changes = new ArrayList<>();
 
   private long retainedByteCount;
+  private long flushedByteCount;
 
   public Checkpoint(long sequence) {
     this.sequence = sequence;
@@ -41,6 +42,15 @@ public final class Checkpoint {
 
   public void addRetainedBytes(long byteCount) {
     retainedByteCount += byteCount;
+  }
+
+  /** Returns the approximate size of the resources and lease pages among the changes. */
+  public long getFlushedByteCount() {
+    return flushedByteCount;
+  }
+
+  void addFlushedBytes(long byteCount) {
+    flushedByteCount += byteCount;
   }
 
   public void writeTo(Writer writer) {

@@ -183,6 +183,7 @@ public final class RowCache {
     checkpoint.addChange(writer -> flushed.forEach(change -> change.accept(writer)));
     changes = new ArrayList<>();
     generation++;
+    checkpoint.addFlushedBytes(changedByteCount);
     changedByteCount = 0;
     openGeneration.sequence = checkpoint.getSequence();
     unstoredGenerations.add(openGeneration);

@@ -11,7 +11,7 @@ import org.rocksdb.WriteBatch;
  * next changes, because the page faults of a new one cost more than the writes.
  */
 final class BatchWriter implements Checkpoint.Writer, AutoCloseable {
-  private static final int STAGED_BATCH_BYTES = 2 << 20;
+  private static final int STAGED_BATCH_BYTES = 1 << 20;
 
   private final Database database;
   private final WriteBatch batch = new WriteBatch();
@@ -19,6 +19,7 @@ final class BatchWriter implements Checkpoint.Writer, AutoCloseable {
   private final StagedBatches staged;
   private final long maxBatchBytes;
   private long putByteCount;
+  private boolean isStaging;
 
   /** Changes beyond {@code maxBatchBytes} go through {@link StagedBatches}. */
   BatchWriter(Database database, long maxBatchBytes) {
@@ -30,8 +31,8 @@ final class BatchWriter implements Checkpoint.Writer, AutoCloseable {
   @Override
   public void put(byte[] key, byte[] value) {
     try {
-      if (putByteCount >= maxBatchBytes
-          || (putByteCount >= STAGED_BATCH_BYTES && !staged.isEmpty())) {
+      if (putByteCount >= (isStaging ? STAGED_BATCH_BYTES : maxBatchBytes)) {
+        isStaging = true;
         staged.addBatch(batch);
         clearBatch();
       }
@@ -60,6 +61,11 @@ final class BatchWriter implements Checkpoint.Writer, AutoCloseable {
     } catch (RocksDBException exception) {
       throw database.reportFailure("write", exception);
     }
+  }
+
+  /** Announces the size of the next changes, so that too many are staged in small batches only. */
+  void expectBytes(long byteCount) {
+    isStaging = byteCount > maxBatchBytes;
   }
 
   void putSequence(long sequence) {

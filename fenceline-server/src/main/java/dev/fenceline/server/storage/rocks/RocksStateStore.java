@@ -171,6 +171,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     pendingCheckpointCount.incrementAndGet();
     checkpointThread.execute(
         () -> {
+          checkpointWriter.expectBytes(checkpoint.getFlushedByteCount());
           checkpoint.writeTo(checkpointWriter);
           checkpointWriter.putSequence(checkpoint.getSequence());
           checkpointWriter.applyChanges();
