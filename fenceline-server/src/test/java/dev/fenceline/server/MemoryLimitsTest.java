@@ -20,7 +20,7 @@ class MemoryLimitsTest {
   private static final long MIB = 1 << 20;
   private static final int COORDINATOR_COUNT = 40;
 
-  // Measured, as journal/replica-memory.md describes.
+  // journal/replica-memory.md has the basis of these figures.
   private static final long JVM_NATIVE_BYTES = 128 * MIB;
   private static final long IDLE_HEAP_BYTES = 12 * MIB;
   private static final int BYTES_PER_UNSETTLED_EFFECT = 384;
@@ -89,11 +89,12 @@ class MemoryLimitsTest {
                 * getConstant("server.replica.RequestPool.MAX_MEMBER_QUEUE_BYTES"));
     limits.put(
         "waiting reads and launches",
-        getConstant("server.replica.ReadBarrier.MAX_SHARED_WAITING_BYTES")
+        getConstant("server.replica.ReadBarrier.MAX_WAITING_BYTES")
+            + getConstant("server.replica.ReadBarrier.RESERVED_WAITING_BYTES")
             + getConstant("server.replica.SliceQueue.MAX_TOTAL_BYTES")
             + COORDINATOR_COUNT
-                * (getConstant("server.replica.ReadBarrier.GUARANTEED_BYTES_PER_PRINCIPAL")
-                    + 4096 * getConstant("server.replica.ReadService.MAX_DEFERRED_READS")));
+                * 4096L
+                * getConstant("server.replica.ReadService.MAX_DEFERRED_READS"));
     limits.put(
         "index of the provisional store",
         provisionalBytes
@@ -116,7 +117,7 @@ class MemoryLimitsTest {
     int faultyCount = Quorums.GROUP_SIZE - Quorums.QUORUM;
     limits.put(
         "buffers for the group",
-        faultyCount * 3 * getConstant("transport.Session.MAX_QUEUED_BYTES")
+        faultyCount * 3L * getConstant("transport.Session.MAX_QUEUED_BYTES")
             + (Quorums.QUORUM - 1L) * Limits.MAX_BLOCK_BYTES);
     limits.put("RocksDB block cache", Setting.ROCKSDB_CACHE_BYTES.getDefaultValue());
     limits.put(
