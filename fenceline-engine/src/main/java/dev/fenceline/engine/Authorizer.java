@@ -14,7 +14,9 @@ import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupConfig;
+import dev.fenceline.protocol.wire.IncludedResult;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Result;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -75,14 +77,29 @@ final class Authorizer {
       throws RefusalException {
     try {
       CertificateVerifier.CertifiedResult certified = verifier.verifyCertificate(certificate);
-      if (restores.isVoid(certified.receipt())) {
-        throw new InvalidCertificateException(
-            "a restore of group=" + certified.receipt().getGroup() + " has discarded its block");
-      }
+      checkNotVoid(certified.receipt());
       return certified;
     } catch (InvalidCertificateException exception) {
       throw new RefusalException(
           ErrorCode.INVALID_ARGUMENT, field + " is invalid: " + exception.getMessage());
+    }
+  }
+
+  /** Verifies a result under a receipt whose proof the block's validation has checked. */
+  Result verifyResult(Receipt receipt, IncludedResult included) throws RefusalException {
+    try {
+      checkNotVoid(receipt);
+      return verifier.verifyResult(receipt, included);
+    } catch (InvalidCertificateException exception) {
+      throw new RefusalException(
+          ErrorCode.INVALID_ARGUMENT, "a result is invalid: " + exception.getMessage());
+    }
+  }
+
+  private void checkNotVoid(Receipt receipt) throws InvalidCertificateException {
+    if (restores.isVoid(receipt)) {
+      throw new InvalidCertificateException(
+          "a restore of group=" + receipt.getGroup() + " has discarded its block");
     }
   }
 

@@ -65,6 +65,7 @@ final class BlockExecutor {
   private final HomeRequests home;
   private final ParticipantRequests participant;
   private final RestoreRequests restores;
+  private final ForeignResults foreignResults;
 
   private int preparedByteCount;
 
@@ -77,6 +78,7 @@ final class BlockExecutor {
     this.queries = queries;
     this.home = new HomeRequests(state);
     this.participant = new ParticipantRequests(state);
+    this.foreignResults = new ForeignResults(state, participant);
     this.restores = new RestoreRequests(state, queries, participant);
   }
 
@@ -96,6 +98,10 @@ final class BlockExecutor {
           requests.subList(index, Math.min(index + PREPARED_REQUEST_COUNT, requests.size()));
       prepareRequests(prepared, blockParts);
       for (PendingRequest request : prepared) {
+        if (request.requestIndex == 0) {
+          foreignResults.applyTimestampProof(
+              request.batch.sender(), request.batch.timestampProof());
+        }
         if (request.parsed.getKind() == Request.KindCase.READ) {
           reads.add(request);
         } else {
@@ -192,7 +198,8 @@ final class BlockExecutor {
       return Results.encodeRefusal(
           request.batch.digest(), request.requestIndex, exception.getRefusal());
     } finally {
-      if (request.parsed.getKind() != Request.KindCase.FINALIZE) {
+      if (request.parsed.getKind() != Request.KindCase.FINALIZE
+          && request.parsed.getKind() != Request.KindCase.CERTIFIED_RESULTS) {
         state.budget.finishRequest(request.batch.sender());
       }
     }
@@ -230,7 +237,9 @@ final class BlockExecutor {
 
   private void executeAcknowledgedRequest(Principal sender, Request request)
       throws RefusalException {
-    switch (request.getKindCase()) {
+    boolean isKnownKind = !request.hasCertifiedResults() || state.rules.isAtLeast(RulesVersion.V2);
+    switch (isKnownKind ? request.getKindCase() : Request.KindCase.KIND_NOT_SET) {
+      case CERTIFIED_RESULTS -> foreignResults.applyResults(request.getCertifiedResults());
       case FINALIZE -> participant.finalizeVerdict(request.getFinalize().getVerdict());
       case ACKNOWLEDGE -> recordAcknowledgement(sender, request.getAcknowledge());
       case REPORT_WATERMARK -> recordWatermark(request.getReportWatermark().getWatermark());

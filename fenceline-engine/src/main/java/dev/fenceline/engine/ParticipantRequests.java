@@ -17,6 +17,7 @@ import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Release;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.ReserveRequest;
@@ -90,12 +91,15 @@ final class ParticipantRequests {
   void finalizeVerdict(Certificate certificate) throws RefusalException {
     CertificateVerifier.CertifiedResult certified =
         state.authorizer.verifyCertificate("verdict", certificate);
-    Verdict verdict = certified.result().getVerdict();
+    settleVerdict(certified.receipt(), certified.result().getVerdict());
+  }
+
+  void settleVerdict(Receipt receipt, Verdict verdict) throws RefusalException {
     if (!verdict.hasOutcome() && !verdict.hasRelease()) {
       throw new RefusalException(
           ErrorCode.INVALID_ARGUMENT, "the certificate shows neither an outcome nor a release");
     }
-    if (certified.receipt().getGroup() != state.group) {
+    if (receipt.getGroup() != state.group) {
       RowKey decisionId = DecisionIndex.createDecisionId(verdict.getDecision());
       if (verdict.hasOutcome()) {
         settleDecision(decisionId, identifyAttempt(decisionId, verdict.getOutcome()));

@@ -70,6 +70,7 @@ final class RestoreState {
   void checkRequest(Request.KindCase kind) throws RefusalException {
     if (kind != Request.KindCase.RESTORE
         && kind != Request.KindCase.FINALIZE
+        && kind != Request.KindCase.CERTIFIED_RESULTS
         && kind != Request.KindCase.CONFIG_VOTE
         && kind != Request.KindCase.ADVANCE_CLOCK) {
       checkNotSuspended();

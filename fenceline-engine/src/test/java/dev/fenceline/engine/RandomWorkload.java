@@ -198,9 +198,9 @@ final class RandomWorkload {
   private void handleReply(Message message, Reply reply) {
     Run run = message.run();
     Result result = reply.result();
-    if (message.request().hasFinalize()) {
+    if (message.request().hasCertifiedResults()) {
       assertThat(result.hasAcknowledged()).isTrue();
-      ByteString verdict = message.request().getFinalize().getVerdict().getIncluded().getResult();
+      ByteString verdict = message.request().getCertifiedResults().getVerdicts(0).getResult();
       oracles
           .get(message.group())
           .observeVerdict(

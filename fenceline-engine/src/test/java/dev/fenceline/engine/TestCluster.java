@@ -11,10 +11,10 @@ import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.AbortRequest;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.Candidate;
+import dev.fenceline.protocol.wire.CertifiedResults;
 import dev.fenceline.protocol.wire.CommitRequest;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
-import dev.fenceline.protocol.wire.FinalizeRequest;
 import dev.fenceline.protocol.wire.PartReference;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.ReserveRequest;
@@ -186,7 +186,10 @@ final class TestCluster {
 
   static Request createFinalize(Reply verdict) {
     return Request.newBuilder()
-        .setFinalize(FinalizeRequest.newBuilder().setVerdict(verdict.certificate()))
+        .setCertifiedResults(
+            CertifiedResults.newBuilder()
+                .setProof(verdict.certificate().getProof())
+                .addVerdicts(verdict.certificate().getIncluded()))
         .build();
   }
 

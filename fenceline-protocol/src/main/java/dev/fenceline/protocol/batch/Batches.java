@@ -1,12 +1,16 @@
 package dev.fenceline.protocol.batch;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.wire.CertifiedResults;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.RequestBatch;
 import dev.fenceline.protocol.wire.SignedBatch;
+import dev.fenceline.protocol.wire.TimestampProof;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Creates signed batches. */
 public final class Batches {
@@ -15,19 +19,38 @@ public final class Batches {
 
   private Batches() {}
 
+  /** Creates an unsigned batch of {@code replica} for its own group. */
+  public static SignedBatch wrapResults(Principal replica, List<CertifiedResults> results) {
+    RequestBatch.Builder batch =
+        RequestBatch.newBuilder().setSender(replica.encode()).setGroup(replica.group());
+    results.forEach(entry -> batch.addRequests(Request.newBuilder().setCertifiedResults(entry)));
+    return SignedBatch.newBuilder().setBody(batch.build().toByteString()).build();
+  }
+
   public static Signed signBatch(Keyring keyring, int group, List<Request> requests) {
     return signBatch(keyring, group, requests, 0);
   }
 
   public static Signed signBatch(Keyring keyring, int group, List<Request> requests, long nonce) {
-    ByteString body =
+    return signBatch(keyring, group, requests, nonce, null);
+  }
+
+  public static Signed signBatch(
+      Keyring keyring,
+      int group,
+      List<Request> requests,
+      long nonce,
+      @Nullable TimestampProof timestampProof) {
+    RequestBatch.Builder batch =
         RequestBatch.newBuilder()
             .setSender(keyring.getPrincipal().encode())
             .setGroup(group)
             .addAllRequests(requests)
-            .setNonce(nonce)
-            .build()
-            .toByteString();
+            .setNonce(nonce);
+    if (timestampProof != null) {
+      batch.setTimestampProof(timestampProof);
+    }
+    ByteString body = batch.build().toByteString();
     ByteString digest = Digests.computeDigest(Digests.Domain.BATCH, body);
     return new Signed(
         SignedBatch.newBuilder()

@@ -19,6 +19,7 @@ import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.RequestBatch;
 import dev.fenceline.protocol.wire.SenderRole;
 import dev.fenceline.protocol.wire.SignedBatch;
+import dev.fenceline.protocol.wire.TimestampProof;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,7 +28,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A structurally valid batch for one group. Its signature is checked separately. */
 public record ParsedBatch(
-    SignedBatch signed, ByteString digest, Principal sender, List<ParsedRequest> requests) {
+    SignedBatch signed,
+    ByteString digest,
+    Principal sender,
+    List<ParsedRequest> requests,
+    TimestampProof timestampProof) {
 
   private static final Parser<RequestBatch> PARSER =
       DiscardUnknownFieldsParser.wrap(RequestBatch.parser());
@@ -213,7 +218,8 @@ public record ParsedBatch(
         signed,
         Digests.computeDigest(Digests.Domain.BATCH, signed.getBody()),
         Principal.decode(body.getSender()),
-        requests);
+        requests,
+        body.getTimestampProof());
   }
 
   /** Throws unless the sender's role in {@code group} allows the kind of every request. */
@@ -229,8 +235,19 @@ public record ParsedBatch(
     }
   }
 
+  /** Returns whether it holds only other groups' results, whose proofs replace its signature. */
+  public boolean isSelfCertifying() {
+    for (ParsedRequest request : requests) {
+      if (request.kind != Request.KindCase.CERTIFIED_RESULTS) {
+        return false;
+      }
+    }
+    return sender.role() == Principal.Role.REPLICA;
+  }
+
   public boolean hasValidSignature(Keyring keyring) {
-    return keyring.verify(sender, Keyring.Domain.BATCH, digest, signed.getSignature());
+    return isSelfCertifying()
+        || keyring.verify(sender, Keyring.Domain.BATCH, digest, signed.getSignature());
   }
 
   /** Lists the parts that a block of {@code epoch} supplies, in request and candidate order. */

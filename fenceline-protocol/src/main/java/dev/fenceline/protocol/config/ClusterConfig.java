@@ -3,6 +3,7 @@ package dev.fenceline.protocol.config;
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,7 +54,11 @@ public record ClusterConfig(
   }
 
   /** The groups that hold a terminal's zones, and the zones that are assigned explicitly. */
-  public record Terminal(List<Integer> groups, Map<String, Integer> zoneOverrides) {}
+  public record Terminal(List<Integer> groups, Map<String, Integer> zoneOverrides) {
+    boolean usesGroup(int group) {
+      return groups.contains(group) || zoneOverrides.containsValue(group);
+    }
+  }
 
   public long getSetting(Setting setting) {
     Long value = settings.get(setting);
@@ -113,10 +118,7 @@ public record ClusterConfig(
   public boolean isGrantedGroup(Principal principal, int group) {
     return principal.role() == Principal.Role.COORDINATOR
         && terminals.entrySet().stream()
-            .filter(
-                terminal ->
-                    terminal.getValue().groups().contains(group)
-                        || terminal.getValue().zoneOverrides().containsValue(group))
+            .filter(terminal -> terminal.getValue().usesGroup(group))
             .allMatch(terminal -> isGranted(principal, terminal.getKey()));
   }
 
@@ -158,5 +160,26 @@ public record ClusterConfig(
         numberStart == zone.length() ? 0 : Long.parseLong(zone, numberStart, zone.length(), 10);
     long prefixHash = zone.substring(0, numberStart).hashCode();
     return terminal.groups().get(Math.floorMod(prefixHash + number, terminal.groups().size()));
+  }
+
+  /** Returns whether {@code principal} is granted at least one terminal of {@code group}. */
+  public boolean hasGrantInGroup(Principal principal, int group) {
+    return terminals.entrySet().stream()
+        .anyMatch(
+            terminal ->
+                terminal.getValue().usesGroup(group) && isGranted(principal, terminal.getKey()));
+  }
+
+  /** Returns the other groups that share a terminal with {@code group}. */
+  public BitSet findNeighborGroups(int group) {
+    BitSet neighbors = new BitSet();
+    for (Terminal terminal : terminals.values()) {
+      if (terminal.usesGroup(group)) {
+        terminal.groups().forEach(neighbors::set);
+        terminal.zoneOverrides().values().forEach(neighbors::set);
+      }
+    }
+    neighbors.clear(group);
+    return neighbors;
   }
 }

@@ -28,6 +28,7 @@ final class BlockValidator {
   private final Environment environment;
   private final InputParser parser;
 
+  private final ForeignProofs foreignProofs;
   private final RequestPool pool;
   private final RestoreStatus restoreStatus;
   private final ParsedBlockCache parsedBlocks;
@@ -36,6 +37,7 @@ final class BlockValidator {
   BlockValidator(
       Environment environment,
       InputParser parser,
+      ForeignProofs foreignProofs,
       RequestPool pool,
       ConfigService configService,
       RestoreStatus restoreStatus) {
@@ -43,6 +45,7 @@ final class BlockValidator {
     this.configService = configService;
     this.environment = environment;
     this.parser = parser;
+    this.foreignProofs = foreignProofs;
 
     this.pool = pool;
     parsedBlocks = new ParsedBlockCache(payload -> parser.parsePayload(payload, true).batches());
@@ -83,6 +86,7 @@ final class BlockValidator {
       if (!isTrusted) {
         checkSize(block, parts);
         checkSignatures(batches);
+        batches.forEach(foreignProofs::checkProofs);
       }
       return new Application.Validation.Valid(
           new BlockContent(

@@ -1,6 +1,7 @@
 package dev.fenceline.server.replica;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.crypto.MerkleTree;
@@ -9,6 +10,7 @@ import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.IncludedResult;
 import dev.fenceline.protocol.wire.ReplicaSignature;
+import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.SubmitReply;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,7 @@ record CommittedBlock(
     BlockResults results,
     MerkleTree tree,
     List<BatchRange> batches,
+    List<ResultRoute> routes,
     List<ByteString> receipts,
     List<ReplicaSignature> signatures) {
 
@@ -36,6 +39,23 @@ record CommittedBlock(
         : CommitProof.newBuilder().addAllReceipts(receipts).addAllSignatures(signatures).build();
   }
 
+  IncludedResult createIncludedResult(int index) {
+    return IncludedResult.newBuilder()
+        .setResult(results.getResults(index))
+        .setIndex(index)
+        .setMerklePath(tree.getPath(index))
+        .build();
+  }
+
+  Result parseResult(int index) {
+    try {
+      return Result.parseFrom(results.getResults(index));
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IllegalStateException(
+          "the own result at index " + index + " is malformed", exception);
+    }
+  }
+
   /** Returns null if there is no proof; the client then submits the batch again. */
   @Nullable Frame createReply(BatchRange range) {
     CommitProof proof = createProof();
@@ -45,11 +65,7 @@ record CommittedBlock(
     SubmitReply.Builder reply =
         SubmitReply.newBuilder().setBatchDigest(range.digest()).setProof(proof);
     for (int index = range.firstIndex(); index < range.firstIndex() + range.count(); index++) {
-      reply.addResults(
-          IncludedResult.newBuilder()
-              .setResult(results.getResults(index))
-              .setIndex(index)
-              .setMerklePath(tree.getPath(index)));
+      reply.addResults(createIncludedResult(index));
     }
     return Frame.newBuilder().setSubmitReply(reply).build();
   }

@@ -47,6 +47,7 @@ final class ExecutionChain {
   private record TentativeBlock(
       BlockSource source,
       List<CommittedBlock.BatchRange> batches,
+      List<ResultRoute> routes,
       StateMachine.BlockOutput output) {}
 
   /** A committed batch's block and results. */
@@ -210,7 +211,9 @@ final class ExecutionChain {
               batch.digest(), batch.sender(), resultIndex, batch.requests().size()));
       resultIndex += batch.requests().size();
     }
-    tentativeBlocks.add(new TentativeBlock(block.source, ranges, output));
+    tentativeBlocks.add(
+        new TentativeBlock(
+            block.source, ranges, ResultRoute.listRoutes(group, block.batches), output));
   }
 
   /** Commits the blocks up to {@code sequence} and returns them. */
@@ -231,6 +234,7 @@ final class ExecutionChain {
               output.results(),
               output.tree(),
               tentative.batches(),
+              tentative.routes(),
               receipts.subList(index, receipts.size()),
               proof.getSignaturesList());
       committed.add(block);
@@ -265,7 +269,8 @@ final class ExecutionChain {
     committedSinceCheckpoint.forEach(this::executeAgain);
     for (TentativeBlock block : retained) {
       tentativeBlocks.add(
-          new TentativeBlock(block.source(), block.batches(), executeAgain(block.source())));
+          new TentativeBlock(
+              block.source(), block.batches(), block.routes(), executeAgain(block.source())));
     }
   }
 

@@ -21,6 +21,8 @@ record FrameDispatcher(
     SpeculationService speculationService,
     SubmitService submitService,
     Resolver resolver,
+    ResultForwarder resultForwarder,
+    ResultReceiver resultReceiver,
     ReadService readService,
     RelayService relayService,
     StreamService streamService,
@@ -51,7 +53,13 @@ record FrameDispatcher(
         }
       }
       case LAUNCH -> speculationService.onLaunchBatch(connection, frame.getLaunch());
-      case SUBMIT -> submitService.onSubmit(connection, frame.getSubmit());
+      case SUBMIT -> {
+        if (frame.getSubmit().getIsVerdictSubscription()) {
+          resultForwarder.addSubscriber(connection);
+        }
+        submitService.onSubmit(connection, frame.getSubmit());
+      }
+      case CERTIFIED_RESULTS -> resultReceiver.onResults(peer, frame.getCertifiedResults());
       case SUBMIT_REPLY -> resolver.onSubmitReply(connection, frame.getSubmitReply());
       case READ -> readService.onRead(connection, frame.getRead());
       case RELAY_KEY -> relayService.onKey(connection, frame.getRelayKey());

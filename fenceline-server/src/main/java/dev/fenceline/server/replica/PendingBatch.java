@@ -36,6 +36,9 @@ final class PendingBatch {
   /** Its size in memory. */
   int byteCount;
 
+  /** Whether it waits for a block that another batch starts. */
+  boolean isLingering;
+
   boolean isForwarded;
 
   /** Whether so little was forwarded before it that its latency shows the leader's own delay. */

@@ -68,6 +68,8 @@ public final class Replica implements Endpoint, FramePreparer {
   private final SubmitService submitService;
   private final SpeculationService speculationService;
   private final StreamService streamService;
+  private final GroupLinks groupLinks;
+  private final ResultForwarder resultForwarder;
   private final Resolver resolver;
   private final RelayService relayService;
   private final HandoverPolicy handoverPolicy;
@@ -75,6 +77,9 @@ public final class Replica implements Endpoint, FramePreparer {
   private final FrameDispatcher dispatcher;
   private final Set<Connection> clients = new LinkedHashSet<>();
   private long epoch;
+
+  /** The last epoch in which this replica has committed a block as leader, or 0. */
+  private long ledEpoch;
 
   public Replica(
       Environment fileEnvironment, WriteAheadLog log, StateStore store, ReplicaObserver observer) {
@@ -99,15 +104,22 @@ public final class Replica implements Endpoint, FramePreparer {
     pool = new RequestPool(environment.config(), self.group(), provisional);
     parser = new InputParser(environment);
     preparer = new InputPreparer(environment);
-    validator = new BlockValidator(environment, parser, pool, configService, restoreStatus);
+    ForeignProofs foreignProofs = new ForeignProofs(verifier);
+    validator =
+        new BlockValidator(environment, parser, foreignProofs, pool, configService, restoreStatus);
     consensus = new ConsensusNode(environment, log, new ConsensusListener());
     readBarrier = new ReadBarrier(environment, chain);
-    submitService = new SubmitService(environment, parser, consensus, pool, chain, store);
+    submitService =
+        new SubmitService(environment, parser, foreignProofs, consensus, pool, chain, store);
     speculationService =
         new SpeculationService(
             environment, consensus, chain, background, readBarrier, provisional, restoreStatus);
     streamService = new StreamService(environment, chain, store);
-    resolver = new Resolver(environment, consensus, chain, submitService, verifier, forkDetector);
+    groupLinks = new GroupLinks(environment);
+    resultForwarder = new ResultForwarder(environment, consensus, groupLinks);
+    resolver =
+        new Resolver(
+            environment, consensus, chain, submitService, groupLinks, verifier, forkDetector);
     relayService = new RelayService(environment, consensus, this::onFrame);
     handoverPolicy = new HandoverPolicy(environment, consensus);
     statusService =
@@ -131,6 +143,8 @@ public final class Replica implements Endpoint, FramePreparer {
             speculationService,
             submitService,
             resolver,
+            resultForwarder,
+            new ResultReceiver(consensus, foreignProofs, forkDetector, submitService),
             new ReadService(consensus, chain, background, readBarrier, restoreStatus),
             relayService,
             streamService,
@@ -189,6 +203,8 @@ public final class Replica implements Endpoint, FramePreparer {
       clients.add(connection);
       forkDetector.listForks().forEach(fork -> sendEvidence(connection, fork));
       sendEpochNotice(connection);
+    } else {
+      groupLinks.sendQueuedFrames();
     }
   }
 
@@ -243,6 +259,8 @@ public final class Replica implements Endpoint, FramePreparer {
     long now = environment.scheduler().getMonotonicNanos();
     provisional.reclaim(now);
     relayService.onTick();
+    groupLinks.onTick(now, consensus.getEpoch());
+    resultForwarder.onTick(now);
     readBarrier.onTick(now);
     speculationService.onTick(now);
     submitService.dispatchBatches();
@@ -258,6 +276,7 @@ public final class Replica implements Endpoint, FramePreparer {
 
   private void onConfigApplied(ClusterConfig config) {
     streamService.setConfig(config);
+    resultForwarder.setConfig(config);
     pool.removeBatchesIf(batch -> !batch.hasValidSignature(environment.keyring()));
     closeRevokedClients();
   }
@@ -337,7 +356,7 @@ public final class Replica implements Endpoint, FramePreparer {
   private final class ConsensusListener implements Application {
     @Override
     public boolean hasPendingRequests() {
-      return pool.hasQueuedBatches() || restoreStatus.needsBlock();
+      return pool.hasDueBatches() || restoreStatus.needsBlock();
     }
 
     @Override
@@ -351,6 +370,7 @@ public final class Replica implements Endpoint, FramePreparer {
       configService.synchronizeConfig();
       BlockContent content =
           pool.takeContent(configService.getBlockConfig(), restoreStatus.getRestartEpoch());
+      submitService.endLinger();
       schedulePreverification(content);
       return content;
     }
@@ -397,8 +417,16 @@ public final class Replica implements Endpoint, FramePreparer {
     public void commitBlocks(long sequence, CommitProof proof) {
       synchronizeEpoch();
       snapshots.cancelRequest();
+      if (consensus.isLeader() && consensus.isActive() && ledEpoch != epoch) {
+        ledEpoch = epoch;
+        resultForwarder.repeatRecentBlocks(chain);
+        environment
+            .scheduler()
+            .execute(() -> background.runWhenIdle(resolver::resolveAllReservations));
+      }
       for (CommittedBlock block : chain.commitBlocks(sequence, proof)) {
         observer.onBlockCommitted(block.results());
+        resultForwarder.forwardResults(block);
         submitService.onBlockCommitted(block);
       }
       configService.synchronizeConfig();

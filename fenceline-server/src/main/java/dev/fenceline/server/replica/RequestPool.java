@@ -92,6 +92,22 @@ final class RequestPool {
     return !queues.isEmpty();
   }
 
+  /** Returns whether a queued batch should start a block. */
+  boolean hasDueBatches() {
+    for (SourceQueue queue : queues.values()) {
+      for (PendingBatch pending : queue.batches) {
+        if (!pending.isLingering) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  void endLinger() {
+    batchesByDigest.values().forEach(pending -> pending.isLingering = false);
+  }
+
   /** Records that a queued batch asks for an early block. */
   void markUrgent() {
     hasUrgentBatch = true;
@@ -285,10 +301,11 @@ final class RequestPool {
       }
       queues.putLast(queues.firstEntry().getKey(), queue);
       dequeueBatch(pending);
-      payload.addBatches(pending.batch.signed());
-      batches.add(pending.batch);
+      // Verdicts go first, so that the reservations which they end block no request of the block.
+      batches.add(pending.batch.isSelfCertifying() ? 0 : batches.size(), pending.batch);
       parts.addAll(pending.parts);
     }
+    batches.forEach(batch -> payload.addBatches(batch.signed()));
     return new BlockContent(
         payload.build().toByteString(),
         () -> batches,

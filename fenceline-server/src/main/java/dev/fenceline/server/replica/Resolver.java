@@ -14,7 +14,7 @@ import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.AdvanceClockRequest;
 import dev.fenceline.protocol.wire.Certificate;
-import dev.fenceline.protocol.wire.FinalizeRequest;
+import dev.fenceline.protocol.wire.CertifiedResults;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.IncludedResult;
 import dev.fenceline.protocol.wire.Receipt;
@@ -30,34 +30,35 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finishes without a coordinator: asks home groups for the verdicts of old reservations and
+ * Asks home groups for the verdicts that {@link ResultForwarder} has not delivered, and
  * participants for their watermarks, and orders the certified answers in this group. The leader
  * starts first; followers follow one by one, in case it omits this duty.
  */
 final class Resolver {
   private static final long INTERVAL_NANOS = 250_000_000;
-  private static final long LEADER_AGE_MS = 500;
+  static final long LEADER_AGE_MS = 500;
   private static final long FOLLOWER_DELAY_MS = 500;
   private static final int LEADER_WATERMARK_ROUNDS = 8;
   private static final int FOLLOWER_WATERMARK_ROUNDS = 80;
   private static final int ROUNDS_PER_REPLICA = 4;
-  private static final int IDLE_ROUNDS_BEFORE_CLOSE = 240;
+
   private static final int MAX_LISTED_RESERVATIONS = 2048;
-  private static final int MAX_BODY_BYTES = Limits.MAX_BATCH_BYTES / 2;
+
   private static final Request ADVANCE_CLOCK =
       Request.newBuilder().setAdvanceClock(AdvanceClockRequest.getDefaultInstance()).build();
 
   /** The replica of another group that is asked at present. */
   private static final class Remote {
-    final Connection connection;
+    final Principal replica;
     int usedRoundCount;
-    long lastUsedRound;
     boolean isReplyAwaited;
 
-    Remote(Connection connection) {
-      this.connection = connection;
+    Remote(Principal replica) {
+      this.replica = replica;
     }
   }
 
@@ -66,6 +67,7 @@ final class Resolver {
   private final Consensus consensus;
   private final ExecutionChain chain;
   private final SubmitService submitService;
+  private final GroupLinks links;
   private final CertificateVerifier verifier;
   private final ForkDetector forkDetector;
   private final Map<Integer, Remote> remotes = new TreeMap<>();
@@ -77,6 +79,7 @@ final class Resolver {
       Consensus consensus,
       ExecutionChain chain,
       SubmitService submitService,
+      GroupLinks links,
       CertificateVerifier verifier,
       ForkDetector forkDetector) {
     this.environment = environment;
@@ -84,6 +87,7 @@ final class Resolver {
     this.consensus = consensus;
     this.chain = chain;
     this.submitService = submitService;
+    this.links = links;
     this.verifier = verifier;
     this.forkDetector = forkDetector;
     this.lastRoundNanos = environment.scheduler().getMonotonicNanos();
@@ -99,26 +103,26 @@ final class Resolver {
     }
     lastRoundNanos = nowNanos;
     round++;
-    collectRequests().forEach(this::sendRequests);
-    remotes
-        .values()
-        .removeIf(
-            remote -> {
-              boolean isIdle = round - remote.lastUsedRound > IDLE_ROUNDS_BEFORE_CLOSE;
-              if (isIdle) {
-                remote.connection.close();
-              }
-              return isIdle;
-            });
+    long minimumAgeMs =
+        consensus.isLeader()
+            ? LEADER_AGE_MS
+            : environment.config().getSetting(Setting.ATTEMPT_LIFETIME_MS)
+                + FOLLOWER_DELAY_MS * (2 + self.index());
+    collectRequests(minimumAgeMs).forEach(this::sendRequests);
   }
 
-  @SuppressWarnings("ReferenceEquality")
+  /** As a new leader, asks for every verdict, since homes send them to its predecessor. */
+  void resolveAllReservations() {
+    remotes.clear();
+    collectRequests(0).forEach(this::sendRequests);
+  }
+
   void onSubmitReply(Connection connection, SubmitReply reply) {
     Remote remote = remotes.get(connection.getPeer().group());
     // One reply is accepted for each batch sent, which bounds what a liar can make this group
     // order.
     if (remote == null
-        || remote.connection != connection
+        || !remote.replica.equals(connection.getPeer())
         || !remote.isReplyAwaited
         || reply.hasRefusal()
         || reply.getResultsCount() > Limits.MAX_REQUESTS_PER_BATCH) {
@@ -135,7 +139,7 @@ final class Resolver {
     }
   }
 
-  private Map<Integer, List<Request>> collectRequests() {
+  private Map<Integer, List<Request>> collectRequests(long minimumAgeMs) {
     StateMachine engine = chain.getEngine();
     Map<Integer, List<Request>> requests = new TreeMap<>();
     if (round % (consensus.isLeader() ? LEADER_WATERMARK_ROUNDS : FOLLOWER_WATERMARK_ROUNDS) == 0) {
@@ -147,11 +151,6 @@ final class Resolver {
           .listAwaitedWatermarks()
           .forEach(group -> requests.computeIfAbsent(group, _ -> new ArrayList<>()).add(request));
     }
-    long minimumAgeMs =
-        consensus.isLeader()
-            ? LEADER_AGE_MS
-            : environment.config().getSetting(Setting.ATTEMPT_LIFETIME_MS)
-                + FOLLOWER_DELAY_MS * (2 + self.index());
     for (StateMachine.Reservation reservation :
         engine.listReservations(
             environment.scheduler().getWallClockMillis(), minimumAgeMs, MAX_LISTED_RESERVATIONS)) {
@@ -169,47 +168,63 @@ final class Resolver {
   private void sendRequests(int group, List<Request> requests) {
     Remote remote = remotes.get(group);
     if (remote == null || remote.usedRoundCount >= ROUNDS_PER_REPLICA) {
-      int index =
-          remote == null
-              ? environment.random().nextInt(Quorums.GROUP_SIZE)
-              : (remote.connection.getPeer().index() + 1) % Quorums.GROUP_SIZE;
-      if (remote != null) {
-        remote.connection.close();
-      }
-      remote = new Remote(environment.network().getConnection(Principal.ofReplica(group, index)));
+      remote = new Remote(selectReplica(group, remote));
       remotes.put(group, remote);
     }
     remote.usedRoundCount++;
-    remote.lastUsedRound = round;
-    if (remote.connection.isConnected()) {
+    Connection connection = links.getConnection(remote.replica);
+    if (connection.isConnected()) {
       Batches.Signed signed =
           Batches.signBatch(
               environment.keyring(), group, limitBatch(requests), environment.random().nextLong());
       remote.isReplyAwaited = true;
-      remote.connection.send(
-          Frame.newBuilder().setSubmit(Submit.newBuilder().setBatch(signed.batch())).build());
+      Submit.Builder submit =
+          Submit.newBuilder()
+              .setBatch(signed.batch())
+              .setIsVerdictSubscription(consensus.isLeader() && requests.getLast().hasResolve());
+      connection.send(Frame.newBuilder().setSubmit(submit).build());
     }
+  }
+
+  /**
+   * Returns the replica after {@code previous}, or at first a random one, connected if possible.
+   */
+  private Principal selectReplica(int group, @Nullable Remote previous) {
+    if (previous != null) {
+      return Principal.ofReplica(group, (previous.replica.index() + 1) % Quorums.GROUP_SIZE);
+    }
+    int firstIndex = environment.random().nextInt(Quorums.GROUP_SIZE);
+    return IntStream.range(firstIndex, firstIndex + Quorums.GROUP_SIZE)
+        .mapToObj(index -> Principal.ofReplica(group, index % Quorums.GROUP_SIZE))
+        .filter(links::isConnected)
+        .findFirst()
+        .orElse(Principal.ofReplica(group, firstIndex));
   }
 
   private List<Request> convertResults(SubmitReply reply) throws InvalidCertificateException {
     Receipt receipt = verifier.verifyProof(reply.getProof());
     forkDetector.observeProof(reply.getProof(), receipt);
     List<Request> requests = new ArrayList<>();
+    CertifiedResults.Builder verdicts = CertifiedResults.newBuilder().setProof(reply.getProof());
+    int byteCount = 0;
     for (IncludedResult included : reply.getResultsList()) {
       Result result = verifier.verifyResult(receipt, included);
       Certificate certificate = CertificateVerifier.createCertificate(included, reply.getProof());
       if (result.getVerdict().getStateCase() != Verdict.StateCase.STATE_NOT_SET) {
         forkDetector.observeOutcome(certificate, result.getVerdict());
-        requests.add(
-            Request.newBuilder()
-                .setFinalize(FinalizeRequest.newBuilder().setVerdict(certificate))
-                .build());
+        if (ResultReceiver.hasRoom(verdicts.getVerdictsCount(), byteCount)) {
+          verdicts.addVerdicts(included);
+          byteCount += included.getSerializedSize();
+        }
       } else if (result.hasWatermark()) {
         requests.add(
             Request.newBuilder()
                 .setReportWatermark(WatermarkReport.newBuilder().setWatermark(certificate))
                 .build());
       }
+    }
+    if (verdicts.getVerdictsCount() > 0) {
+      requests.add(Request.newBuilder().setCertifiedResults(verdicts).build());
     }
     return forkDetector.isForked(receipt.getGroup()) ? List.of() : requests;
   }
@@ -218,8 +233,7 @@ final class Resolver {
   private static List<Request> limitBatch(List<Request> requests) {
     int count = 0;
     for (int byteCount = 0;
-        count < Math.min(requests.size(), Limits.MAX_REQUESTS_PER_BATCH)
-            && byteCount < MAX_BODY_BYTES;
+        count < requests.size() && ResultReceiver.hasRoom(count, byteCount);
         count++) {
       byteCount += requests.get(count).getSerializedSize();
     }

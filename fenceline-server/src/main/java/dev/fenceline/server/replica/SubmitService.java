@@ -6,10 +6,13 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.crypto.ByteStrings;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.CertifiedResults;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.ReplicaStatus;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Admits submitted batches to the pool, and replies to their senders once they commit. */
 final class SubmitService {
@@ -32,6 +36,7 @@ final class SubmitService {
 
   private final Environment environment;
   private final InputParser parser;
+  private final ForeignProofs foreignProofs;
   private final Principal self;
   private final Consensus consensus;
   private final RequestPool pool;
@@ -43,16 +48,19 @@ final class SubmitService {
   private long latencySampleCount;
   private long refusalCount;
   private boolean isDispatchScheduled;
+  private Scheduler.@Nullable Timer lingerTimer;
 
   SubmitService(
       Environment environment,
       InputParser parser,
+      ForeignProofs foreignProofs,
       Consensus consensus,
       RequestPool pool,
       ExecutionChain chain,
       StateStore store) {
     this.environment = environment;
     this.parser = parser;
+    this.foreignProofs = foreignProofs;
     this.self = environment.keyring().getPrincipal();
     this.consensus = consensus;
     this.pool = pool;
@@ -124,6 +132,46 @@ final class SubmitService {
     }
   }
 
+  /**
+   * Orders the verdicts that {@code source} has sent, or drops them if its queue is full. Unless
+   * they are urgent, they start no block for {@code finalize_linger_ms}.
+   */
+  void submitVerdicts(Principal source, CertifiedResults verdicts) {
+    try {
+      ParsedBatch batch = parser.parseBatch(Batches.wrapResults(self, List.of(verdicts)));
+      if (pool.findBatch(batch.digest()) != null || chain.findRecentBatch(batch.digest()) != null) {
+        return;
+      }
+      PendingBatch pending = admitBatch(source, batch, Submit.getDefaultInstance(), true);
+      if (!verdicts.getIsUrgent()) {
+        pending.isLingering = true;
+        if (lingerTimer == null) {
+          lingerTimer =
+              environment
+                  .scheduler()
+                  .schedule(
+                      TimeUnit.MILLISECONDS.toNanos(
+                          environment.config().getSetting(Setting.FINALIZE_LINGER_MS)),
+                      this::endLinger);
+        }
+      }
+    } catch (RefusalException | IllegalArgumentException _) {
+      refusalCount++;
+    }
+  }
+
+  /** Makes the lingering batches due. Call it also when a block takes them. */
+  void endLinger() {
+    if (lingerTimer != null) {
+      lingerTimer.cancel();
+      lingerTimer = null;
+      pool.endLinger();
+      if (pool.hasQueuedBatches()) {
+        scheduleDispatch();
+      }
+    }
+  }
+
   void onBlockCommitted(CommittedBlock block) {
     for (CommittedBlock.BatchRange range : block.batches()) {
       PendingBatch pending = pool.removeBatch(range.digest());
@@ -155,7 +203,7 @@ final class SubmitService {
   void dispatchBatches() {
     isDispatchScheduled = false;
     forwarder.forwardBatches();
-    if (consensus.isLeader() && pool.hasQueuedBatches()) {
+    if (consensus.isLeader() && pool.hasDueBatches()) {
       consensus.onRequestsPending();
     }
   }
@@ -202,6 +250,11 @@ final class SubmitService {
     if (!source.equals(self) && !batch.hasValidSignature(environment.keyring())) {
       throw new RefusalException(
           ErrorCode.PERMISSION_DENIED, "the batch lacks a valid signature of " + batch.sender());
+    }
+    try {
+      foreignProofs.checkProofs(batch);
+    } catch (IllegalArgumentException exception) {
+      throw new RefusalException(exception);
     }
     pool.addBatch(pending);
     if (submit.getIsUrgent()) {

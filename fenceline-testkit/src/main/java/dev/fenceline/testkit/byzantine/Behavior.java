@@ -42,6 +42,12 @@ public enum Behavior {
   DELAY_RELAYED,
   /** Answers relayed reads in the name of the other replicas. */
   FORGE_RELAYED,
+  /** Neither sends results to other groups nor accepts theirs. */
+  WITHHOLD_FORWARDED,
+
+  /** Omits, delays, corrupts and forges the results that it sends to other groups or to its own. */
+  TAMPER_FORWARDED,
+
   /** Sends nothing. */
   SILENT,
   /** Sends nothing to a changing subset of peers and clients. */

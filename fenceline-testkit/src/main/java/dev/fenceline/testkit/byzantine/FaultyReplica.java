@@ -131,6 +131,8 @@ public final class FaultyReplica implements Endpoint {
       case TAMPER_RELAYED -> new RelayBehaviors.Tampering(environment);
       case DELAY_RELAYED -> new RelayBehaviors.Delay(environment.scheduler());
       case FORGE_RELAYED -> new RelayBehaviors.Impersonation();
+      case WITHHOLD_FORWARDED -> new ForwardingBehaviors.Withholding();
+      case TAMPER_FORWARDED -> new ForwardingBehaviors.Tampering(environment);
       case SILENT -> new DeliveryBehaviors.Silence();
       case SELECTIVE -> new DeliveryBehaviors.SelectiveSilence(environment);
       case FLOOD -> new Flood(environment, behavior.floodVotesPerSecond());

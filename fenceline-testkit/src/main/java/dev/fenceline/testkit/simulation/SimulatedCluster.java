@@ -104,6 +104,10 @@ public final class SimulatedCluster {
     return monitor;
   }
 
+  SignatureRegistry getSignatures() {
+    return signatures;
+  }
+
   /** Returns any principal's keyring, for tests that script a faulty principal. */
   public Keyring createKeyring(Principal principal) {
     return signatures.createKeyring(principal);

@@ -115,7 +115,7 @@ final class CrossGroupScenarioTest {
 
   @Test
   void appliesCommitInIsolatedParticipantBeforeRival() {
-    holdRequests(0, Request::hasFinalize);
+    scenario.dropFrames((_, _, frame) -> frame.hasCertifiedResults());
     scenario.awaitCommit(scenario.startCommit(0, "call", Scenario.createLease("original", 0, 1)));
     cluster.getCoordinator(0).cutPower();
     Runnable heal =

@@ -1,12 +1,16 @@
 package dev.fenceline.testkit.simulation;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.Outcome;
+import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.wire.BlockResults;
+import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.testkit.simulation.world.NetworkProfile;
 import dev.fenceline.testkit.workload.DecisionSource;
@@ -17,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,11 +34,12 @@ import java.util.function.UnaryOperator;
  * client variant. It isolates the cost of rounds and conflicts, and counts messages exactly.
  *
  * <p>Arguments: the seed, the hot berth's branches per second, and the names of the variants.
- * System properties such as {@code -Dlaunch_linger_ms=15} override settings.
+ * System properties such as {@code -Dlaunch_linger_ms=15} override settings. {@code -Drate} sets
+ * the decisions per second, and {@code -Dsite_round_trip_ms} spreads each group over 3 sites.
  */
 final class LatencyStudy {
   private static final int GROUP_COUNT = 3;
-  private static final int RATE = 500;
+  private static final int RATE = Integer.getInteger("rate", 500);
   private static final int SECONDS = 16;
   private static final long WARMUP_NANOS = 4_000_000_000L;
 
@@ -52,6 +58,10 @@ final class LatencyStudy {
   private long firstChoiceCount;
   private long messageCount;
   private long batchCount;
+  private long groupMessageCount;
+  private long submittedByteCount;
+  private final int[] observedBlockCounts = new int[GROUP_COUNT];
+  private final Map<String, Long> choiceNanosByName = new HashMap<>();
   private long loggedPartCount;
 
   private LatencyStudy(long seed) {
@@ -84,7 +94,9 @@ final class LatencyStudy {
   private void runWorkload(long seed, double hotBerthRate, UnaryOperator<ClientOptions> variant) {
     cluster.getCoordinator(0).changeOptions(variant);
     cluster.getCoordinator(1).changeOptions(variant);
+    separateSites(Long.getLong("site_round_trip_ms", 2));
     cluster.runFor(Duration.ofSeconds(1));
+    observeBlocks();
     cluster.getNetwork().addFilter(this::countFrame);
     ProfileOptions profile =
         ProfileOptions.createPort(RATE, SECONDS, seed)
@@ -98,13 +110,54 @@ final class LatencyStudy {
     cluster.runFor(Duration.ofSeconds(SECONDS + 10));
   }
 
+  private void separateSites(long roundTripMs) {
+    List<Principal> principals = cluster.listNodes().stream().map(Node::getPrincipal).toList();
+    for (Principal source : principals) {
+      cluster
+          .getNetwork()
+          .delayLinks(
+              List.of(source),
+              principals.stream().filter(other -> getSite(other) != getSite(source)).toList(),
+              (roundTripMs - 2) * 500_000);
+    }
+  }
+
+  private static int getSite(Principal principal) {
+    return (principal.group() + principal.index()) % 3;
+  }
+
+  /** Records the time from each choice until a participant applies its part. */
+  private void observeBlocks() {
+    for (int group = 0; group < GROUP_COUNT; group++) {
+      List<BlockResults> chain = cluster.getMonitor().getState().getChain(group);
+      while (observedBlockCounts[group] < chain.size()) {
+        for (ByteString result :
+            StreamBlock.selectApplied(chain.get(observedBlockCounts[group]++).getResultsList())) {
+          DecisionKey decision = StreamBlock.parseResult(result).getApplied().getDecision();
+          if (cluster.getConfig().getGroup(decision.getHome()) != group) {
+            latenciesByClass
+                .computeIfAbsent("applied", _ -> new ArrayList<>())
+                .add(cluster.getQueue().getNowNanos() - choiceNanosByName.get(decision.getName()));
+          }
+        }
+      }
+    }
+    cluster.getQueue().schedule(200_000, this::observeBlocks);
+  }
+
   private boolean countFrame(Principal sender, Principal receiver, Frame frame) {
+    if (sender.role() == Principal.Role.REPLICA
+        && receiver.role() == Principal.Role.REPLICA
+        && sender.group() != receiver.group()) {
+      groupMessageCount++;
+    }
     if (sender.role() == Principal.Role.COORDINATOR
         || receiver.role() == Principal.Role.COORDINATOR) {
       messageCount++;
     }
     if (frame.hasSubmit() && sender.role() == Principal.Role.COORDINATOR) {
       batchCount++;
+      submittedByteCount += frame.getSerializedSize();
       loggedPartCount +=
           ParsedBatch.parseBatch(
                   cluster.getConfig(), receiver.group(), frame.getSubmit().getBatch())
@@ -164,6 +217,16 @@ final class LatencyStudy {
                     (double) messageCount / decisionCount,
                     (double) batchCount / decisionCount,
                     (double) loggedPartCount / decisionCount));
+    line.append(
+        ", submitted bytes %d, messages between groups %.2f, blocks %.2f, signature checks %.1f (client) and %.1f (replicas)"
+            .formatted(
+                submittedByteCount / decisionCount,
+                (double) groupMessageCount / decisionCount,
+                (double) cluster.getMonitor().getState().getBlockCount() / decisionCount,
+                (double) cluster.getSignatures().getVerificationCount(Principal.Role.COORDINATOR)
+                    / decisionCount,
+                (double) cluster.getSignatures().getVerificationCount(Principal.Role.REPLICA)
+                    / decisionCount));
     latenciesByClass.forEach(
         (latencyClass, nanos) -> {
           Collections.sort(nanos);

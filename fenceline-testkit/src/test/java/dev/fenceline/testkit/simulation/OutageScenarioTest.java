@@ -7,7 +7,6 @@ import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.effect.Effect;
-import dev.fenceline.protocol.wire.Request;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,8 +22,7 @@ final class OutageScenarioTest {
   @Test
   void commitsDisjointLeaseBesideReservationInDoubt() {
     cluster.listReplicas(0).forEach(node -> node.getHost().moveClock(200));
-    scenario.dropFrames(
-        (_, _, frame) -> Scenario.listRequests(frame).stream().anyMatch(Request::hasFinalize));
+    scenario.dropFrames((_, _, frame) -> frame.hasCertifiedResults());
     Outcome.Committed first =
         scenario.awaitCommit(scenario.startCommit(0, "first", Scenario.createLease("a", 0, 1)));
     cluster.listReplicas(0).forEach(Node::kill);

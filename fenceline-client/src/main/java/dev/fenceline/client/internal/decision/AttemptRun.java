@@ -25,8 +25,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt: Reserve in the participants, Commit in the home group, then Finalize. Once its owner
- * detaches, it goes on only to end its reservations.
+ * One attempt: Reserve in the participants, and Commit in the home group. Once its owner detaches,
+ * it goes on only to end its reservations.
  */
 final class AttemptRun {
   /** After this time the client leaves the reservations to the participants, which resolve them. */
@@ -293,12 +293,7 @@ final class AttemptRun {
     if (!participants.isEmpty()) {
       home.timestampWindow.recordAttempt(context.getNowNanos() - startNanos);
     }
-    for (GroupLink participant : participants) {
-      participant.submitter.submitFinalize(certificate, /* isUrgent= */ ageProof != null);
-    }
-    if (verdict.hasOutcome() && !isNamedBy(verdict.getOutcome())) {
-      Outcomes.finalizeWinner(context, verdict, certificate);
-    }
+    Outcomes.requireTimestamp(context, verdict, certificate);
     if (owner == null) {
       return;
     }

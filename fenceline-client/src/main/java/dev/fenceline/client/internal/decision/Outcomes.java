@@ -9,6 +9,7 @@ import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.OutcomeAnswer;
 import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.TimestampProof;
 import dev.fenceline.protocol.wire.Verdict;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -58,14 +59,21 @@ final class Outcomes {
   }
 
   /**
-   * Sends another attempt's outcome to the winner's participants. Its coordinator may have crashed,
-   * and this client's next commit there must still come after it.
+   * Orders this client's next requests to the winner's participants after the commit, since its
+   * verdict may reach them later.
    */
-  static void finalizeWinner(ClientContext context, Verdict verdict, Certificate certificate) {
+  static void requireTimestamp(ClientContext context, Verdict verdict, Certificate certificate) {
     int homeGroup = context.config.getGroup(verdict.getDecision().getHome());
     for (int group : listGroups(verdict.getOutcome())) {
       if (group != homeGroup) {
-        context.getLink(group).submitter.submitFinalize(certificate, /* isUrgent= */ false);
+        context
+            .getLink(group)
+            .submitter
+            .requireTimestamp(
+                TimestampProof.newBuilder()
+                    .setTimestamp(verdict.getOutcome().getCommitTimestamp())
+                    .setVerdict(certificate)
+                    .build());
       }
     }
   }

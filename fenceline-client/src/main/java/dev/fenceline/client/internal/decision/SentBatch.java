@@ -20,6 +20,7 @@ final class SentBatch {
   final long sentAtNanos;
   final RefusalTally refusals = new RefusalTally();
 
+  long provenTimestamp;
   long retryAtNanos;
   long retryDelayNanos;
 
@@ -57,11 +58,10 @@ final class SentBatch {
     return false;
   }
 
-  /** Counts the pending requests other than Finalize, which several batches may share. */
   int countRequests() {
     int count = 0;
     for (Submission submission : submissions) {
-      count += submission.isPending() && !submission.request.hasFinalize() ? 1 : 0;
+      count += submission.isPending() ? 1 : 0;
     }
     return count;
   }

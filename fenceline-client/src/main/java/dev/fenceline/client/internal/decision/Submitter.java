@@ -11,12 +11,12 @@ import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.ErrorCode;
-import dev.fenceline.protocol.wire.FinalizeRequest;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Refusal;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.SubmitReply;
+import dev.fenceline.protocol.wire.TimestampProof;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,7 +39,6 @@ final class Submitter {
 
   private final ClientContext context;
   private final GroupLink link;
-  private final long finalizeLingerNanos;
 
   /**
    * A leader controls the latency from which the timeout derives. Without this bound it could make
@@ -50,6 +49,10 @@ final class Submitter {
   private final LeaderProbe probe;
   private final RequestQueue queue = new RequestQueue();
   private final Map<ByteString, SentBatch> sentBatches = new LinkedHashMap<>();
+
+  /** Every batch carries it until one that did has committed. */
+  private @Nullable TimestampProof timestampProof;
+
   private long lastFlushNanos;
   private boolean isFlushPending;
   private boolean hasUrgentRequest;
@@ -77,7 +80,6 @@ final class Submitter {
     this.probe =
         new LeaderProbe(
             context.getSettingNanos(Setting.SLOW_LEADER_MARGIN_MS), context.getNowNanos());
-    this.finalizeLingerNanos = context.getSettingNanos(Setting.FINALIZE_LINGER_MS);
   }
 
   /** Queues a request. Its callback never runs inside this call. */
@@ -93,18 +95,11 @@ final class Submitter {
     requestFlush(0);
   }
 
-  /** Carries a home group's verdict to this group. Unless urgent, it waits for another request. */
-  void submitFinalize(Certificate verdict, boolean isUrgent) {
-    var request =
-        Request.newBuilder().setFinalize(FinalizeRequest.newBuilder().setVerdict(verdict));
-    queue.addFinalize(
-        new Submission(
-            request,
-            List.of(),
-            result -> false,
-            (result, certificate) -> {},
-            (failure, isCertified) -> LOGGER.debug("Finalize failed: {}", failure.getMessage())));
-    requestFlush(isUrgent ? 0 : finalizeLingerNanos);
+  /** Makes the group's clock pass a commit timestamp before it executes any later batch. */
+  void requireTimestamp(TimestampProof proof) {
+    if (timestampProof == null || proof.getTimestamp() > timestampProof.getTimestamp()) {
+      timestampProof = proof;
+    }
   }
 
   void flushQueue() {
@@ -119,7 +114,8 @@ final class Submitter {
       return;
     }
     while (!queue.isEmpty()) {
-      List<Submission> submissions = queue.pollBatch();
+      List<Submission> submissions =
+          queue.pollBatch(timestampProof == null ? 0 : timestampProof.getSerializedSize());
       if (submissions.isEmpty()) {
         return;
       }
@@ -144,6 +140,9 @@ final class Submitter {
       }
       List<Result> results = batch.verifyResults(context.verifier, receipt, reply);
       sentBatches.remove(reply.getBatchDigest());
+      if (timestampProof != null && timestampProof.getTimestamp() <= batch.provenTimestamp) {
+        timestampProof = null;
+      }
       recordLatency(replicaIndex, batch);
       link.backlog.recordAnswers(batch.countRequests());
       link.advanceEpoch(receipt.getEpoch());
@@ -243,11 +242,16 @@ final class Submitter {
     submissions.forEach(submission -> requests.add(submission.request));
     Batches.Signed signed =
         Batches.signBatch(
-            context.environment.keyring(), link.group, requests, context.createMessageId());
+            context.environment.keyring(),
+            link.group,
+            requests,
+            context.createMessageId(),
+            timestampProof);
     lastFlushNanos = context.getNowNanos();
     long timeoutNanos =
         Math.min(Math.max(MIN_TIMEOUT_NANOS, 4 * pacer.getLatencyNanos()), maxFirstTimeoutNanos);
     SentBatch batch = new SentBatch(signed, submissions, lastFlushNanos, timeoutNanos);
+    batch.provenTimestamp = timestampProof == null ? 0 : timestampProof.getTimestamp();
     sentBatches.put(signed.digest(), batch);
     context.requestTick();
     int leaderIndex = Quorums.getLeaderIndex(link.getEpoch());
@@ -319,18 +323,8 @@ final class Submitter {
     }
   }
 
-  /**
-   * Fails a refused batch's requests. Finalize requests that shared it get a batch of their own.
-   */
   private void failBatch(SentBatch batch, FencelineException failure) {
-    boolean isMixed = batch.submissions.stream().anyMatch(entry -> !entry.request.hasFinalize());
-    for (Submission submission : batch.submissions) {
-      if (isMixed && submission.request.hasFinalize()) {
-        queue.requeueFinalize(submission);
-      } else {
-        submission.fail(failure, false);
-      }
-    }
+    batch.submissions.forEach(submission -> submission.fail(failure, false));
     requestFlush(0);
   }
 

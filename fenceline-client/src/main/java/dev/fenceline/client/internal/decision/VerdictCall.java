@@ -111,7 +111,7 @@ final class VerdictCall extends OrderedCall<Outcome> {
       return;
     }
     if (context.principal.role() == Principal.Role.COORDINATOR) {
-      Outcomes.finalizeWinner(context, verdict, certificate);
+      Outcomes.requireTimestamp(context, verdict, certificate);
     }
     complete(Outcomes.createOutcome(id, verdict.getOutcome(), certificate, List.of(), 0));
   }

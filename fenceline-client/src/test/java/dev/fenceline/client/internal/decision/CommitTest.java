@@ -8,19 +8,16 @@ import static dev.fenceline.client.internal.decision.ScriptedCluster.createRelea
 import static dev.fenceline.client.internal.decision.ScriptedCluster.createVote;
 import static dev.fenceline.client.internal.decision.ScriptedGroup.QUORUM;
 import static dev.fenceline.protocol.wire.Request.KindCase.COMMIT;
-import static dev.fenceline.protocol.wire.Request.KindCase.FINALIZE;
 import static dev.fenceline.protocol.wire.Request.KindCase.RESERVE;
 import static dev.fenceline.protocol.wire.Request.KindCase.RESOLVE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.ParsedBatch;
-import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -99,37 +96,33 @@ final class CommitTest extends ScriptedTestBase {
   }
 
   @Test
-  void startsEveryBatchWithTheUnacknowledgedFinalize() {
+  void provesTheLastCommitTimestampToAParticipantUntilABatchCommits() {
     var outcome = startCommit(createBranch("a", 0, 1));
     remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.RESERVED));
     home.answerBatch(attempt -> createCommitted(attempt, 0));
-    assertThat(getResult(outcome)).isInstanceOf(Outcome.Committed.class);
-    cluster.scheduler.advance(Setting.FINALIZE_LINGER_MS.getDefaultValue());
-    ParsedBatch dropped = remote.takeBatch();
-    assertThat(listKinds(dropped)).containsExactly(FINALIZE);
-    remote.reply(
-        0,
-        remote.certify(
-            dropped,
-            ScriptedCluster.createAcknowledged(ByteString.copyFromUtf8("earlier batch"), 0)));
-    assertThat(remote.takeBatch())
-        .as("resent after the replayed acknowledgement")
-        .isEqualTo(dropped);
+    long timestamp = ((Outcome.Committed) getResult(outcome)).commitTimestamp();
 
     assertThat(startCommit(new DecisionId("T01/g0", 0, "next"), createBranch("a", 1))).isNotDone();
-    assertThat(
-            listKinds(remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.RESERVED))))
-        .containsExactly(FINALIZE, RESERVE);
+    assertThat(remote.takeBatch().timestampProof().getTimestamp())
+        .isPositive()
+        .isEqualTo(timestamp);
     assertThat(startCommit(new DecisionId("T01/g0", 0, "third"), createBranch("a", 1))).isNotDone();
     cluster.scheduler.advance(10);
-    assertThat(listKinds(remote.takeBatch())).containsExactly(RESERVE);
+    ParsedBatch answered =
+        remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.RESERVED));
+    assertThat(answered.timestampProof().getTimestamp()).isEqualTo(timestamp);
+
+    assertThat(startCommit(new DecisionId("T01/g0", 0, "fourth"), createBranch("a", 1)))
+        .isNotDone();
+    cluster.scheduler.advance(10);
+    assertThat(remote.takeBatch().timestampProof().hasVerdict()).isFalse();
   }
 
   @Test
   void retriesABlockedBranchWithItsAgeProofInsteadOfALowerRank() {
     var outcome = startCommit(createBranch("a", 1), createBranch("b", 0));
     ParsedBatch first = remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.BLOCKED));
-    cluster.scheduler.advance(Setting.FINALIZE_LINGER_MS.getDefaultValue());
+    cluster.scheduler.advance(20);
     ParsedBatch retry = remote.takeBatch();
     assertThat(listKinds(retry)).containsExactly(RESERVE);
     assertThat(retry.requests().get(0).request().getReserve().hasAgeProof()).isTrue();
@@ -150,8 +143,7 @@ final class CommitTest extends ScriptedTestBase {
     ParsedBatch resolve =
         home.answerBatch(attempt -> createReleased(attempt, ReleaseReason.CANCELLED));
     assertThat(listKinds(resolve)).containsExactly(RESOLVE);
-    cluster.scheduler.advance(Setting.FINALIZE_LINGER_MS.getDefaultValue());
-    assertThat(listKinds(remote.takeBatch())).containsExactly(FINALIZE);
+
     assertThat(outcome).isNotDone();
   }
 
@@ -179,8 +171,6 @@ final class CommitTest extends ScriptedTestBase {
             listKinds(
                 home.answerBatch(attempt -> createReleased(attempt, ReleaseReason.CANCELLED))))
         .containsExactly(RESOLVE);
-    cluster.scheduler.advance(Setting.FINALIZE_LINGER_MS.getDefaultValue());
-    assertThat(listKinds(remote.takeBatch())).containsExactly(FINALIZE);
   }
 
   @Test

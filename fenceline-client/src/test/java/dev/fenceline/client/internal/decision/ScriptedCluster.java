@@ -74,6 +74,7 @@ final class ScriptedCluster {
     DecisionOutcome.Builder outcome =
         DecisionOutcome.newBuilder()
             .setKind(OutcomeKind.COMMITTED)
+            .setCommitTimestamp(1)
             .setAttemptId(attempt.id())
             .setBranchId(attempt.branchIds().get(candidateIndex))
             .setBranch(attempt.attempt().getCandidates(candidateIndex));

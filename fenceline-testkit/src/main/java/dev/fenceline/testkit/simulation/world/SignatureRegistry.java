@@ -6,6 +6,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.crypto.Keyring;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ public final class SignatureRegistry {
 
   private final List<Entry> entries = new ArrayList<>();
   private final Map<Statement, ByteString> signatures = new HashMap<>();
+  private final Map<Principal.Role, Long> verificationCounts = new HashMap<>();
   private final Consumer<Statement> listener;
 
   /** {@code listener} receives each statement when it is first signed. */
@@ -32,7 +34,13 @@ public final class SignatureRegistry {
     this.listener = listener;
   }
 
+  /** Returns the verifications by principals of {@code role} that a signature cache would miss. */
+  public long getVerificationCount(Principal.Role role) {
+    return verificationCounts.getOrDefault(role, 0L);
+  }
+
   public Keyring createKeyring(Principal principal) {
+    BitSet verifiedIndexes = new BitSet();
     return new Keyring() {
       @Override
       public Principal getPrincipal() {
@@ -47,7 +55,13 @@ public final class SignatureRegistry {
       @Override
       public boolean verify(
           Principal signer, Domain domain, ByteString message, ByteString signature) {
-        return verifyStatement(new Statement(signer, domain, message), signature);
+        boolean isValid = verifyStatement(new Statement(signer, domain, message), signature);
+        int index = isValid ? signature.asReadOnlyByteBuffer().getInt() : 0;
+        if (isValid && !verifiedIndexes.get(index)) {
+          verifiedIndexes.set(index);
+          verificationCounts.merge(principal.role(), 1L, Long::sum);
+        }
+        return isValid;
       }
     };
   }

@@ -1,0 +1,107 @@
+package dev.fenceline.server.replica;
+
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.Frame;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * This replica's connections to the replicas of other groups. The leader and its successor stay
+ * connected to every group with which they share a terminal, so that a leader change on either side
+ * needs no handshake. Other connections open on demand, and close when idle.
+ */
+final class GroupLinks {
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  /** Of all frames that await a handshake. */
+  private static final int MAX_QUEUED_BYTES = 256 << 10;
+
+  private static final class Link {
+    final Connection connection;
+    long lastUsedNanos;
+
+    Link(Connection connection) {
+      this.connection = connection;
+    }
+  }
+
+  private record QueuedFrame(Connection connection, Frame frame, long queuedAtNanos) {}
+
+  private final Environment environment;
+  private final Principal self;
+  private final BitSet neighborGroups;
+  private final Map<Principal, Link> links = new LinkedHashMap<>();
+  private final List<QueuedFrame> queuedFrames = new ArrayList<>();
+  private int queuedByteCount;
+
+  GroupLinks(Environment environment) {
+    this.environment = environment;
+    this.self = environment.keyring().getPrincipal();
+    this.neighborGroups = environment.config().findNeighborGroups(self.group());
+  }
+
+  boolean isConnected(Principal replica) {
+    Link link = links.get(replica);
+    return link != null && link.connection.isConnected();
+  }
+
+  Connection getConnection(Principal replica) {
+    Link link =
+        links.computeIfAbsent(replica, _ -> new Link(environment.network().getConnection(replica)));
+    link.lastUsedNanos = environment.scheduler().getMonotonicNanos();
+    return link.connection;
+  }
+
+  /** Sends the frame now or after a prompt handshake, and otherwise drops it. */
+  void sendFrame(Principal replica, Frame frame) {
+    Connection connection = getConnection(replica);
+    if (connection.isConnected()) {
+      connection.send(frame);
+    } else if (queuedByteCount + frame.getSerializedSize() <= MAX_QUEUED_BYTES) {
+      queuedByteCount += frame.getSerializedSize();
+      queuedFrames.add(
+          new QueuedFrame(connection, frame, environment.scheduler().getMonotonicNanos()));
+    }
+  }
+
+  /** Sends the frames whose handshake has ended, and drops those that {@link Resolver} replaces. */
+  void sendQueuedFrames() {
+    long nowNanos = environment.scheduler().getMonotonicNanos();
+    queuedFrames.removeIf(
+        queued -> {
+          boolean isRemoved =
+              TimeUnit.NANOSECONDS.toMillis(nowNanos - queued.queuedAtNanos)
+                      > Resolver.LEADER_AGE_MS
+                  || (queued.connection.isConnected() && queued.connection.send(queued.frame));
+          queuedByteCount -= isRemoved ? queued.frame.getSerializedSize() : 0;
+          return isRemoved;
+        });
+  }
+
+  void onTick(long nowNanos, long epoch) {
+    if (self.index() == Quorums.getLeaderIndex(epoch)
+        || self.index() == Quorums.getLeaderIndex(epoch + 1)) {
+      neighborGroups.stream().forEach(this::connectGroup);
+    }
+    sendQueuedFrames();
+    for (Link link : List.copyOf(links.values())) {
+      if (nowNanos - link.lastUsedNanos > IDLE_TIMEOUT_NANOS) {
+        links.remove(link.connection.getPeer());
+        link.connection.close();
+      }
+    }
+  }
+
+  private void connectGroup(int group) {
+    for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
+      getConnection(Principal.ofReplica(group, index));
+    }
+  }
+}

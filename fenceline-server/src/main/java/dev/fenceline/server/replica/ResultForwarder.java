@@ -1,0 +1,146 @@
+package dev.fenceline.server.replica;
+
+import dev.fenceline.consensus.Consensus;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.CertifiedResults;
+import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.IncludedResult;
+import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.Verdict;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Sends a committed block's results to the leaders of the groups that need them, with one proof for
+ * each. It never retransmits: a participant's {@link Resolver} asks for what is missing.
+ */
+final class ResultForwarder {
+  /** A new leader sends these again, since its predecessor may have failed before it did. */
+  private static final int REPEATED_BLOCK_COUNT = 4;
+
+  private static final long SUBSCRIPTION_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private record Subscription(Connection connection, long startNanos) {}
+
+  private final Scheduler scheduler;
+  private final Consensus consensus;
+  private final GroupLinks links;
+  private final Map<Principal, Subscription> subscriptions = new LinkedHashMap<>();
+  private ClusterConfig config;
+
+  ResultForwarder(Environment environment, Consensus consensus, GroupLinks links) {
+    this.scheduler = environment.scheduler();
+    this.config = environment.config();
+    this.consensus = consensus;
+    this.links = links;
+  }
+
+  void setConfig(ClusterConfig appliedConfig) {
+    config = appliedConfig;
+  }
+
+  /**
+   * Also sends the peer its group's verdicts, as a follower too. It has missed some: this group's
+   * leader withholds them, or sends them to the peer's predecessor.
+   */
+  void addSubscriber(Connection connection) {
+    if (connection.getPeer().role() == Principal.Role.REPLICA) {
+      subscriptions.put(
+          connection.getPeer(), new Subscription(connection, scheduler.getMonotonicNanos()));
+    }
+  }
+
+  void onTick(long nowNanos) {
+    subscriptions.values().removeIf(entry -> nowNanos - entry.startNanos > SUBSCRIPTION_NANOS);
+  }
+
+  void repeatRecentBlocks(ExecutionChain chain) {
+    for (int age = REPEATED_BLOCK_COUNT - 1; age >= 0; age--) {
+      chain.listRecentBlocks(chain.getCommittedSequence() - age).stream()
+          .findFirst()
+          .ifPresent(this::forwardResults);
+    }
+  }
+
+  void forwardResults(CommittedBlock block) {
+    if (block.routes().isEmpty()
+        || !consensus.isActive()
+        || (!consensus.isLeader() && subscriptions.isEmpty())) {
+      return;
+    }
+    CommitProof proof = block.createProof();
+    if (proof == null) {
+      return;
+    }
+    Map<Principal, List<ResultRoute>> routesByRecipient = new LinkedHashMap<>();
+    for (ResultRoute route : block.routes()) {
+      if (isFinalResult(block.parseResult(route.resultIndex()))) {
+        for (Principal recipient : listRecipients(route)) {
+          routesByRecipient.computeIfAbsent(recipient, _ -> new ArrayList<>()).add(route);
+        }
+      }
+    }
+    routesByRecipient.forEach((recipient, routes) -> sendResults(recipient, block, proof, routes));
+  }
+
+  private static boolean isFinalResult(Result result) {
+    return result.hasVote()
+        || result.getVerdict().getStateCase() != Verdict.StateCase.STATE_NOT_SET;
+  }
+
+  private Set<Principal> listRecipients(ResultRoute route) {
+    Set<Principal> recipients = new LinkedHashSet<>();
+    for (int encodedLeader : route.leaders()) {
+      Principal leader = Principal.decode(encodedLeader);
+      // A coordinator must not make this replica connect to groups outside its grants.
+      if (consensus.isLeader()
+          && (links.isConnected(leader)
+              || config.hasGrantInGroup(
+                  Principal.ofCoordinator(route.coordinator()), leader.group()))) {
+        recipients.add(leader);
+      }
+      for (Principal subscriber : subscriptions.keySet()) {
+        if (!route.isVote() && subscriber.group() == leader.group()) {
+          recipients.add(subscriber);
+        }
+      }
+    }
+    return recipients;
+  }
+
+  private void sendResults(
+      Principal recipient, CommittedBlock block, CommitProof proof, List<ResultRoute> routes) {
+    Subscription subscription = subscriptions.get(recipient);
+    for (Iterator<ResultRoute> remaining = routes.iterator(); remaining.hasNext(); ) {
+      CertifiedResults.Builder results = CertifiedResults.newBuilder().setProof(proof);
+      int byteCount = 0;
+      for (int count = 0;
+          remaining.hasNext() && ResultReceiver.hasRoom(count, byteCount);
+          count++) {
+        ResultRoute route = remaining.next();
+        IncludedResult included = block.createIncludedResult(route.resultIndex());
+        byteCount += included.getSerializedSize();
+        if (route.isVote()) {
+          results.addVotes(included);
+        } else {
+          results.addVerdicts(included).setIsUrgent(results.getIsUrgent() || route.isUrgent());
+        }
+      }
+      Frame frame = Frame.newBuilder().setCertifiedResults(results).build();
+      if (subscription == null || !subscription.connection.send(frame)) {
+        links.sendFrame(recipient, frame);
+      }
+    }
+  }
+}
