@@ -68,6 +68,10 @@ final class HeadQuery implements HeadTracker.Listener {
     if (context.forkDetector().isForked(group)) {
       failQuery(DeliveryException.Code.GROUP_DISTRUSTED, "the group has forked");
     }
+    if (status.hasPendingRestore() && !context.getHead(group).getIsSuspended()) {
+      // If the replica is honest, the group's next block proves the restore.
+      return;
+    }
     executedSequences.putIfAbsent(replicaIndex, status.getExecutedSequence());
     if (head.isAfter(highestHead)) {
       highestHead = head;

@@ -7,6 +7,7 @@ import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.CertificateVerifier.CertifiedResult;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.ConflictingOutcomes;
 import dev.fenceline.protocol.wire.ConflictingReceipts;
@@ -18,6 +19,8 @@ import dev.fenceline.protocol.wire.Verdict;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * Verifies evidence offline. It accepts nothing that 2 faulty members can produce: both sides must
@@ -69,12 +72,16 @@ public final class EvidenceVerifier {
         .forEach(link -> firstLinks.put(link.sequence(), link));
     List<ReceiptLink> links = ReceiptLink.listLinks(second, secondReceipt);
     addAncestorLinks(links, evidence.getReceipts().getSecondAncestorsList());
+    NavigableMap<Long, Receipt> firstCertifying = listCertifyingReceipts(first);
+    NavigableMap<Long, Receipt> secondCertifying = listCertifyingReceipts(second);
     for (ReceiptLink link : links) {
       ReceiptLink firstLink = firstLinks.get(link.sequence());
       if (firstLink != null
           && !firstLink.hash().equals(link.hash())
           && !exemption.isAcrossCut(
-              parseReceipt(firstLink.witness()), parseReceipt(link.witness()), link.sequence())) {
+              selectWitness(firstLink, firstCertifying),
+              selectWitness(link, secondCertifying),
+              link.sequence())) {
         return new Fork(
             firstReceipt.getGroup(),
             "two certified receipts for sequence=" + link.sequence(),
@@ -84,6 +91,31 @@ public final class EvidenceVerifier {
     }
     throw new InvalidCertificateException(
         "the two proofs do not conflict within one history of the group");
+  }
+
+  /** Returns, by sequence, the receipts of {@code proof} that can certify any kind of result. */
+  private static NavigableMap<Long, Receipt> listCertifyingReceipts(CommitProof proof)
+      throws InvalidCertificateException {
+    NavigableMap<Long, Receipt> receipts = new TreeMap<>();
+    for (ByteString bytes : proof.getReceiptsList()) {
+      Receipt receipt = parseReceipt(bytes);
+      if (!Restores.awaitsAcceptance(receipt)) {
+        receipts.put(receipt.getSequence(), receipt);
+      }
+    }
+    return receipts;
+  }
+
+  /**
+   * An unsigned restore excuses nothing once a descendant certifies results without accepting it.
+   */
+  private static Receipt selectWitness(ReceiptLink link, NavigableMap<Long, Receipt> certifying)
+      throws InvalidCertificateException {
+    Receipt witness = parseReceipt(link.witness());
+    Map.Entry<Long, Receipt> descendant = certifying.ceilingEntry(link.sequence());
+    return Restores.awaitsAcceptance(witness) && descendant != null
+        ? descendant.getValue()
+        : witness;
   }
 
   /** Follows parent hashes backward from the first of {@code links}. */

@@ -127,11 +127,15 @@ public final class ForkDetector {
   /** After a restore, the windows must hold the new history, in which a fork is still a fork. */
   private static boolean isInLaterHistory(ByteString receipt, ByteString otherReceipt) {
     try {
-      return Restores.getRestartEpoch(Receipt.parseFrom(receipt))
-          > Restores.getRestartEpoch(Receipt.parseFrom(otherReceipt));
+      return rankHistory(Receipt.parseFrom(receipt)) > rankHistory(Receipt.parseFrom(otherReceipt));
     } catch (InvalidProtocolBufferException exception) {
       throw new IllegalStateException("a verified receipt is malformed", exception);
     }
+  }
+
+  /** An unsigned restore ranks lowest, so that it cannot displace what a descendant contradicts. */
+  private static long rankHistory(Receipt receipt) {
+    return Restores.awaitsAcceptance(receipt) ? -1 : Restores.getRestartEpoch(receipt);
   }
 
   /** Verifies evidence from an untrusted peer or a file, and returns whether it proves a fork. */
