@@ -66,3 +66,6 @@ Three more holes were each confirmed by a failing test:
 - After a change of the operator's key, a lost receipt and an earlier receipt of the new history verified as a fork. Signing
   again did not help, since certified receipts cannot change. The cluster file now lists retired keys. Signing with the
   certificate authority's key was rejected, because no process needs that key and an operator may not have kept it.
+
+The rule for unsigned restores was also too weak. Five colluders could cover the conflicting sequences with unsigned receipts, then drop the
+declaration and certify results. Evidence now judges an unsigned receipt by its first descendant that can certify results.
