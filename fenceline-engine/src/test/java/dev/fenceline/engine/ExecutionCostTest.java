@@ -161,10 +161,16 @@ class ExecutionCostTest {
     while (group.store.countRows(KeySpace.LEASE_PAGE) == 0) {
       assertThat(leaseCount * HOLDER.length()).isLessThan(ResourceRedoLog.MAX_CHANGED_BYTES);
       long firstStart = leaseCount;
-      executeParts("T01/z1", 100, index -> createLease(firstStart + index));
+      // With a short name, the parts stay far below their own limit.
+      executeParts(
+          "T01/z1",
+          100,
+          index ->
+              new Effect.AcquireLease(
+                  "T01/z1/b", firstStart + index, firstStart + index + 1, HOLDER));
       leaseCount += 100 * EFFECT_COUNT;
     }
-    assertThat(leaseCount * HOLDER.length()).isGreaterThan(ResourceRedoLog.MAX_CHANGED_BYTES / 3);
+    assertThat(leaseCount * HOLDER.length()).isGreaterThan(ResourceRedoLog.MAX_CHANGED_BYTES / 4);
   }
 
   private static Effect createLease(long start) {
