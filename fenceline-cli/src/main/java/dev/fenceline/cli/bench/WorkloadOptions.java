@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -157,6 +158,8 @@ final class WorkloadOptions {
           "When the hot, abandoned, flood, fill, preload and growth traffic begins. Default: 0.")
   double extraStartSeconds;
 
+  @Mixin MixOptions mixOptions;
+
   /** Throws {@link ParameterException} if the options are inconsistent. */
   RunDescription createDescription(String runId) {
     try {
@@ -229,7 +232,8 @@ final class WorkloadOptions {
         extraRates,
         hotBerthRole,
         selectValue(fillEntryCount, "fill", 10_000_000L, 0L),
-        extraStartSeconds);
+        extraStartSeconds,
+        mixOptions.createMix());
   }
 
   private <T> T selectValue(

@@ -1,6 +1,7 @@
 package dev.fenceline.testkit.workload;
 
 import dev.fenceline.protocol.effect.Effect;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /**
@@ -24,38 +25,38 @@ final class BookingHorizon {
   private static final double HORIZON_GROWTH = 0.25;
 
   private final Generator.Context context;
-  private final double zoneRate;
+  private final double[] zoneRates;
   private final double[] burstWeights;
 
   BookingHorizon(Generator.Context context) {
     this.context = context;
     Topology topology = context.topology();
-    int coordinatorCount = context.coordinatorCount();
-    zoneRate = context.rate() / (topology.getTerminalCount() * Zone.COUNT_PER_TERMINAL);
+    double meanZoneRate = context.rate() / (topology.getTerminalCount() * Zone.COUNT_PER_TERMINAL);
+    zoneRates = new double[topology.getTerminalCount()];
     burstWeights = new double[topology.getTerminalCount()];
-    for (int terminal = 0; terminal < burstWeights.length; terminal++) {
-      for (int coordinator = 0; coordinator < coordinatorCount; coordinator++) {
-        burstWeights[terminal] +=
-            topology.getShare(coordinator, coordinatorCount, terminal)
-                * context.schedule().getBurstWeight(coordinator, coordinatorCount);
-      }
-    }
+    Arrays.setAll(zoneRates, terminal -> meanZoneRate * topology.getLoadWeight(terminal));
+    Arrays.setAll(burstWeights, context::getBurstWeight);
   }
 
   /** Returns the expected number of decisions in {@code zone} before {@code seconds}. */
   double getProgress(Zone zone, double seconds) {
-    return zoneRate * context.schedule().integrateFactor(seconds, burstWeights[zone.terminalIndex]);
+    return zoneRates[zone.terminalIndex]
+        * context.schedule().integrateFactor(seconds, burstWeights[zone.terminalIndex]);
   }
 
   Effect.AcquireLease createLease(
       Zone zone, double progress, String holder, SplittableRandom random) {
-    int berth = Zone.BERTHS.sampleIndex(random);
+    int berth = zone.sampleBerthIndex(random);
     double horizon =
-        MIN_HORIZON_DECISIONS + Math.min(progress * HORIZON_GROWTH, zoneRate * HORIZON_SECONDS);
+        MIN_HORIZON_DECISIONS
+            + Math.min(progress * HORIZON_GROWTH, zoneRates[zone.terminalIndex] * HORIZON_SECONDS);
     double position = progress + random.nextDouble() * horizon;
     long start =
         context.leaseOrigin()
-            + (long) (position * Zone.BERTHS.getProbability(berth) * SECONDS_PER_DECISION);
+            + (long)
+                (position
+                    * zone.distributions.berths().getProbability(berth)
+                    * SECONDS_PER_DECISION);
     long end = start + random.nextInt(MIN_LEASE_SECONDS, MAX_LEASE_SECONDS + 1);
     return new Effect.AcquireLease(zone.berths[berth], start, end, holder);
   }

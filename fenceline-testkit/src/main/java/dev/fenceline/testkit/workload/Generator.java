@@ -4,6 +4,7 @@ import dev.fenceline.client.Branch;
 import dev.fenceline.protocol.effect.Effect;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One coordinator's Poisson stream of one kind of decision. */
@@ -17,6 +18,7 @@ abstract class Generator implements DecisionSource {
    */
   record Context(
       Topology topology,
+      PortMix mix,
       int coordinator,
       int coordinatorIndex,
       int coordinatorCount,
@@ -27,7 +29,22 @@ abstract class Generator implements DecisionSource {
       double endSeconds,
       RateSchedule schedule,
       long leaseOrigin,
-      PlannedDecision.Category category) {}
+      PlannedDecision.Category category) {
+
+    /** Returns the multiple of a burst's excess that the load of {@code terminal} has. */
+    double getBurstWeight(int terminal) {
+      if (mix.burstTerminalCount() > 0) {
+        return terminal < mix.burstTerminalCount() ? 1 : 0;
+      }
+      double weight = 0;
+      for (int index = 0; index < coordinatorCount; index++) {
+        weight +=
+            topology.getShare(index, coordinatorCount, terminal)
+                * schedule.getBurstWeight(index, coordinatorCount);
+      }
+      return weight;
+    }
+  }
 
   /** The logarithm of 7, over the normal distribution's 99th percentile. */
   private static final double THINK_TIME_SIGMA = 0.8365;
@@ -37,6 +54,10 @@ abstract class Generator implements DecisionSource {
   final Context context;
   final SplittableRandom random;
   private final double burstWeight;
+
+  /** The coordinator's terminals if their loads differ, and otherwise empty. */
+  private final int[] unevenTerminals;
+
   private double nowSeconds;
   private long decisionCount;
 
@@ -46,12 +67,17 @@ abstract class Generator implements DecisionSource {
     random = new SplittableRandom(context.seed());
     burstWeight =
         context.schedule().getBurstWeight(context.coordinatorIndex(), context.coordinatorCount());
+    boolean isUneven = context.mix().terminalSkew() > 0 || context.mix().burstTerminalCount() > 0;
+    unevenTerminals =
+        IntStream.range(0, context.topology().getTerminalCount())
+            .filter(terminal -> isUneven && getShare(terminal) > 0)
+            .toArray();
   }
 
   @Override
   public final @Nullable PlannedDecision readDecision() {
-    double rate = context.rate() * context.schedule().getFactor(nowSeconds, burstWeight);
-    nowSeconds += random.nextExponential() * context.coordinatorCount() / rate;
+    nowSeconds +=
+        random.nextExponential() * context.coordinatorCount() / (context.rate() * getLoadFactor());
     return nowSeconds < context.endSeconds()
         ? generateDecision(context.namePrefix() + decisionCount++)
         : null;
@@ -68,6 +94,11 @@ abstract class Generator implements DecisionSource {
   }
 
   final Zone sampleHomeZone() {
+    if (unevenTerminals.length > 0) {
+      return context
+          .topology()
+          .getZone(sampleUnevenTerminal(), random.nextInt(Zone.COUNT_PER_TERMINAL));
+    }
     return context
         .topology()
         .sampleHomeZone(context.coordinatorIndex(), context.coordinatorCount(), random);
@@ -110,5 +141,46 @@ abstract class Generator implements DecisionSource {
         context.category(),
         getNowNanos(),
         1);
+  }
+
+  /** Returns the coordinator's current rate, relative to an equal share of the base rate. */
+  private double getLoadFactor() {
+    if (unevenTerminals.length == 0) {
+      return context.schedule().getFactor(nowSeconds, burstWeight);
+    }
+    double factor = 0;
+    for (int terminal : unevenTerminals) {
+      factor += getTerminalFactor(terminal);
+    }
+    return factor;
+  }
+
+  /** Returns the part of {@link #getLoadFactor} that has its home in {@code terminal}. */
+  private double getTerminalFactor(int terminal) {
+    Topology topology = context.topology();
+    double weight =
+        context.mix().burstTerminalCount() > 0 ? context.getBurstWeight(terminal) : burstWeight;
+    double clusterShare =
+        getShare(terminal) * topology.getLoadWeight(terminal) / topology.getTerminalCount();
+    return clusterShare
+        * context.coordinatorCount()
+        * context.schedule().getFactor(nowSeconds, weight);
+  }
+
+  private double getShare(int terminal) {
+    return context
+        .topology()
+        .getShare(context.coordinatorIndex(), context.coordinatorCount(), terminal);
+  }
+
+  private int sampleUnevenTerminal() {
+    double remainder = random.nextDouble(getLoadFactor());
+    for (int terminal : unevenTerminals) {
+      remainder -= getTerminalFactor(terminal);
+      if (remainder < 0) {
+        return terminal;
+      }
+    }
+    return unevenTerminals[0];
   }
 }

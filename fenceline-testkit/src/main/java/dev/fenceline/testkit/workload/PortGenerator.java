@@ -11,15 +11,9 @@ final class PortGenerator extends Generator {
   static final double ABANDONED_SHARE = 0.01;
 
   private static final double LEASE_SHARE = 0.6;
-  private static final double RELEASING_SHARE = 0.3;
-  private static final double MULTI_ZONE_SHARE = 0.5;
-  private static final double TWO_TERMINAL_SHARE = 0.02;
 
   /** The leading branches of a revision release the old leases; the others only add a booking. */
   private static final int RELEASING_BRANCH_COUNT = 2;
-
-  /** The time after its choice from which a planner may revise a booking. */
-  private static final long REVISION_DELAY_NANOS = 500_000_000;
 
   private static final long BOOKING_MEMORY_NANOS = 3_000_000_000L;
   private static final int MIN_REMEMBERED_BOOKINGS = 16;
@@ -55,6 +49,8 @@ final class PortGenerator extends Generator {
   private final ProfileOptions.@Nullable MillisRange thinkTime;
   private final double abandonedShare;
   private final BookingHorizon horizon;
+  private final SpanSampler spans;
+  private final long revisionDelayNanos;
 
   /** By the time from which each may be revised. */
   private final TimeQueue<Booking> bookings = new TimeQueue<>();
@@ -65,16 +61,17 @@ final class PortGenerator extends Generator {
     this.thinkTime = thinkTime;
     this.abandonedShare = abandonedShare;
     horizon = new BookingHorizon(context);
+    spans = new SpanSampler(context.topology(), context.mix().span(), random);
+    revisionDelayNanos = (long) (context.mix().revisionDelayMillis() * 1e6);
   }
 
   @Override
   PlannedDecision generateDecision(String name) {
     long thinkNanos = thinkTime == null ? sampleThinkNanos() : thinkTime.sampleNanos(random);
     boolean isAbandoned = random.nextDouble() < abandonedShare;
-    Booking revised = random.nextDouble() < RELEASING_SHARE ? takeBooking() : null;
+    Booking revised = random.nextDouble() < context.mix().revisionShare() ? takeBooking() : null;
     Zone home = revised == null ? sampleHomeZone() : revised.zones.getFirst();
-    boolean hasTwoTerminals =
-        context.topology().getTerminalCount() > 1 && random.nextDouble() < TWO_TERMINAL_SHARE;
+    boolean isMultiTerminal = spans.sampleMultiTerminal();
     Branch[] branches = new Branch[sampleBranchCount()];
     for (int rank = 0; rank < branches.length; rank++) {
       List<Effect.AcquireLease> acquired = new ArrayList<>(16);
@@ -82,10 +79,10 @@ final class PortGenerator extends Generator {
         branches[rank] = createBranch(name, revised.zones, revised, acquired);
         continue;
       }
-      List<Zone> zones = sampleZones(home, hasTwoTerminals);
+      List<Zone> zones = spans.sampleZones(home, isMultiTerminal);
       branches[rank] = createBranch(name, zones, null, acquired);
       if (rank == 0 && !isAbandoned && !acquired.isEmpty()) {
-        long revisableAtNanos = getNowNanos() + thinkNanos + REVISION_DELAY_NANOS;
+        long revisableAtNanos = getNowNanos() + thinkNanos + revisionDelayNanos;
         rememberBooking(revisableAtNanos, new Booking(zones, acquired));
       }
     }
@@ -102,25 +99,6 @@ final class PortGenerator extends Generator {
         && bookings.getFirstTime() < getNowNanos() - BOOKING_MEMORY_NANOS) {
       bookings.removeFirst();
     }
-  }
-
-  private List<Zone> sampleZones(Zone home, boolean hasTwoTerminals) {
-    Topology topology = context.topology();
-    if (hasTwoTerminals) {
-      return List.of(home, topology.getTransferZone(home.terminalIndex));
-    }
-    if (random.nextDouble() >= MULTI_ZONE_SHARE) {
-      return List.of(home);
-    }
-    int otherCount = Zone.COUNT_PER_TERMINAL - 1;
-    int secondOffset = random.nextInt(otherCount);
-    Zone second = topology.getZone(home.terminalIndex, home.index + 1 + secondOffset);
-    if (random.nextBoolean()) {
-      return List.of(home, second);
-    }
-    int thirdOffset = (secondOffset + random.nextInt(1, otherCount)) % otherCount;
-    return List.of(
-        home, second, topology.getZone(home.terminalIndex, home.index + 1 + thirdOffset));
   }
 
   /** Its lease effects release those of {@code revised} first, and then add to {@code acquired}. */

@@ -1,6 +1,10 @@
 package dev.fenceline.testkit.workload;
 
+import java.text.DecimalFormat;
+import java.text.DecimalFormatSymbols;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +27,8 @@ public record ProfileOptions(
     Map<Component, Double> extraRates,
     HotBerthRole hotBerthRole,
     long fillEntryCount,
-    double extraStartSeconds) {
+    double extraStartSeconds,
+    PortMix mix) {
 
   /** Traffic that runs beside the port mix. */
   public enum Component {
@@ -65,13 +70,20 @@ public record ProfileOptions(
   }
 
   public ProfileOptions {
-    checkRange("rate", rate, 1e7);
-    extraRates.forEach((component, value) -> checkRange(component + " rate", value, 1e7));
-    checkRange("fill entries", (double) fillEntryCount, 1e10);
+    checkRange("rate", rate, 0, 1e7);
+    extraRates.forEach((component, value) -> checkRange(component + " rate", value, 0, 1e7));
+    checkRange("fill entries", (double) fillEntryCount, 0, 1e10);
     if (!(seconds > 0 && seconds <= 30 * 86_400)) {
       throw new IllegalArgumentException("seconds=" + seconds + " is outside (0, 30 days]");
     }
-    checkRange("extra start", extraStartSeconds, seconds);
+    checkRange("extra start", extraStartSeconds, 0, seconds);
+    // A report that 0.1.0 wrote has no mix.
+    mix = Objects.requireNonNullElse(mix, PortMix.DEFAULTS);
+    if (mix.burstTerminalCount() > 0
+        && (schedule.burst().factor() == 1 || schedule.burstShare() < 1)) {
+      throw new IllegalArgumentException(
+          "burst terminals=" + mix.burstTerminalCount() + " needs a burst, and no burst share");
+    }
     if (rate == 0 && fillEntryCount == 0 && extraRates.values().stream().noneMatch(r -> r > 0)) {
       throw new IllegalArgumentException("every rate is 0, so the workload is empty");
     }
@@ -80,7 +92,16 @@ public record ProfileOptions(
   /** Returns the plain {@code port} profile. */
   public static ProfileOptions createPort(double rate, double seconds, long seed) {
     return new ProfileOptions(
-        rate, seconds, seed, RateSchedule.STEADY, null, Map.of(), HotBerthRole.MIXED, 0, 0);
+        rate,
+        seconds,
+        seed,
+        RateSchedule.STEADY,
+        null,
+        Map.of(),
+        HotBerthRole.MIXED,
+        0,
+        0,
+        PortMix.DEFAULTS);
   }
 
   public ProfileOptions withExtraRate(Component component, double extraRate) {
@@ -95,17 +116,21 @@ public record ProfileOptions(
         rates,
         hotBerthRole,
         fillEntryCount,
-        extraStartSeconds);
+        extraStartSeconds,
+        mix);
   }
 
   double getExtraRate(Component component) {
     return extraRates.getOrDefault(component, 0.0);
   }
 
-  private static void checkRange(String name, double value, double maximum) {
-    if (!(value >= 0 && value <= maximum)) {
+  static void checkRange(String name, double value, double minimum, double maximum) {
+    if (!(value >= minimum && value <= maximum)) {
+      var format = new DecimalFormat("0.######", DecimalFormatSymbols.getInstance(Locale.ROOT));
       throw new IllegalArgumentException(
-          name + "=" + value + " is outside the range 0 to " + (long) maximum);
+          "%s=%s is outside the range %s to %s"
+              .formatted(
+                  name, format.format(value), format.format(minimum), format.format(maximum)));
     }
   }
 }

@@ -37,18 +37,15 @@ public final class ProfileWorkload implements Workload {
     this.config = config;
     this.options = options;
     this.runId = runId;
-    topology = new Topology(config);
+    topology = new Topology(config, options.mix());
+    checkMix(options.mix());
     coordinatorCount = config.getPrincipals(Principal.Role.COORDINATOR).size();
     boolean hasDisruptor =
         options.fillEntryCount() > 0
             || options.getExtraRate(Component.ABANDON) > 0
             || options.getExtraRate(Component.FLOOD) > 0;
     wellBehavedCount = coordinatorCount - (hasDisruptor ? 1 : 0);
-    if (wellBehavedCount < 1) {
-      throw new IllegalArgumentException(
-          "the profile needs %d coordinators; the cluster file has %d"
-              .formatted(hasDisruptor ? 2 : 1, coordinatorCount));
-    }
+    checkClusterSize("coordinators", hasDisruptor ? 2 : 1, coordinatorCount);
     String hotZone = topology.getZone(0, 0).name;
     hotResources.put(Component.HOT_BERTH, hotZone + "/berth-hot");
     hotResources.put(Component.HOT_ACCOUNT, hotZone + "/carrier-hot");
@@ -150,6 +147,7 @@ public final class ProfileWorkload implements Workload {
     long streamHash = new SplittableRandom(options.seed()).nextLong() + label.hashCode();
     return new Generator.Context(
         topology,
+        options.mix(),
         coordinator,
         isDisruptor ? 0 : coordinator,
         isDisruptor ? 1 : wellBehavedCount,
@@ -172,11 +170,36 @@ public final class ProfileWorkload implements Workload {
                     || topology.getShare(coordinator, wellBehavedCount, terminal) > 0);
   }
 
+  private void checkMix(PortMix mix) {
+    int terminalCount = topology.getTerminalCount();
+    checkClusterSize("terminals", mix.burstTerminalCount(), terminalCount);
+    PortMix.Span span = mix.span();
+    if (span != null && span.multiGroupShare() > 0) {
+      checkClusterSize("groups", span.minGroupCount(), config.groupCount());
+      // Like port, a span with the default terminal parameters also runs on one terminal.
+      if (span.terminalCount() > PortMix.Span.DEFAULTS.terminalCount()
+          || span.multiTerminalShare() > PortMix.Span.DEFAULTS.multiTerminalShare()) {
+        checkClusterSize("terminals", span.terminalCount(), terminalCount);
+      }
+    }
+  }
+
+  private static void checkClusterSize(String unit, int requiredCount, int actualCount) {
+    if (actualCount < requiredCount) {
+      throw new IllegalArgumentException(
+          "the profile needs %d %s; the cluster file has %d"
+              .formatted(requiredCount, unit, actualCount));
+    }
+  }
+
   private void checkGrants(int coordinator) {
     Set<String> terminals = getTerminals(coordinator);
     streamHomeTerminals(coordinator)
         .forEach(i -> terminals.add(Names.getTerminal(topology.getTransferZone(i).name)));
     hotResources.values().forEach(resource -> terminals.add(Names.getTerminal(resource)));
+    if (options.mix().span() != null) {
+      terminals.addAll(config.terminals().keySet());
+    }
     Principal principal = Principal.ofCoordinator(coordinator);
     for (String terminal : terminals) {
       if (!config.isGranted(principal, terminal)) {

@@ -5,12 +5,16 @@ import java.util.SplittableRandom;
 
 /** A Zipf distribution with exponent 1.0 over indexes from 0, sampled with one table look-up. */
 final class Zipf {
-  private static final int TABLE_SIZE = 1 << 13;
+  private static final int MIN_TABLE_SIZE = 1 << 13;
 
-  private final byte[] table = new byte[TABLE_SIZE];
+  /** Exceeds the harmonic sum of a million ranks, so that the last index has a table entry. */
+  private static final int TABLE_ENTRIES_PER_INDEX = 16;
+
+  private final int[] table;
   private final double[] probabilities;
 
   Zipf(int size) {
+    table = new int[Math.max(MIN_TABLE_SIZE, TABLE_ENTRIES_PER_INDEX * size)];
     probabilities = new double[size];
     double total = 0;
     for (int rank = 1; rank <= size; rank++) {
@@ -19,8 +23,10 @@ final class Zipf {
     double cumulative = 0;
     for (int index = 0; index < size; index++) {
       probabilities[index] = 1 / (total * (index + 1));
-      Arrays.fill(table, (int) (cumulative * TABLE_SIZE), TABLE_SIZE, (byte) index);
+      int start = (int) (cumulative * table.length);
       cumulative += probabilities[index];
+      int end = index == size - 1 ? table.length : (int) (cumulative * table.length);
+      Arrays.fill(table, start, end, index);
     }
   }
 
@@ -33,6 +39,6 @@ final class Zipf {
   }
 
   int sampleIndex(SplittableRandom random) {
-    return table[random.nextInt(TABLE_SIZE)] & 0xff;
+    return table[random.nextInt(table.length)];
   }
 }

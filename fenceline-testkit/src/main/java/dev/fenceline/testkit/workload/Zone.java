@@ -1,5 +1,6 @@
 package dev.fenceline.testkit.workload;
 
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.effect.Effect;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -7,10 +8,18 @@ import java.util.SplittableRandom;
 /** The precomputed resource names of one zone, and the effects on them that cannot conflict. */
 final class Zone {
   static final int COUNT_PER_TERMINAL = 8;
-  static final Zipf BERTHS = new Zipf(128);
+  static final int DEFAULT_RESOURCE_COUNT = 208;
 
-  private static final Zipf ACCOUNTS = new Zipf(64);
-  private static final Zipf CRANES = new Zipf(16);
+  /** The popularity of a zone's berths, accounts and cranes, which are in the ratio 8:4:1. */
+  record Distributions(Zipf berths, Zipf accounts, Zipf cranes) {
+    static Distributions createForResources(int resourceCount) {
+      int craneCount = Math.max(1, resourceCount / 13);
+      int accountCount = Math.max(1, resourceCount * 4 / 13);
+      int berthCount = Math.max(1, resourceCount - accountCount - craneCount);
+      return new Distributions(new Zipf(berthCount), new Zipf(accountCount), new Zipf(craneCount));
+    }
+  }
+
   private static final String[] MEMOS = {"berth fee", "crane hire", "storage", "rebate"};
   private static final String[] COMMANDS = createNames("move bay=", 32);
 
@@ -20,28 +29,42 @@ final class Zone {
   final int terminalIndex;
   final int index;
   final String name;
+  final int group;
+  final Distributions distributions;
   final String[] berths;
   private final String[] accounts;
   private final String[] cranes;
 
-  Zone(String terminal, int terminalIndex, int index) {
+  Zone(
+      ClusterConfig config,
+      String terminal,
+      int terminalIndex,
+      int index,
+      Distributions distributions) {
+    this.distributions = distributions;
     this.terminalIndex = terminalIndex;
     this.index = index;
     name = terminal + "/quay-" + (index + 1);
-    berths = createNames(name + "/berth-", BERTHS.getSize());
-    accounts = createNames(name + "/carrier-", ACCOUNTS.getSize());
-    cranes = createNames(name + "/crane-", CRANES.getSize());
+    group = config.getGroup(name);
+    berths = createNames(name + "/berth-", distributions.berths().getSize());
+    accounts = createNames(name + "/carrier-", distributions.accounts().getSize());
+    cranes = createNames(name + "/crane-", distributions.cranes().getSize());
+  }
+
+  int sampleBerthIndex(SplittableRandom random) {
+    return distributions.berths().sampleIndex(random);
   }
 
   /** Returns a ledger line or a command, in the ratio 35 to 5. Each debit has a minimum balance. */
   Effect createNonLeaseEffect(SplittableRandom random) {
     if (random.nextInt(8) == 0) {
       return new Effect.ExternalCommand(
-          cranes[CRANES.sampleIndex(random)], COMMANDS[random.nextInt(COMMANDS.length)]);
+          cranes[distributions.cranes().sampleIndex(random)],
+          COMMANDS[random.nextInt(COMMANDS.length)]);
     }
     long amount = random.nextInt(-250_000, 250_001);
     return new Effect.PostLedgerLine(
-        accounts[ACCOUNTS.sampleIndex(random)],
+        accounts[distributions.accounts().sampleIndex(random)],
         amount,
         amount < 0 ? CREDIT_LIMIT : Effect.PostLedgerLine.NO_MINIMUM,
         MEMOS[random.nextInt(MEMOS.length)]);

@@ -81,7 +81,16 @@ class ProfileWorkloadTest {
             new RateSchedule.Change(5, 10, 2), 0.25, List.of(new RateSchedule.Change(20, 10, 3)));
     ProfileOptions options =
         new ProfileOptions(
-            1000, 30, 1, schedule, null, Map.of(), ProfileOptions.HotBerthRole.MIXED, 0, 0);
+            1000,
+            30,
+            1,
+            schedule,
+            null,
+            Map.of(),
+            ProfileOptions.HotBerthRole.MIXED,
+            0,
+            0,
+            PortMix.DEFAULTS);
     Shares shares = applyWorkload(new SerialReference(), createConfig(4, 6, 4), options, "a");
     shares.assertPortShares();
     assertThat(shares.decisionCount).isBetween(49_000.0, 51_000.0);
@@ -168,7 +177,8 @@ class ProfileWorkloadTest {
             Map.of(),
             ProfileOptions.HotBerthRole.MIXED,
             300_000,
-            4);
+            4,
+            PortMix.DEFAULTS);
     List<PlannedDecision> fill =
         readDecisions(new ProfileWorkload(createConfig(1, 2, 3), options, "a").openSource(2, 0));
     assertThat(fill)
@@ -221,7 +231,8 @@ class ProfileWorkloadTest {
             Map.of(component, rate),
             ProfileOptions.HotBerthRole.MIXED,
             0,
-            0);
+            0,
+            PortMix.DEFAULTS);
     return applyWorkload(new SerialReference(), createConfig(4, 4, 4), options, "a");
   }
 
@@ -240,7 +251,7 @@ class ProfileWorkloadTest {
     return decisions;
   }
 
-  private static boolean isReleasing(PlannedDecision decision) {
+  static boolean isReleasing(PlannedDecision decision) {
     return decision.branches().getFirst().effects().stream()
         .anyMatch(Effect.ReleaseLease.class::isInstance);
   }
@@ -252,7 +263,7 @@ class ProfileWorkloadTest {
         .count();
   }
 
-  private static <T> double getShare(List<T> items, Predicate<T> predicate) {
+  static <T> double getShare(List<T> items, Predicate<T> predicate) {
     return (double) items.stream().filter(predicate).count() / items.size();
   }
 }
