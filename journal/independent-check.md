@@ -131,9 +131,44 @@ Pausing replicas 3 and 5 for 1 s reproduces it.
 
 Seeds 14 to 19 ran with the last one, and with the same assertions. The simulator's seeds 700,000 to 711,999 also pass on `9ff4b8b`.
 
+## Compensation, pruning and restore
+
+Release 0.1.0 gave wrong answers in all three, and the check reached none of them.
+
+| promise | check |
+| --- | --- |
+| A compensation commits at most once, in all its groups | P1 to P4, on its calls restated as commits |
+| It reverses exactly what was applied, and never a later lease | `reversing_effects`, `lease_origins` |
+| A repeated one is `REVERSED`; any other status was true during the call | `compensation_statuses`, `progress` |
+| With an implicit date, one home and name are one decision | `single_outcome`, with dates of 1 s in the pruning scenario |
+| Another winner is a conflict; an explanation never calls a certified decision undecided | `statuses`, `durability` |
+| Only a winner's command has a state | `command_states` |
+| Nothing is pruned early or before its delivery, and what is pruned is reported | `retention`, `pruning`, `read_values`, `deliveries` |
+| A restored group answers nothing until acceptance, and the reports name the loss | `suspension`, `restore_report`, `atomicity` |
+| Delivered effects keep their versions; a cursor resumes exactly or gets `COMMITS_LOST` | `reinstated_effects`, `effect_streams`, `lost_cursor` |
+
+The checks need whole histories, so the pruning scenario copies them every 3 s. After a restore they excuse only effects that the report
+names, and calls from before the loss that saw a version beyond the external service's record.
+
+| scenario | seed | commit | calls | committed | `REVERSED` answers | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| pruning | 1 | 0a2ddad | 29,233 | 4,194 | 1,758 | passed |
+| pruning | 2 | 7b60a32 | 35,638 | 5,200 | 2,134 | passed |
+| faults | 1 | a58ac49 | 18,820 | 2,885 | 1,449 | passed |
+| restore | 1 | 0a2ddad | | | | stopped: `audit` of 2,199 certificates had not ended after 100 s |
+| restore | 1 | 2e3ee86 | | | | no verdict: the final compensations never ended |
+| restore | 1 | a58ac49 | 20,116 | 2,794 | 1,422 | `progress` 38, for the same cause |
+| restore | 2 | 7b60a32 | 20,724 | 2,987 | 1,554 | `reversing_effects` 16, an error of the checker |
+
+- `audit` read one page for each certified block and replica, one at a time. In the later three restore runs it therefore got only the
+  certificates from the end of the external service's record on. `accept-restore` got all of them.
+- The compensation of a decision with missing effects was a retryable 503 forever. It now reverses the parts that survive (`b739cf4`).
+- The checker then expected a lost command among `irreversible_commands`, although it never ran. It now expects the applied
+  commands, which without a restore are all of them, and the same record passes.
+
 ## Limits
 
 SIGKILL keeps the page cache, so these runs do not test syncing; that takes a power loss, with `load` and `check`. "Never early" means not
 before a commit request for the winner was sent, since a client cannot see the moment of the commit. Agreement among replicas rests on the
 certificates and on `fenceline audit`. The fork scenario checks the external service's alarm, not the gateway's. The load is about
-50 decisions a second, so each run has small states, small frames and no pruning. The power loss predates the relay and the current state format.
+50 decisions a second, so each run has small states and small frames. The power loss predates the relay and the current state format.

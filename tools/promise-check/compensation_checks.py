@@ -80,6 +80,9 @@ class CompensationModel:
             for effect in self.histories[resource].reversing_effects.get(name, [])
         ]
 
+    def was_applied(self, name: str, resource: str) -> bool:
+        return name in self.histories[resource].reversing_effects
+
     def list_calls(self) -> list[Json]:
         """Returns the answered calls, except those that read an original that was lost later."""
         return [
@@ -115,7 +118,11 @@ class CompensationModel:
         key = name + COMPENSATION_SUFFIX
         match call["response"]["status"]:
             case "REVERSED":
-                return name in record.winners and key in record.winners
+                is_lost = call["start_us"] > record.loss.time_us and any(
+                    record.loss.is_reported_missing(key, effect["resource"])
+                    for effect in call["response"]["reversing_effects"]
+                )
+                return name in record.winners and key in record.winners and not is_lost
             case "NOT_COMMITTED":
                 return not record.was_committed_before(name, call["start_us"])
             case "NOTHING_TO_REVERSE":
@@ -132,7 +139,11 @@ def check_reversing_effects(record: RunRecord) -> Iterator[str]:
     for call in model.list_calls():
         name, response = call["decision"]["name"], call["response"]
         if response["status"] == "REVERSED":
-            commands = [each for each in record.get_winning_effects(name) if "command" in each]
+            commands = [
+                effect
+                for effect in record.get_winning_effects(name)
+                if "command" in effect and model.was_applied(name, effect["resource"])
+            ]
             expected = model.list_reversing_effects(name) + commands
             actual = response["reversing_effects"] + response["irreversible_commands"]
             if count_effects(actual) != count_effects(expected):

@@ -13,7 +13,7 @@ from reference_model import (
 from run_record import FINAL_OUTCOMES, RunRecord, find_certificate_errors, should_retry
 
 OUTCOME_FIELDS = ("outcome", "branch_id", "commit_timestamp")
-# Other checks decide whether these errors, and status 410, are true.
+# Other checks decide whether these errors, and `DATE_OUT_OF_RETENTION`, are true.
 EXPECTED_ERRORS = {
     ("commands", 404, "NO_SUCH_COMMAND"),
     ("commands", 409, "NOT_COMMITTED"),
@@ -139,8 +139,6 @@ def check_command_states(record: RunRecord) -> Iterator[str]:
             404: name in record.winners and not has_command,
             409: not record.was_committed_before(name, call["start_us"]),
         }
-        if record.loss.is_reported_missing(name, call["resource"]):
-            is_correct[404] = True
         if not is_correct.get(call["status"], True):
             yield f"decision={name}: {call['resource']} has {response}, with {has_command=}"
 
@@ -156,6 +154,7 @@ def check_statuses(record: RunRecord) -> Iterator[str]:
             or (status in (429, 503, 507) and response.get("retryable"))
             or (status == 409 and response.get("code") in ("NOT_LAUNCHED", "CLOSED"))
             or (status == 410 and response.get("code") == "DATE_OUT_OF_RETENTION")
+            or (status == 410 and record.loss.explains_error(call))
             or (call["kind"], status, response.get("code")) in EXPECTED_ERRORS
         )
         if call["kind"] == "commit" and response.get("outcome") == "COMMITTED":

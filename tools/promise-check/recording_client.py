@@ -35,7 +35,10 @@ def run_command(*arguments: object, stdin: str = "") -> subprocess.CompletedProc
 
 
 def record_command(*arguments: object) -> Json:
-    result = run_command(*arguments)
+    try:
+        result = run_command(*arguments)
+    except subprocess.TimeoutExpired as error:
+        return {"exit_code": None, "output": f"no result in {error.timeout} s"}
     return {"exit_code": result.returncode, "output": result.stdout + result.stderr}
 
 

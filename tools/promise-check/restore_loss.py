@@ -1,6 +1,12 @@
 """What a restore may lose, according to docs/restore.md. Without a restore, that is nothing."""
 
-from reference_model import Json, find_group, get_decision_key, get_observed_version
+from reference_model import (
+    COMPENSATION_SUFFIX,
+    Json,
+    find_group,
+    get_decision_key,
+    get_observed_version,
+)
 
 
 class RestoreLoss:
@@ -26,6 +32,12 @@ class RestoreLoss:
 
     def is_reported_missing(self, key: str, resource: str) -> bool:
         return key in self.missing_keys and self.is_restored(resource)
+
+    def explains_error(self, call: Json) -> bool:
+        """Whether `call` has `EFFECTS_LOST` for a decision or compensation in the report."""
+        name = call.get("decision", {}).get("name", "")
+        is_reported = bool({name, name + COMPENSATION_SUFFIX} & self.missing_keys)
+        return is_reported and call["response"].get("code") == "EFFECTS_LOST"
 
     def is_lost_version(self, resource: str, version: int, start_us: int) -> bool:
         """Whether a call from before the loss saw `version` beyond the ledger's record."""

@@ -19,7 +19,10 @@ def check_retention(record: RunRecord) -> Iterator[str]:
     retention_seconds = settings.get("retention_seconds", DEFAULT_RETENTION_SECONDS)
     min_age_us = (retention_seconds - CLOCK_TOLERANCE_SECONDS) * 10**6
     for call in record.calls:
-        if call["status"] != 410 or call["kind"] == "pruned_stream":
+        if (
+            call["response"].get("code") != "DATE_OUT_OF_RETENTION"
+            or call["kind"] == "pruned_stream"
+        ):
             continue
         if "decision" not in call or call["end_us"] < call["decision"]["date"] * 10**6 + min_age_us:
             yield f"{call['kind']} of {call.get('decision')} within retention: {call['response']}"

@@ -163,7 +163,11 @@ class RestoredRun(SampleRun):
             "read", 110, self.state | {"version": 3, "balance": 5}, resource=ACCOUNT
         )
         self.refused_read = build_call(
-            "read", 210, {"code": "RESTORE_PENDING"}, resource=ACCOUNT, status=503
+            "read",
+            210,
+            {"code": "RESTORE_PENDING", "retryable": True},
+            resource=ACCOUNT,
+            status=503,
         )
         self.lost_event = build_call(
             "lost_stream",

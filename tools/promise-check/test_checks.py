@@ -115,6 +115,7 @@ RESTORED_ALTERATIONS: Alterations[RestoredRun] = [
     ("P3 lost_cursor", lambda run: run.calls.remove(run.stream_error)),
     ("P3 lost_cursor", lambda run: run.calls.remove(run.lost_event)),
     ("P3 lost_cursor", lambda run: run.calls.append(run.lost_event | {"start_us": 305})),
+    ("P5 statuses", lambda run: run.lookup.update(status=410, response={"code": "EFFECTS_LOST"})),
     ("P5 suspension", lambda run: run.read.update(start_us=220, end_us=225)),
     ("P5 suspension", lambda run: run.refused_read["response"].update(code="UNAVAILABLE")),
 ]
