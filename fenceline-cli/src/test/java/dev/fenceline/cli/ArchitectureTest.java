@@ -3,10 +3,18 @@ package dev.fenceline.cli;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
+import dev.fenceline.client.internal.call.Ticker;
+import dev.fenceline.client.internal.call.Timing;
+import dev.fenceline.client.internal.group.Batcher;
+import dev.fenceline.protocol.runtime.Scheduler;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +27,8 @@ class ArchitectureTest {
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .importPackages("dev.fenceline");
+
+  private static final String CLIENT = "dev.fenceline.client.internal";
 
   /** The code that the simulator runs with injected time, network and disk. */
   private static final String[] DETERMINISTIC_PACKAGES = {
@@ -114,6 +124,80 @@ class ArchitectureTest {
         .areStatic()
         .should()
         .beFinal()
+        .check(CLASSES);
+  }
+
+  @Test
+  void clientLayersDependOnlyOnLowerOnes() {
+    List<String> packages =
+        List.of(
+            CLIENT + ".call", CLIENT + ".group", CLIENT + ".decision", CLIENT + ".query", CLIENT);
+    for (int index = 1; index < packages.size(); index++) {
+      noClasses()
+          .that()
+          .resideInAPackage(packages.get(index - 1))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(packages.subList(index, packages.size()).toArray(String[]::new))
+          .check(CLASSES);
+    }
+  }
+
+  @Test
+  void clientGroupLayerKnowsNothingOfDecisions() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(CLIENT + ".call", CLIENT + ".group")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(".*\\.(Attempt|Branch|Candidate|Decision|Effect|Outcome).*")
+        .check(CLASSES);
+  }
+
+  @Test
+  void clientGroupLayerHasNoCycles() {
+    var topLevelClasses =
+        new SliceAssignment() {
+          @Override
+          public SliceIdentifier getIdentifierOf(JavaClass type) {
+            return type.getPackageName().matches(CLIENT + "\\.(call|group|query)")
+                ? SliceIdentifier.of(type.getName().replaceAll("\\$.*", ""))
+                : SliceIdentifier.ignore();
+          }
+
+          @Override
+          public String getDescription() {
+            return "top-level classes";
+          }
+        };
+    slices().assignedFrom(topLevelClasses).should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void clientDeclaresItsTimeConstantsInOneClass() {
+    fields()
+        .that()
+        .areDeclaredInClassesThat()
+        .resideInAPackage(CLIENT + "..")
+        .and()
+        .haveNameMatching("(?!UNKNOWN_).*(_NANOS|_MS|_SECONDS|_TIMEOUT).*")
+        .should()
+        .beDeclaredIn(Timing.class)
+        .check(CLASSES);
+  }
+
+  /** A second batcher, retry loop or failure detector would need a timer of its own. */
+  @Test
+  void clientSchedulesTimersOnlyForTicksFlushesAndAttempts() {
+    noClasses()
+        .that()
+        .resideInAPackage(CLIENT + "..")
+        .and()
+        .doNotBelongToAnyOf(Ticker.class, Batcher.class)
+        .and()
+        .haveSimpleNameNotStartingWith("Attempt")
+        .should()
+        .callMethod(Scheduler.class, "schedule", long.class, Runnable.class)
         .check(CLASSES);
   }
 

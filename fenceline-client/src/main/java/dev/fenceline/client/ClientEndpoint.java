@@ -1,6 +1,6 @@
 package dev.fenceline.client;
 
-import dev.fenceline.client.internal.decision.ClientNode;
+import dev.fenceline.client.internal.ClientNode;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
 

@@ -1,6 +1,6 @@
 package dev.fenceline.client;
 
-import dev.fenceline.client.core.NettyClients;
+import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;

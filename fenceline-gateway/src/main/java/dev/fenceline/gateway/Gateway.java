@@ -2,7 +2,7 @@ package dev.fenceline.gateway;
 
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
-import dev.fenceline.client.core.NettyClients;
+import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.gateway.api.DecisionRoutes;
 import dev.fenceline.gateway.api.ResourceRoutes;

@@ -1,6 +1,6 @@
 package dev.fenceline.client.delivery;
 
-import dev.fenceline.client.core.NettyClients;
+import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.protocol.Principal;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package dev.fenceline.gateway.effects;
 
-import dev.fenceline.client.core.NettyClients;
 import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.EffectConsumer;
 import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.gateway.http.EventStream;
 import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.gateway.http.Request;

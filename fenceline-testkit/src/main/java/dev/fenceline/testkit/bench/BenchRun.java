@@ -3,7 +3,7 @@ package dev.fenceline.testkit.bench;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.FencelineException;
-import dev.fenceline.client.core.NettyClients;
+import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;

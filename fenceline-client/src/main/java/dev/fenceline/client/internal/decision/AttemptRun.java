@@ -2,9 +2,13 @@ package dev.fenceline.client.internal.decision;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.FencelineException;
-import dev.fenceline.protocol.config.ClusterConfig;
-import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.client.internal.call.Timing;
+import dev.fenceline.client.internal.group.GroupSession;
+import dev.fenceline.client.internal.group.GroupSessions;
+import dev.fenceline.client.internal.group.Submission;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitRequest;
@@ -29,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  * it goes on only to end its reservations.
  */
 final class AttemptRun {
-  /** After this time the client leaves the reservations to the participants, which resolve them. */
-  private static final long CLEANUP_NANOS = ClientContext.toNanos(5000);
+
+  private static final int SLOW_ROUND_PERCENT = 140;
 
   /** The receiver of an attempt's end. */
   interface Owner {
@@ -45,10 +49,12 @@ final class AttemptRun {
 
   final List<EncodedBranch> candidates;
 
-  private final ClientContext context;
+  private final Scheduler scheduler;
+  private final GroupSessions sessions;
+  private final TimestampWindow timestampWindow;
   private final DecisionKey decision;
-  private final GroupLink home;
-  private final List<GroupLink> participants = new ArrayList<>(2);
+  private final GroupSession home;
+  private final List<GroupSession> participants = new ArrayList<>(2);
   private final List<Submission> reserves = new ArrayList<>(2);
   private final VoteTally votes = new VoteTally();
   private final boolean isLast;
@@ -68,26 +74,31 @@ final class AttemptRun {
   private @Nullable FencelineException refusal;
 
   AttemptRun(
-      ClientContext context,
+      Environment environment,
+      GroupSessions sessions,
+      TimestampWindow timestampWindow,
       LiveDecision liveDecision,
       CandidateSelector selection,
       long callId,
       boolean isLast,
       @Nullable Certificate ageProof) {
-    this.context = context;
+    this.scheduler = environment.scheduler();
+    this.sessions = sessions;
+    this.timestampWindow = timestampWindow;
     this.decision = liveDecision.key;
-    this.home = context.getLink(liveDecision.homeGroup);
+    this.home = sessions.getSession(liveDecision.homeGroup);
     this.candidates = selection.getCandidates();
     this.isLast = isLast;
     this.ageProof = ageProof;
-    long lifetimeMs = computeLifetimeMs(context.config, liveDecision.expiredAttemptCount);
-    this.startNanos = context.getNowNanos();
-    this.expiryNanos = startNanos + ClientContext.toNanos(lifetimeMs);
+    long lifetimeMs =
+        Timing.computeLifetimeMs(environment.config(), liveDecision.expiredAttemptCount);
+    this.startNanos = scheduler.getMonotonicNanos();
+    this.expiryNanos = startNanos + Timing.toNanos(lifetimeMs);
     Attempt.Builder attempt =
         Attempt.newBuilder()
             .setDecision(decision)
-            .setCoordinator(context.principal.index())
-            .setNonce(context.createMessageId())
+            .setCoordinator(environment.keyring().getPrincipal().index())
+            .setNonce(sessions.createMessageId())
             .setCallId(callId)
             .setIsDateImplicit(liveDecision.id.isDateImplicit())
             .setIsLast(isLast);
@@ -95,36 +106,23 @@ final class AttemptRun {
         candidate -> attempt.addCandidates(EncodedBranch.createCandidate(candidate.parts)));
     BitSet groups = selection.getGroups();
     for (int group = groups.nextSetBit(0); group >= 0; group = groups.nextSetBit(group + 1)) {
-      GroupLink link = context.getLink(group);
+      GroupSession session = sessions.getSession(group);
       attempt.addFences(
           GroupFence.newBuilder()
               .setGroup(group)
-              .setEpoch(link.getEpoch())
+              .setEpoch(session.view.getEpoch())
               .addAllLeaseOrigins(liveDecision.leaseOrigins.getOrDefault(group, List.of()))
-              .setExpiryMs(link.getGroupClockMs() + lifetimeMs));
+              .setExpiryMs(session.view.getGroupClockMs() + lifetimeMs));
       if (selection.needsVote(group)) {
-        participants.add(link);
+        participants.add(session);
       }
     }
     if (groups.cardinality() > 1) {
       attempt.setTimestampWindowMs(
-          home.timestampWindow.computeWindowMs(liveDecision.exceededWindowCount));
+          timestampWindow.computeWindowMs(liveDecision.exceededWindowCount));
     }
     this.bytes = attempt.build().toByteString();
     this.id = Digests.computeDigest(Digests.Domain.ATTEMPT, bytes);
-  }
-
-  /**
-   * The lifetime doubles with each expired attempt, so that a slow group delays a decision but does
-   * not starve it. It stays below the cap by {@code clock_tolerance_ms}, by which the reported
-   * clocks may be ahead of the leader's.
-   */
-  static long computeLifetimeMs(ClusterConfig config, int expiredAttemptCount) {
-    long capMs = config.getSetting(Setting.MAX_ATTEMPT_LIFETIME_MS);
-    long safeMs = Math.max(capMs - config.getSetting(Setting.CLOCK_TOLERANCE_MS), capMs / 4);
-    return Math.min(
-        config.getSetting(Setting.ATTEMPT_LIFETIME_MS) << Math.min(expiredAttemptCount, 16),
-        safeMs);
   }
 
   /**
@@ -162,7 +160,9 @@ final class AttemptRun {
     if (participants.isEmpty()) {
       request.cancel();
     } else {
-      context.scheduler.schedule(CLEANUP_NANOS, request::cancel);
+      // After the expiry, the participants resolve their reservations themselves.
+      long remainingNanos = Math.max(0, expiryNanos - scheduler.getMonotonicNanos());
+      scheduler.schedule(remainingNanos + Timing.MAX_TIMEOUT_NANOS, request::cancel);
     }
   }
 
@@ -184,7 +184,7 @@ final class AttemptRun {
     return outcome.getAttemptId().equals(id);
   }
 
-  private void sendReserve(GroupLink participant) {
+  private void sendReserve(GroupSession participant) {
     ReserveRequest.Builder request = ReserveRequest.newBuilder().setAttempt(bytes);
     if (ageProof != null) {
       request.setAgeProof(ageProof);
@@ -197,7 +197,7 @@ final class AttemptRun {
             this::onVote,
             this::onReserveRefused);
     reserves.add(reserve);
-    participant.submitter.submit(reserve, isUrgent);
+    participant.submitter.submitRequest(reserve, isUrgent);
   }
 
   private void onVote(Result result, Certificate certificate) {
@@ -214,7 +214,8 @@ final class AttemptRun {
     if (implied == null) {
       isUrgent |=
           votes.isBestCandidateInfeasible()
-              || home.submitter.pacer.isSlowRound(context.getNowNanos() - startNanos);
+              || scheduler.getMonotonicNanos() - startNanos
+                  > home.health.getLatencyNanos() * SLOW_ROUND_PERCENT / 100;
       sendCommit();
       return;
     }
@@ -278,7 +279,7 @@ final class AttemptRun {
       List<EncodedBranch.Part> parts,
       Submission.FailureHandler onFailure) {
     homeRequest = new Submission(request, parts, this::isVerdict, this::onVerdict, onFailure);
-    home.submitter.submit(homeRequest, isUrgent);
+    home.submitter.submitRequest(homeRequest, isUrgent);
   }
 
   private boolean isVerdict(Result result) {
@@ -291,9 +292,9 @@ final class AttemptRun {
   private void onVerdict(Result result, Certificate certificate) {
     Verdict verdict = result.getVerdict();
     if (!participants.isEmpty()) {
-      home.timestampWindow.recordAttempt(context.getNowNanos() - startNanos);
+      timestampWindow.recordAttempt(scheduler.getMonotonicNanos() - startNanos);
     }
-    Outcomes.requireTimestamp(context, verdict, certificate);
+    Outcomes.requireTimestamp(sessions, home.group, verdict, certificate);
     if (owner == null) {
       return;
     }

@@ -18,7 +18,7 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Routes names to groups, checks grants and encodes branches, on the caller's thread. */
-final class BranchEncoder {
+public final class BranchEncoder {
 
   private static final class ZoneRoute {
     final byte[] zone;
@@ -42,26 +42,26 @@ final class BranchEncoder {
   private final ClusterConfig config;
   private final Principal principal;
 
-  BranchEncoder(ClusterConfig config, Principal principal) {
+  public BranchEncoder(ClusterConfig config, Principal principal) {
     this.config = config;
     this.principal = principal;
   }
 
   /** Validates the key of a decision that the principal acts on, and returns its home group. */
-  int routeDecision(DecisionKey decision) {
+  public int routeDecision(DecisionKey decision) {
     checkDecision(decision);
     byte[] home = decision.getHome().getBytes(StandardCharsets.UTF_8);
     return routeZone(home, home.length);
   }
 
-  void checkDecision(DecisionKey decision) {
+  public void checkDecision(DecisionKey decision) {
     checkTerminalSpelling(decision.getHome());
     InputRules.throwIfPresent(InputRules.describeTime("date", decision.getDate()));
     ParsedAttempt.checkDecision(config, decision);
   }
 
   /** Returns the group of a zone or resource that the principal reads. */
-  int routeRead(String zoneOrResource) {
+  public int routeRead(String zoneOrResource) {
     checkTerminalSpelling(zoneOrResource);
     int group = config.getGroup(zoneOrResource);
     if (principal.role() == Principal.Role.COORDINATOR) {

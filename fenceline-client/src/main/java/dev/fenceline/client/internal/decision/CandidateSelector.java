@@ -28,9 +28,13 @@ final class CandidateSelector {
 
   /** {@code isContended} says that an earlier attempt was blocked, or found a hint to be stale. */
   CandidateSelector(
-      ClientContext context, int homeGroup, boolean isContended, boolean isFirstAttempt) {
-    this.policy = context.options.fallbackPolicy();
-    this.recentLeases = context.recentLeases;
+      ClientOptions.FallbackPolicy policy,
+      RecentLeases recentLeases,
+      int homeGroup,
+      boolean isContended,
+      boolean isFirstAttempt) {
+    this.policy = policy;
+    this.recentLeases = recentLeases;
     this.isContended = isContended;
     this.homeGroup = homeGroup;
     this.isFirstAttempt = isFirstAttempt;

@@ -5,6 +5,8 @@ import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Infeasibility;
 import dev.fenceline.client.Outcome;
+import dev.fenceline.client.internal.call.PendingCall;
+import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Certificate;
@@ -14,19 +16,13 @@ import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Release;
 import dev.fenceline.protocol.wire.Verdict;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Makes attempts, one at a time, until the decision has an outcome or the call times out. */
 final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner {
-  private static final long MIN_BACKOFF_NANOS = ClientContext.toNanos(2);
-
-  /** Well below {@code claim_lifetime_ms}, so that a blocked decision keeps its claims. */
-  private static final long MAX_BACKOFF_NANOS = ClientContext.toNanos(50);
 
   private static final int MAX_INVALID_ATTEMPTS = 3;
 
@@ -36,18 +32,8 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
    */
   private static final int HOME_VISIT_INTERVAL = 6;
 
-  /** Ends a call for a compensation whose branch is infeasible, with the decision undecided. */
-  static final class InfeasibleException extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
-    final transient Optional<Infeasibility> failure;
-
-    InfeasibleException(Optional<Infeasibility> failure) {
-      super("the branch is infeasible", null, false, false);
-      this.failure = failure;
-    }
-  }
-
+  private final Attempts attempts;
+  private final Verdicts verdicts;
   private final LiveDecision decision;
   private final List<EncodedBranch> ranking;
   private final boolean isRejectionAllowed;
@@ -78,8 +64,9 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
   private boolean areReleasesChecked;
 
   CommitCall(
-      ClientContext context, LiveDecision decision, List<EncodedBranch> ranking, Duration timeout) {
-    super(context, timeout);
+      Attempts attempts, Verdicts verdicts, LiveDecision decision, List<EncodedBranch> ranking) {
+    this.attempts = attempts;
+    this.verdicts = verdicts;
     this.decision = decision;
     this.ranking = ranking;
     // A rejection is final, and would make the original decision irreversible.
@@ -87,14 +74,14 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
   }
 
   @Override
-  void onStart() {
-    callId = context.createMessageId();
+  protected void onStart() {
+    callId = attempts.createCallId();
     decision.addCommit(this, ranking);
     startAttemptIfReady();
   }
 
   @Override
-  void onTick(long nowNanos) {
+  protected void onTick(long nowNanos) {
     if (attempt == null) {
       startAttemptIfReady();
     } else {
@@ -103,12 +90,12 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
   }
 
   @Override
-  void interrupt(FencelineException cause) {
+  protected void interrupt(FencelineException cause) {
     complete(new Outcome.Unknown(decision.id, String.valueOf(cause.getMessage()), attemptCount));
   }
 
   @Override
-  void onFinish() {
+  protected void onFinish() {
     if (backoffTimer != null) {
       backoffTimer.cancel();
     }
@@ -119,7 +106,7 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
   }
 
   @Override
-  String describeWait() {
+  protected String describeWait() {
     String wait =
         attempt != null
             ? "the " + attempt.describeWait()
@@ -135,9 +122,9 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
     if (isFinished() || attempt != null || backoffTimer != null || decidedKey != null) {
       return;
     }
-    var selection =
-        new CandidateSelector(
-            context, decision.homeGroup, firstOpenIndex > 0 || ageProof != null, attemptCount == 0);
+    CandidateSelector selection =
+        attempts.createSelector(
+            decision.homeGroup, firstOpenIndex > 0 || ageProof != null, attemptCount == 0);
     if (!decision.getHomeLaunch().isAcknowledged()) {
       awaitLaunch(decision.getHomeLaunch());
     } else if (!selection.selectCandidates(listEligibleBranches())) {
@@ -153,8 +140,8 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
       missingLaunch = null;
       attemptCount++;
       attempt =
-          new AttemptRun(
-              context, decision, selection, callId, isLast && isRejectionAllowed, ageProof);
+          attempts.createAttempt(
+              decision, selection, callId, isLast && isRejectionAllowed, ageProof);
       // Only the home group knows whether this decision has itself released the missing lease.
       boolean needsHome = isReleaseCheck || isBlockedAtHome;
       attempt.start(this, !needsHome && attemptCount % HOME_VISIT_INTERVAL != 0, isLate);
@@ -191,8 +178,7 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
         DecisionId decided = decision.id.withDate(release.getDecidedDate());
         decidedKey = decided.toKey();
         decision.decidedKey = decidedKey;
-        VerdictCall.createLookup(context, decided)
-            .startWithin(this, outcome -> outcome.applyRanking(listBranchIds()));
+        verdicts.redirectToOutcome(this, decided, outcome -> outcome.applyRanking(listBranchIds()));
         return;
       }
       case CONTENDED -> {
@@ -229,16 +215,12 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
     }
   }
 
-  /** With one group, a stale hint costs no round unless the fallback fails too. */
   private void recordLeases(AttemptRun ended, DecisionOutcome outcome) {
     int index = outcome.getCandidateIndex();
     if (outcome.getKind() == OutcomeKind.COMMITTED
-        && context.config.groupCount() > 1
         && index >= 0
         && index < ended.candidates.size()) {
-      for (EncodedBranch.Part part : ended.candidates.get(index).parts) {
-        context.recentLeases.recordCommit(part.bytes, context.getNowNanos());
-      }
+      attempts.recordWinner(ended.candidates.get(index));
     }
   }
 
@@ -300,7 +282,7 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
   private void awaitLaunch(PartLaunch launch) {
     missingLaunch = launch;
     if (launch.failure == null) {
-      launch.link.launcher.run(launch, true);
+      launch.requestRun(true);
     } else {
       fail(launch.failure);
     }
@@ -332,8 +314,8 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
   }
 
   private void probeIfStalled(PartLaunch launch) {
-    if (launch.link.isQuorumInDoubt()) {
-      launch.renew();
+    if (launch.launcher.session.health.isQuorumInDoubt()) {
+      launch.renewRun();
       areStalledGroupsProbed = true;
     }
   }
@@ -343,27 +325,26 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
    * the call from reserving resources again while one of its groups has no quorum.
    */
   private void renewLaunches(AttemptRun ended) {
-    decision.getHomeLaunch().renew();
+    decision.getHomeLaunch().renewRun();
     for (EncodedBranch candidate : ended.candidates) {
-      candidate.parts.forEach(part -> part.getLaunch().renew());
+      candidate.parts.forEach(part -> part.getLaunch().renewRun());
     }
   }
 
   /** The first retry is immediate. Later ones wait for a random, growing delay. */
   private void retryAfterBackoff() {
     if (backoffNanos == 0) {
-      backoffNanos = MIN_BACKOFF_NANOS;
+      backoffNanos = Timing.BATCH_INTERVAL_NANOS;
       startAttemptIfReady();
       return;
     }
-    long delayNanos = backoffNanos / 2 + context.environment.random().nextLong(backoffNanos / 2);
-    backoffNanos = Math.min(backoffNanos * 3 / 2, MAX_BACKOFF_NANOS);
     backoffTimer =
-        context.scheduler.schedule(
-            delayNanos,
+        attempts.scheduleRetry(
+            backoffNanos,
             () -> {
               backoffTimer = null;
               startAttemptIfReady();
             });
+    backoffNanos = Math.min(backoffNanos * 3 / 2, Timing.MAX_BACKOFF_NANOS);
   }
 }

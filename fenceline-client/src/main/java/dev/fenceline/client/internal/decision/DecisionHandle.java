@@ -7,6 +7,7 @@ import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.client.Speculation;
+import dev.fenceline.client.internal.call.Dispatcher;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.wire.DecisionKey;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
  * The caller's side of a decision. It validates each call, and passes it to the client's thread.
  */
 final class DecisionHandle implements Decision {
+  private final Coordinator coordinator;
   private final Dispatcher dispatcher;
   private final BranchEncoder encoder;
   private final LiveDecision decision;
@@ -27,10 +29,12 @@ final class DecisionHandle implements Decision {
   private boolean isClosed;
 
   DecisionHandle(
+      Coordinator coordinator,
       Dispatcher dispatcher,
       BranchEncoder encoder,
       LiveDecision decision,
       List<EncodedBranch> branches) {
+    this.coordinator = coordinator;
     this.dispatcher = dispatcher;
     this.encoder = encoder;
     this.decision = decision;
@@ -66,12 +70,12 @@ final class DecisionHandle implements Decision {
   @Override
   public synchronized CompletableFuture<List<Speculation>> awaitSpeculations() {
     checkOpen();
-    return dispatcher.startWait(new SpeculationCall(dispatcher.context, decision));
+    return dispatcher.startWait(new SpeculationCall(decision));
   }
 
   @Override
   public synchronized BranchId addBranch(Branch branch) {
-    checkThinking();
+    checkSpeculating();
     checkBranchCount(branches.size() + 1);
     EncodedBranch encoded = encoder.encodeBranch(decision.key, decision.homeGroup, branch);
     dispatcher.execute(() -> decision.addBranches(List.of(encoded)));
@@ -81,7 +85,7 @@ final class DecisionHandle implements Decision {
 
   @Override
   public synchronized void withdrawBranch(BranchId branchId) {
-    checkThinking();
+    checkSpeculating();
     EncodedBranch branch = findBranch(branchId);
     dispatcher.execute(() -> decision.withdrawBranch(branch));
     branches.remove(branch);
@@ -89,7 +93,7 @@ final class DecisionHandle implements Decision {
 
   @Override
   public CompletableFuture<Outcome> commit(List<BranchId> ranking) {
-    return commit(ranking, dispatcher.context.options.timeout());
+    return commit(ranking, coordinator.getDefaultTimeout());
   }
 
   @Override
@@ -98,8 +102,7 @@ final class DecisionHandle implements Decision {
     checkBranchCount(ranking.size());
     List<EncodedBranch> ranked = new ArrayList<>(ranking.size());
     ranking.forEach(branchId -> ranked.add(findBranch(branchId)));
-    CompletableFuture<Outcome> outcome =
-        dispatcher.startCall(new CommitCall(dispatcher.context, decision, ranked, timeout));
+    CompletableFuture<Outcome> outcome = coordinator.startCommit(decision, ranked, timeout);
     isChosen = true;
     return outcome;
   }
@@ -107,8 +110,7 @@ final class DecisionHandle implements Decision {
   @Override
   public synchronized CompletableFuture<Outcome> abort() {
     checkOpen();
-    CompletableFuture<Outcome> outcome =
-        dispatcher.startCall(VerdictCall.createAbort(dispatcher.context, decision.id));
+    CompletableFuture<Outcome> outcome = coordinator.abortDecision(decision.id);
     isChosen = true;
     dispatcher.executeIfOpen(() -> decision.close(true));
     return outcome;
@@ -155,7 +157,7 @@ final class DecisionHandle implements Decision {
     }
   }
 
-  private void checkThinking() {
+  private void checkSpeculating() {
     checkOpen();
     if (isChosen) {
       throw new FencelineException(

@@ -5,6 +5,8 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.fenceline.client.BranchId;
 import dev.fenceline.client.Infeasibility;
 import dev.fenceline.client.Speculation;
+import dev.fenceline.client.internal.group.GroupView;
+import dev.fenceline.client.internal.group.Submission;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.EffectList;
 import dev.fenceline.protocol.effect.PartRecords;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EncodedBranch {
   /** A branch's effects in one group. Only the client's thread uses the mutable fields. */
-  static final class Part implements PartRecords.Source {
+  static final class Part implements PartRecords.Source, Submission.Attachment {
     final int group;
     final byte[] bytes;
 
@@ -65,16 +67,23 @@ final class EncodedBranch {
       return effectCount;
     }
 
-    ByteString getBytes() {
+    @Override
+    public ByteString getBytes() {
       return UnsafeByteOperations.unsafeWrap(bytes);
     }
 
-    int getByteCount() {
+    @Override
+    public boolean isHeldBy(int replicaIndex) {
+      return getLaunch().isHeldBy(replicaIndex);
+    }
+
+    @Override
+    public int getByteCount() {
       return bytes.length;
     }
 
     private long getEpoch() {
-      return launch == null ? GroupLink.UNKNOWN_EPOCH : launch.getEpoch();
+      return launch == null ? GroupView.UNKNOWN_EPOCH : launch.getEpoch();
     }
 
     PartLaunch getLaunch() {
@@ -187,12 +196,12 @@ final class EncodedBranch {
   }
 
   private Map<Integer, Long> collectEpochs() {
-    if (parts.size() == 1 && parts.get(0).getEpoch() != GroupLink.UNKNOWN_EPOCH) {
+    if (parts.size() == 1 && parts.get(0).getEpoch() != GroupView.UNKNOWN_EPOCH) {
       return Map.of(parts.get(0).group, parts.get(0).getEpoch());
     }
     Map<Integer, Long> epochs = new TreeMap<>();
     for (Part part : parts) {
-      if (part.getEpoch() != GroupLink.UNKNOWN_EPOCH) {
+      if (part.getEpoch() != GroupView.UNKNOWN_EPOCH) {
         epochs.put(part.group, part.getEpoch());
       }
     }

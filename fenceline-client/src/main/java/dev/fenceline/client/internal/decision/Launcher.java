@@ -2,26 +2,27 @@ package dev.fenceline.client.internal.decision;
 
 import dev.fenceline.client.DecisionListener;
 import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.internal.call.Ticker;
+import dev.fenceline.client.internal.call.Timing;
+import dev.fenceline.client.internal.group.Batcher;
+import dev.fenceline.client.internal.group.GroupSession;
+import dev.fenceline.client.internal.group.GroupSessions;
+import dev.fenceline.client.internal.group.GroupView;
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.LaunchAnswer;
 import dev.fenceline.protocol.wire.LaunchReply;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 
-/** Batches one group's launches, and follows each from its first run to its end. */
-final class Launcher {
-  /**
-   * The linger grows by this much for each live decision, up to {@code launch_linger_ms}. That
-   * count is the rate times the think time, so only a busy client whose planners think for long
-   * waits. See journal/client-messages.md.
-   */
-  private static final long LINGER_NANOS_PER_DECISION = 100_000;
-
+/** Queues one group's launches, and follows each from its first run to its end. */
+final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
   /**
    * The launches of one frame share most of their resources, so a replica's cache misses fall as
    * the frame grows. A longer one would delay the commits behind it. See journal/launch-records.md.
@@ -31,16 +32,15 @@ final class Launcher {
   /** An urgent launch takes up to this many lingering ones with it, which saves their frame. */
   private static final int MAX_EXPEDITED_LAUNCHES = 8;
 
-  /** A relayed frame needs no packet of its own, so a long linger would save nothing. */
-  private static final long MAX_RELAYED_LINGER_NANOS = ClientContext.toNanos(25);
-
   /** More launches than this usually exceed the size of a relayed frame. */
   private static final int MAX_RELAYED_LAUNCHES = 24;
 
-  final LaunchRetransmitter retransmitter;
+  final GroupSession session;
 
-  private final ClientContext context;
-  private final GroupLink link;
+  private final Scheduler scheduler;
+  private final Batcher batcher;
+  private final LongSupplier launchIds;
+  private final IntSupplier liveDecisionCount;
   private final LaunchSender sender;
   private final RerunQueue reruns = new RerunQueue();
   private final long maxLingerNanos;
@@ -49,171 +49,176 @@ final class Launcher {
   /** The launches that were sent and have not ended, by the id and in the order of their runs. */
   private final Map<Long, PartLaunch> launchesById = new LinkedHashMap<>();
 
-  private final ArrayDeque<PartLaunch> queued = new ArrayDeque<>();
-  private final ArrayDeque<PartLaunch> urgent = new ArrayDeque<>();
+  private final List<PartLaunch> queued = new ArrayList<>();
+  private final List<PartLaunch> urgent = new ArrayList<>();
   private long lastFlushNanos;
-  private boolean isFlushPending;
-  private Scheduler.@Nullable Timer lingerTimer;
 
-  Launcher(ClientContext context, GroupLink link) {
-    this.context = context;
-    this.link = link;
-    HintAssigner hintAssigner = new HintAssigner(context, link);
-    this.sender = new LaunchSender(context, link, hintAssigner);
-    this.retransmitter = new LaunchRetransmitter(context, link, hintAssigner, sender);
-    this.maxLingerNanos = context.getSettingNanos(Setting.LAUNCH_LINGER_MS);
-    this.renewalAgeNanos = context.getSettingNanos(Setting.PROVISIONAL_TTL_MS) / 10 * 9;
-    this.lastFlushNanos = context.getNowNanos() - maxLingerNanos;
+  Launcher(
+      Environment environment,
+      Ticker ticker,
+      GroupSessions sessions,
+      int group,
+      IntSupplier liveDecisionCount) {
+    ClusterConfig config = environment.config();
+    this.session = sessions.getSession(group);
+    this.scheduler = environment.scheduler();
+    this.batcher = sessions.batcher;
+    this.launchIds = sessions::createMessageId;
+    this.liveDecisionCount = liveDecisionCount;
+    this.sender =
+        new LaunchSender(ticker, session, config.getSetting(Setting.ASSIGNED_HINT_LAUNCHES));
+    this.maxLingerNanos = Timing.toNanos(config.getSetting(Setting.LAUNCH_LINGER_MS));
+    this.renewalAgeNanos = Timing.toNanos(config.getSetting(Setting.PROVISIONAL_TTL_MS)) / 10 * 9;
+    this.lastFlushNanos = ticker.getNowNanos() - maxLingerNanos;
+    session.setLaunchHandler(this);
+    session.view.addEpochListener(this::onEpochChanged);
+    ticker.addListener(this::onTick);
   }
 
   /** Runs a launch, unless it is running. An urgent one does not wait for the linger. */
-  void run(PartLaunch launch, boolean isUrgent) {
+  void requestRun(PartLaunch launch, boolean isUrgent) {
+    if (launch.request != null && isUrgent) {
+      launch.request.bypassLateRelay(scheduler.getMonotonicNanos());
+    }
     if (launch.state == PartLaunch.State.SENT || launch.state == PartLaunch.State.ENDED) {
-      if (isUrgent && launch.state == PartLaunch.State.SENT) {
-        retransmitter.expediteLaunch(launch);
-      }
       return;
     }
     if (launch.state != PartLaunch.State.QUEUED) {
       launch.state = PartLaunch.State.QUEUED;
       launch.failure = null;
       queued.add(launch);
-    }
-    if (isUrgent) {
-      if (urgent.isEmpty()) {
-        context.scheduler.execute(this::flushUrgent);
+      if (queued.size() == MAX_LINGERING_LAUNCHES) {
+        scheduler.execute(this::flushMessages);
       }
-      urgent.add(launch);
+    }
+    if (!isUrgent) {
+      batcher.requestFlush(this);
       return;
     }
-    if (isFlushPending) {
-      return;
+    if (urgent.isEmpty()) {
+      scheduler.execute(this::flushUrgentLaunches);
     }
-    long delayNanos = computeDelayNanos();
-    if (queued.size() >= MAX_LINGERING_LAUNCHES || (delayNanos <= 0 && lingerTimer == null)) {
-      isFlushPending = true;
-      context.scheduler.execute(this::flushQueue);
-    } else if (lingerTimer == null) {
-      lingerTimer = context.scheduler.schedule(delayNanos, this::onLingerTimer);
-    }
-  }
-
-  private long computeDelayNanos() {
-    long lingerNanos =
-        Math.min(maxLingerNanos, context.decisions.size() * LINGER_NANOS_PER_DECISION);
-    if (link.relay.isAvailable() && queued.size() <= MAX_RELAYED_LAUNCHES) {
-      lingerNanos = Math.min(lingerNanos, MAX_RELAYED_LINGER_NANOS);
-    }
-    return lastFlushNanos + lingerNanos - context.getNowNanos();
-  }
-
-  private void onLingerTimer() {
-    long delayNanos = queued.size() > MAX_RELAYED_LAUNCHES ? computeDelayNanos() : 0;
-    if (delayNanos > 0) {
-      lingerTimer = context.scheduler.schedule(delayNanos, this::flushQueue);
-    } else {
-      flushQueue();
-    }
+    urgent.add(launch);
   }
 
   /** Forgets a launch, and withdraws its parts if {@code isWithdrawn}. */
-  void end(PartLaunch launch, boolean isWithdrawn) {
+  void endLaunch(PartLaunch launch, boolean isWithdrawn) {
     if (isWithdrawn) {
-      launch.branches.forEach(branch -> withdraw(launch, branch));
-    }
-    if (launch.state == PartLaunch.State.SENT) {
-      retransmitter.removeLaunch(launch);
+      launch.branches.forEach(branch -> withdrawPart(launch, branch));
     }
     launchesById.remove(launch.id);
+    launch.request = null;
     launch.state = PartLaunch.State.ENDED;
   }
 
-  void withdraw(PartLaunch launch, EncodedBranch branch) {
+  void withdrawPart(PartLaunch launch, EncodedBranch branch) {
     if (launch.id != 0) {
       sender.addWithdrawal(branch.id.bytes());
     }
   }
 
-  void onReply(int replicaIndex, LaunchReply reply) {
-    long nowNanos = context.getNowNanos();
+  void flushWithdrawals() {
+    sender.flushWithdrawals();
+  }
+
+  void finishRun(PartLaunch launch, long previousEpoch, long nowNanos) {
+    launch.request = null;
+    launch.state = PartLaunch.State.IDLE;
+    if (launch.failure == null) {
+      session.requests.recordAnswers(1, nowNanos);
+    } else if (launch.failure.getCode() == FencelineException.Code.RESOURCE_EXHAUSTED) {
+      session.admission.recordRefusal();
+    }
+    launch.decision.onRunFinished(launch, previousEpoch);
+  }
+
+  /** A relayed frame needs no packet of its own, so it lingers for one tick at most. */
+  @Override
+  public long computeLingerNanos(long nowNanos) {
+    long lingerNanos =
+        Math.min(
+            maxLingerNanos, liveDecisionCount.getAsInt() * Timing.LAUNCH_LINGER_NANOS_PER_DECISION);
+    if (queued.size() <= MAX_RELAYED_LAUNCHES && session.router.isRelayAvailable()) {
+      lingerNanos = Math.min(lingerNanos, Timing.TICK_NANOS);
+    }
+    return lastFlushNanos + lingerNanos - nowNanos;
+  }
+
+  @Override
+  public boolean flushMessages() {
+    if (!urgent.isEmpty()) {
+      flushUrgentLaunches();
+    }
+    if (!queued.isEmpty()) {
+      lastFlushNanos = scheduler.getMonotonicNanos();
+      sendLaunches(queued, true);
+    }
+    return false;
+  }
+
+  @Override
+  public void onReply(int replicaIndex, LaunchReply reply) {
+    long nowNanos = scheduler.getMonotonicNanos();
     for (int index = 0; index < reply.getAnswersCount(); index++) {
       LaunchAnswer answer = reply.getAnswers(index);
       PartLaunch launch = launchesById.get(answer.getLaunchId());
       if (launch != null) {
-        retransmitter.recordAnswer(replicaIndex, launch, nowNanos);
+        session.health.recordAnswer(replicaIndex, launch.id, nowNanos);
         long previousEpoch = launch.getEpoch();
         if (launch.addAnswer(replicaIndex, reply.getEpoch(), answer)) {
-          finishRun(launch, previousEpoch);
+          finishRun(launch, previousEpoch, nowNanos);
         }
       }
     }
   }
 
+  @Override
+  public void onDistrust(FencelineException failure) {
+    for (PartLaunch launch : List.copyOf(launchesById.values())) {
+      launch.invalidateRun();
+      if (launch.state == PartLaunch.State.SENT) {
+        failRun(launch, failure);
+      }
+    }
+  }
+
+  private void failRun(PartLaunch launch, FencelineException failure) {
+    launch.failRun(failure);
+    finishRun(launch, launch.getEpoch(), scheduler.getMonotonicNanos());
+  }
+
   /** Reruns the fenced launches: at once those of a running commit, and the others gradually. */
-  void onEpochChanged() {
+  private void onEpochChanged() {
     for (PartLaunch launch : launchesById.values()) {
-      if (launch.getEpoch() != GroupLink.UNKNOWN_EPOCH) {
+      if (launch.getEpoch() != GroupView.UNKNOWN_EPOCH) {
         requestRerun(launch, DecisionListener.RerunCause.EPOCH_CHANGED);
       }
     }
   }
 
-  /** Returns whether a launch or a withdrawal remains. */
-  boolean onTick(long nowNanos) {
-    retransmitter.onTick(nowNanos);
-    link.backlog.addRequests(queued.size(), 0);
-    renewLaunches(nowNanos);
-    reruns.runDueLaunches(launch -> run(launch, false));
-    return sender.onTick(nowNanos) || !launchesById.isEmpty();
-  }
-
-  void failLaunches(FencelineException failure) {
-    for (PartLaunch launch : List.copyOf(launchesById.values())) {
-      launch.invalidate();
-      if (launch.state == PartLaunch.State.SENT) {
-        launch.failRun(failure);
-        finishRun(launch, launch.getEpoch());
-      }
-    }
-  }
-
-  void close() {
-    sender.flushWithdrawals();
-  }
-
-  void finishRun(PartLaunch launch, long previousEpoch) {
-    launch.state = PartLaunch.State.IDLE;
-    retransmitter.removeLaunch(launch);
-    link.backlog.recordAnswers(1);
-    if (launch.failure == null) {
-      context.getPacer(link.group).recordAcknowledgement(context.getNowNanos());
-    } else if (launch.failure.getCode() == FencelineException.Code.RESOURCE_EXHAUSTED) {
-      context.getPacer(link.group).recordRefusal(context.getNowNanos());
-    }
-    launch.decision.onRunFinished(launch, previousEpoch);
-  }
-
-  private void requestRerun(PartLaunch launch, DecisionListener.RerunCause cause) {
-    launch.rerunCause = cause;
-    if (launch.decision.isAwaited()) {
-      run(launch, true);
-    } else if (launch.state == PartLaunch.State.IDLE) {
-      reruns.addLaunch(launch);
-    }
-  }
-
-  private void renewLaunches(long nowNanos) {
+  private boolean onTick(long nowNanos) {
     for (PartLaunch launch : launchesById.values()) {
       if (nowNanos - launch.sentAtNanos < renewalAgeNanos) {
-        return;
+        break;
       }
       if (launch.state == PartLaunch.State.IDLE) {
         requestRerun(launch, DecisionListener.RerunCause.EXPIRED);
       }
     }
+    reruns.runDueLaunches(launch -> requestRun(launch, false));
+    return sender.onTick(nowNanos) || !launchesById.isEmpty();
   }
 
-  private void flushUrgent() {
+  private void requestRerun(PartLaunch launch, DecisionListener.RerunCause cause) {
+    launch.rerunCause = cause;
+    if (launch.decision.isAwaited()) {
+      requestRun(launch, true);
+    } else if (launch.state == PartLaunch.State.IDLE) {
+      reruns.addLaunch(launch);
+    }
+  }
+
+  private void flushUrgentLaunches() {
     if (queued.size() <= urgent.size() + MAX_EXPEDITED_LAUNCHES) {
       urgent.addAll(queued);
       queued.clear();
@@ -221,25 +226,10 @@ final class Launcher {
     sendLaunches(urgent, false);
   }
 
-  private void flushQueue() {
-    isFlushPending = false;
-    if (lingerTimer != null) {
-      lingerTimer.cancel();
-      lingerTimer = null;
-    }
-    if (!urgent.isEmpty()) {
-      flushUrgent();
-    }
-    if (!queued.isEmpty()) {
-      lastFlushNanos = context.getNowNanos();
-      sendLaunches(queued, true);
-    }
-  }
-
   /** Empties {@code source}, and sends those of its launches that still wait for a frame. */
-  private void sendLaunches(ArrayDeque<PartLaunch> source, boolean mayRelay) {
-    long nowNanos = context.getNowNanos();
-    FencelineException distrust = link.findDistrust();
+  private void sendLaunches(List<PartLaunch> source, boolean mayRelay) {
+    long nowNanos = scheduler.getMonotonicNanos();
+    FencelineException distrust = session.health.findDistrust();
     List<PartLaunch> candidates = List.copyOf(source);
     source.clear();
     List<PartLaunch> launches = new ArrayList<>(candidates.size());
@@ -248,19 +238,16 @@ final class Launcher {
         continue;
       }
       if (distrust != null) {
-        launch.failRun(distrust);
-        finishRun(launch, launch.getEpoch());
+        failRun(launch, distrust);
         continue;
       }
       launchesById.remove(launch.id);
-      launch.startRun(context.createMessageId(), nowNanos);
+      launch.startRun(launchIds.getAsLong(), nowNanos);
       launchesById.put(launch.id, launch);
-      retransmitter.addLaunch(launch);
       launches.add(launch);
     }
     if (!launches.isEmpty()) {
-      sender.sendFrames(launches, nowNanos, mayRelay);
-      context.requestTick();
+      sender.sendLaunches(launches, nowNanos, mayRelay);
     }
   }
 }

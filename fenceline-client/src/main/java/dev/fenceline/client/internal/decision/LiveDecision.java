@@ -2,6 +2,8 @@ package dev.fenceline.client.internal.decision;
 
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.DecisionListener;
+import dev.fenceline.client.internal.call.Listeners;
+import dev.fenceline.client.internal.call.Permits;
 import dev.fenceline.protocol.wire.DecisionKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +16,7 @@ final class LiveDecision {
   final DecisionId id;
   final DecisionKey key;
   final int homeGroup;
+  final boolean isSpeculationEnabled;
   int expiredAttemptCount;
   int exceededWindowCount;
 
@@ -23,7 +26,7 @@ final class LiveDecision {
   /** Set if the date is implicit and the outcome is recorded on another. Any thread may read it. */
   volatile @Nullable DecisionKey decidedKey;
 
-  private final ClientContext context;
+  private final Launchers launchers;
   private final DecisionListener listener;
   private final List<EncodedBranch> branches = new ArrayList<>();
   private final List<PartLaunch> launches = new ArrayList<>(4);
@@ -31,23 +34,25 @@ final class LiveDecision {
   private final List<SpeculationCall> speculationCalls = new ArrayList<>(0);
   private @Nullable PartLaunch homeLaunch;
 
-  /** Where the permit for the thinking phase returns, while the decision holds one. */
+  /** Where the permit for the speculation phase returns, while the decision holds one. */
   private @Nullable Permits permits;
 
   LiveDecision(
-      ClientContext context,
+      Launchers launchers,
       DecisionId id,
       DecisionKey key,
       int homeGroup,
-      DecisionListener listener) {
-    this.context = context;
+      DecisionListener listener,
+      boolean isSpeculationEnabled) {
+    this.launchers = launchers;
     this.id = id;
     this.key = key;
     this.homeGroup = homeGroup;
     this.listener = listener;
+    this.isSpeculationEnabled = isSpeculationEnabled;
   }
 
-  /** Starts the thinking phase, which lasts until a commit starts or the decision closes. */
+  /** Starts the speculation phase, which lasts until a commit starts or the decision closes. */
   void open(List<EncodedBranch> initialBranches, Permits owner) {
     permits = owner;
     addBranches(initialBranches);
@@ -55,11 +60,11 @@ final class LiveDecision {
 
   void addBranches(List<EncodedBranch> added) {
     branches.addAll(added);
-    if (permits != null && context.options.isSpeculationEnabled()) {
+    if (permits != null && isSpeculationEnabled) {
       int firstNew = launches.size();
       createLaunches(added);
       for (PartLaunch launch : launches.subList(firstNew, launches.size())) {
-        launch.link.launcher.run(launch, false);
+        launch.requestRun(false);
       }
     }
   }
@@ -72,9 +77,9 @@ final class LiveDecision {
     for (EncodedBranch.Part part : branch.parts) {
       PartLaunch launch = part.launch;
       if (launch != null && launch.branches.remove(branch)) {
-        launch.link.launcher.withdraw(launch, branch);
+        launch.launcher.withdrawPart(launch, branch);
         if (launch.branches.isEmpty() && !launch.equals(homeLaunch)) {
-          launch.link.launcher.end(launch, false);
+          launch.launcher.endLaunch(launch, false);
           launches.remove(launch);
         }
       }
@@ -91,7 +96,7 @@ final class LiveDecision {
     return Objects.requireNonNull(homeLaunch);
   }
 
-  boolean isThinking() {
+  boolean isSpeculating() {
     return permits != null;
   }
 
@@ -104,14 +109,14 @@ final class LiveDecision {
     return commits;
   }
 
-  /** Ends the thinking phase, and sends every launch of {@code ranking} that is not running. */
+  /** Ends the speculation phase, and sends every launch of {@code ranking} that is not running. */
   void addCommit(CommitCall commit, List<EncodedBranch> ranking) {
     commits.add(commit);
     releasePermit();
     createLaunches(ranking);
     for (PartLaunch launch : launches) {
       if (!launch.isAcknowledged()) {
-        launch.link.launcher.run(launch, true);
+        launch.requestRun(true);
       }
     }
   }
@@ -125,7 +130,7 @@ final class LiveDecision {
     speculationCalls.add(call);
     for (PartLaunch launch : launches) {
       if (!launch.isAcknowledged() && launch.state != PartLaunch.State.QUEUED) {
-        launch.link.launcher.run(launch, false);
+        launch.requestRun(false);
       }
     }
   }
@@ -138,18 +143,18 @@ final class LiveDecision {
     return homeLaunch != null;
   }
 
-  /** Ends the thinking phase. The launches end too, unless a commit still uses them. */
+  /** Ends the speculation phase. The launches end too, unless a commit still uses them. */
   void close(boolean isWithdrawn) {
     releasePermit();
     if (!commits.isEmpty() || homeLaunch == null) {
       return;
     }
     for (PartLaunch launch : launches) {
-      launch.link.launcher.end(launch, isWithdrawn);
+      launch.launcher.endLaunch(launch, isWithdrawn);
     }
     launches.clear();
     homeLaunch = null;
-    context.decisions.remove(this);
+    launchers.removeDecision(this);
     notifyCalls();
   }
 
@@ -176,7 +181,7 @@ final class LiveDecision {
     int firstNew = launches.size();
     if (homeLaunch == null) {
       homeLaunch = findOrCreateLaunch(homeGroup, firstNew);
-      context.decisions.add(this);
+      launchers.addDecision(this);
     }
     for (EncodedBranch branch : launched) {
       for (EncodedBranch.Part part : branch.parts) {
@@ -190,11 +195,11 @@ final class LiveDecision {
 
   private PartLaunch findOrCreateLaunch(int group, int firstIndex) {
     for (int index = firstIndex; index < launches.size(); index++) {
-      if (launches.get(index).link.group == group) {
+      if (launches.get(index).launcher.session.group == group) {
         return launches.get(index);
       }
     }
-    PartLaunch launch = new PartLaunch(this, context.getLink(group));
+    PartLaunch launch = new PartLaunch(this, launchers.getLauncher(group));
     launches.add(launch);
     return launch;
   }
@@ -208,11 +213,11 @@ final class LiveDecision {
         new DecisionListener.Rerun(
             id,
             cause,
-            launch.link.group,
+            launch.launcher.session.group,
             previousEpoch,
             launch.getEpoch(),
             launch.branches.stream().map(EncodedBranch::createSpeculation).toList());
-    ClientContext.notifyListener(() -> listener.onRerun(rerun));
+    Listeners.notifyListener(() -> listener.onRerun(rerun));
   }
 
   private void releasePermit() {

@@ -5,6 +5,7 @@ import dev.fenceline.client.BranchId;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.Infeasibility;
 import dev.fenceline.client.Outcome;
+import dev.fenceline.client.internal.group.GroupSessions;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.OutcomeAnswer;
@@ -17,7 +18,7 @@ import java.util.List;
 import java.util.OptionalInt;
 
 /** Converts and forwards certified outcomes. */
-final class Outcomes {
+public final class Outcomes {
   private Outcomes() {}
 
   static Outcome.Certified createOutcome(
@@ -43,12 +44,12 @@ final class Outcomes {
   }
 
   /** Returns the id under which the outcome in {@code answer} is recorded. */
-  static DecisionId getDecidedId(DecisionId requested, OutcomeAnswer answer) {
+  public static DecisionId getDecidedId(DecisionId requested, OutcomeAnswer answer) {
     return requested.isDateImplicit() ? requested.withDate(answer.getDate()) : requested;
   }
 
   /** Returns the outcome inside a certificate that the client has verified. */
-  static DecisionOutcome parseOutcome(Outcome.Certified outcome) {
+  public static DecisionOutcome parseOutcome(Outcome.Certified outcome) {
     try {
       return Result.parseFrom(outcome.certificate().getIncluded().getResult())
           .getVerdict()
@@ -62,12 +63,12 @@ final class Outcomes {
    * Orders this client's next requests to the winner's participants after the commit, since its
    * verdict may reach them later.
    */
-  static void requireTimestamp(ClientContext context, Verdict verdict, Certificate certificate) {
-    int homeGroup = context.config.getGroup(verdict.getDecision().getHome());
+  static void requireTimestamp(
+      GroupSessions sessions, int homeGroup, Verdict verdict, Certificate certificate) {
     for (int group : listGroups(verdict.getOutcome())) {
       if (group != homeGroup) {
-        context
-            .getLink(group)
+        sessions
+            .getSession(group)
             .submitter
             .requireTimestamp(
                 TimestampProof.newBuilder()

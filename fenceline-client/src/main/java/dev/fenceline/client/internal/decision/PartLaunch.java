@@ -2,6 +2,10 @@ package dev.fenceline.client.internal.decision;
 
 import dev.fenceline.client.DecisionListener;
 import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.internal.group.GroupSession;
+import dev.fenceline.client.internal.group.GroupView;
+import dev.fenceline.client.internal.group.RefusalTally;
+import dev.fenceline.client.internal.group.Router;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -17,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Parts of one decision that run together in one group, and the replicas' answers for them. */
 final class PartLaunch {
-  static final long MIN_RETRY_NANOS = ClientContext.toNanos(400);
-  private static final long MAX_RETRY_NANOS = ClientContext.toNanos(3200);
 
   /** Where the launch is in its {@link Launcher}. */
   enum State {
@@ -41,13 +43,13 @@ final class PartLaunch {
     int hintedMask;
 
     /** The replicas that were asked for hints. */
-    int assignedMask = GroupLink.ALL_REPLICAS;
+    int assignedMask = Router.ALL_REPLICAS;
 
     @Nullable RefusalTally refusals;
   }
 
   final LiveDecision decision;
-  final GroupLink link;
+  final Launcher launcher;
 
   /** The branches with a part here. With none, the launch only learns the epoch and the clock. */
   final List<EncodedBranch> branches = new ArrayList<>(4);
@@ -59,8 +61,8 @@ final class PartLaunch {
 
   long sentAtNanos;
 
-  /** Whether the latest run went only through the relay. */
-  boolean isRelayed;
+  /** The request that holds the launch while it is {@code SENT}. */
+  @Nullable SentLaunches request;
 
   /** The cause of the rerun that is due or running, if the planner must learn of it. */
   DecisionListener.@Nullable RerunCause rerunCause;
@@ -68,22 +70,23 @@ final class PartLaunch {
   /** Why the latest run failed, if it did. */
   @Nullable FencelineException failure;
 
+  private final GroupSession session;
   private @Nullable Answers answers;
   private List<EncodedBranch.Part> sentParts = List.of();
-  private long retryAtNanos;
-  private long retryDelayNanos;
-  private long epoch = GroupLink.UNKNOWN_EPOCH;
+
+  private long epoch = GroupView.UNKNOWN_EPOCH;
   private int holderMask;
   private boolean isValid;
 
-  PartLaunch(LiveDecision decision, GroupLink link) {
+  PartLaunch(LiveDecision decision, Launcher launcher) {
     this.decision = decision;
-    this.link = link;
+    this.launcher = launcher;
+    this.session = launcher.session;
   }
 
   /** Returns whether an attempt may use the launch now. */
   boolean isAcknowledged() {
-    return isValid && epoch == link.getEpoch();
+    return isValid && epoch == session.view.getEpoch();
   }
 
   /** Returns the epoch of the latest acknowledged run. */
@@ -91,20 +94,24 @@ final class PartLaunch {
     return epoch;
   }
 
+  void requestRun(boolean isUrgent) {
+    launcher.requestRun(this, isUrgent);
+  }
+
   /** Makes the next attempt wait for a new run. */
-  void invalidate() {
+  void invalidateRun() {
     isValid = false;
   }
 
   /** Runs the launch again at once, and makes the next attempt wait for that. */
-  void renew() {
-    invalidate();
-    link.launcher.run(this, true);
+  void renewRun() {
+    invalidateRun();
+    requestRun(true);
   }
 
   /** Returns whether the run has failed or needed a retransmission. */
   boolean isStalled() {
-    return failure != null || (state == State.SENT && retryDelayNanos > MIN_RETRY_NANOS);
+    return failure != null || (request != null && request.hasTimedOut());
   }
 
   /** Returns whether 5 replicas have run it, so that only the read barrier delays it. */
@@ -114,7 +121,7 @@ final class PartLaunch {
 
   String describeWait() {
     return "5 acknowledgements from group=%d (%d arrived)"
-        .formatted(link.group, answers == null ? 0 : Integer.bitCount(answers.acknowledgedMask));
+        .formatted(session.group, answers == null ? 0 : Integer.bitCount(answers.acknowledgedMask));
   }
 
   /** Returns whether a replica has said that it holds the parts in the current epoch. */
@@ -126,12 +133,11 @@ final class PartLaunch {
     id = newId;
     state = State.SENT;
     sentAtNanos = nowNanos;
-    retryDelayNanos = MIN_RETRY_NANOS;
-    retryAtNanos = nowNanos + retryDelayNanos;
+
     answers = new Answers();
     sentParts = new ArrayList<>(branches.size());
     for (EncodedBranch branch : branches) {
-      sentParts.add(Objects.requireNonNull(branch.findPart(link.group)));
+      sentParts.add(Objects.requireNonNull(branch.findPart(session.group)));
     }
   }
 
@@ -153,7 +159,7 @@ final class PartLaunch {
   void requireAllHints() {
     Answers run = Objects.requireNonNull(answers);
     run.acknowledgedMask &= run.hintedMask;
-    run.assignedMask = GroupLink.ALL_REPLICAS;
+    run.assignedMask = Router.ALL_REPLICAS;
   }
 
   Launch createMessage() {
@@ -161,16 +167,6 @@ final class PartLaunch {
         .setLaunchId(id)
         .setPartRecords(PartRecords.encodeRecords(sentParts))
         .build();
-  }
-
-  /** Returns whether the run is due for a retransmission, and if so doubles the next delay. */
-  boolean pollRetry(long nowNanos) {
-    if (nowNanos - retryAtNanos < 0) {
-      return false;
-    }
-    retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_NANOS);
-    retryAtNanos = nowNanos + retryDelayNanos;
-    return true;
   }
 
   boolean isAcknowledgedBy(int replicaIndex, long minimumEpoch) {
@@ -212,15 +208,15 @@ final class PartLaunch {
     if (run == null || matchingMask == 0) {
       return false;
     }
-    if (run.assignedMask != GroupLink.ALL_REPLICAS
+    if (run.assignedMask != Router.ALL_REPLICAS
         && !decision.isAwaited()
         && !doAssignedHintsMatch(run)) {
       return false;
     }
-    epoch = link.getEpoch();
+    epoch = session.view.getEpoch();
     holderMask = matchingMask;
     isValid = true;
-    link.updateClock(matchingMask);
+    session.view.updateClock(matchingMask);
     for (int index = 0; index < sentParts.size(); index++) {
       mergeHints(run, index);
     }
@@ -238,7 +234,7 @@ final class PartLaunch {
   private int findQuorumMask(Answers run) {
     int mask = 0;
     for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
-      mask |= run.epochs[index] == link.getEpoch() ? run.acknowledgedMask & 1 << index : 0;
+      mask |= run.epochs[index] == session.view.getEpoch() ? run.acknowledgedMask & 1 << index : 0;
     }
     return Integer.bitCount(mask) < Quorums.QUORUM ? 0 : mask;
   }
@@ -273,7 +269,7 @@ final class PartLaunch {
         || refusal.getCode() == ErrorCode.UNAVAILABLE) {
       return false;
     }
-    failRun(RefusalTally.createFailure(link.group, refusal));
+    failRun(RefusalTally.createFailure(session.group, refusal));
     return true;
   }
 

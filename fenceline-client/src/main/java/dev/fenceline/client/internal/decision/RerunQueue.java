@@ -1,12 +1,12 @@
 package dev.fenceline.client.internal.decision;
 
+import dev.fenceline.client.internal.call.Timing;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
 /** Spreads over time the reruns of one group's launches that no choice is waiting for. */
 final class RerunQueue {
-  /** Reruns are spread over this many ticks. */
-  private static final int RERUN_TICK_COUNT = 50;
+  private static final int RERUN_TICK_COUNT = (int) (Timing.RERUN_SPREAD_NANOS / Timing.TICK_NANOS);
 
   private static final int MIN_RERUNS_PER_TICK = 16;
 

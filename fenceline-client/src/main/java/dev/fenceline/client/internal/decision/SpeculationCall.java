@@ -2,6 +2,7 @@ package dev.fenceline.client.internal.decision;
 
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Speculation;
+import dev.fenceline.client.internal.call.PendingCall;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -10,14 +11,14 @@ import java.util.List;
 final class SpeculationCall extends PendingCall<List<Speculation>> {
   private final LiveDecision decision;
 
-  SpeculationCall(ClientContext context, LiveDecision decision) {
-    super(context, context.options.timeout());
+  SpeculationCall(LiveDecision decision) {
+
     this.decision = decision;
   }
 
   @Override
-  void onStart() {
-    if (context.options.isSpeculationEnabled()) {
+  protected void onStart() {
+    if (decision.isSpeculationEnabled) {
       decision.addSpeculationCall(this);
       checkLaunches();
     } else {
@@ -26,12 +27,12 @@ final class SpeculationCall extends PendingCall<List<Speculation>> {
   }
 
   @Override
-  void onFinish() {
+  protected void onFinish() {
     decision.removeSpeculationCall(this);
   }
 
   @Override
-  String describeWait() {
+  protected String describeWait() {
     for (EncodedBranch branch : decision.getBranches()) {
       for (EncodedBranch.Part part : branch.parts) {
         if (part.launch != null && !part.launch.isAcknowledged()) {

@@ -11,6 +11,7 @@ import dev.fenceline.client.Compensation;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Outcome;
+import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
@@ -107,7 +108,7 @@ final class CompensationTest extends ScriptedTestBase {
   @Test
   void reportsUnknownIfTheHomeDoesNotConfirmTheInfeasibility() {
     var compensation = startInfeasibleCompensation();
-    cluster.scheduler.advance(ClientContext.toNanos(11_000));
+    cluster.scheduler.advance(Timing.toNanos(11_000));
     assertThat(getResult(compensation).status()).isEqualTo(Compensation.Status.UNKNOWN);
   }
 

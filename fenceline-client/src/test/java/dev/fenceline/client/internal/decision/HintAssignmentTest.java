@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.Speculation;
+import dev.fenceline.client.internal.group.Router;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.PartHint;
@@ -47,7 +48,7 @@ final class HintAssignmentTest extends ScriptedTestBase {
     home.answerLaunches(index -> PartHint.newBuilder().setFailure(createFailure(0, 0)).build(), 3);
     cluster.scheduler.advance(40);
     assertThat(speculations).isNotDone();
-    assertThat(findHintMask()).isEqualTo(GroupLink.ALL_REPLICAS);
+    assertThat(findHintMask()).isEqualTo(Router.ALL_REPLICAS);
     home.acknowledge(4, 5);
     assertThat(getResult(speculations).get(0).isFeasible()).isTrue();
   }
@@ -128,7 +129,7 @@ final class HintAssignmentTest extends ScriptedTestBase {
 
   private int findHintMask() {
     List<Frame> launches = home.replicas.get(4).received.stream().filter(Frame::hasLaunch).toList();
-    return GroupLink.ALL_REPLICAS
+    return Router.ALL_REPLICAS
         & ~launches.get(launches.size() - 1).getLaunch().getHintlessReplicaMask();
   }
 }

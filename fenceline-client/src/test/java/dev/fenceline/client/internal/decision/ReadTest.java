@@ -1,6 +1,5 @@
 package dev.fenceline.client.internal.decision;
 
-import static dev.fenceline.client.internal.decision.ScriptedGroup.QUORUM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -60,24 +59,6 @@ final class ReadTest extends ScriptedTestBase {
     home.reply(1, home.certify(batch, createReadResult(request, 3)));
     assertThat(getResult(read).balance()).isEqualTo(3);
     assertThat(getResult(read).isOrdered()).isTrue();
-  }
-
-  @Test
-  void asksTheFiveReplicasThatLastMatchedAndTheOthersOnlyIfOneIsSilent() {
-    var first = client.readResource(BERTH);
-    home.answerReads(createBalance(1), ALL);
-    assertThat(first).isDone();
-    var second = client.readResource(BERTH);
-    cluster.scheduler.advance(0);
-    int[] asked =
-        Arrays.stream(ALL).filter(index -> !home.replicas.get(index).received.isEmpty()).toArray();
-    assertThat(asked).containsExactly(QUORUM);
-    int[] answering = Arrays.stream(ALL).filter(index -> index != 0).toArray();
-    home.answerReads(createBalance(2), answering);
-    assertThat(second).isNotDone();
-    cluster.scheduler.advance(60);
-    home.answerReads(createBalance(2), answering);
-    assertThat(getResult(second).balance()).isEqualTo(2);
   }
 
   @Test

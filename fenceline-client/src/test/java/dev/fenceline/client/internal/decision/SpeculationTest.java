@@ -232,19 +232,19 @@ final class SpeculationTest extends ScriptedTestBase {
   }
 
   @Test
-  void pacesLaunchesAfterARefusalByAFastGroup() {
+  void limitsLaunchesAfterARefusalByAFastGroup() {
     refuseOneLaunch();
     assertThatThrownBy(() -> launchDecisions("excess-", 100))
         .hasMessageContaining("refused launches of this coordinator as excess");
   }
 
   @Test
-  void replacesThePaceWithTheWindowOnceTheGroupIsSlow() {
+  void removesTheLimitSoonAfterTheLastRefusal() {
     refuseOneLaunch();
-    launchDecisions("unanswered-", 1);
-    cluster.scheduler.advance(300);
-    assertThatThrownBy(() -> launchDecisions("excess-", 100))
-        .hasMessageContaining("group=0 is overloaded");
+    cluster.scheduler.advance(2000);
+    assertThat(cluster.scheduler.isIdle()).isTrue();
+    launchDecisions("next-", 2000);
+    assertThat(countLaunches()).isEqualTo(2000);
   }
 
   private void refuseOneLaunch() {

@@ -1,0 +1,202 @@
+package dev.fenceline.client.internal;
+
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.ClientEndpoint;
+import dev.fenceline.client.ClientOptions;
+import dev.fenceline.client.ClusterOperations;
+import dev.fenceline.client.Compensation;
+import dev.fenceline.client.Decision;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.DecisionListener;
+import dev.fenceline.client.Explanation;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.FreeWindowPage;
+import dev.fenceline.client.HistoryPage;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.client.ResourceState;
+import dev.fenceline.client.TimeWindow;
+import dev.fenceline.client.internal.call.Dispatcher;
+import dev.fenceline.client.internal.call.Listeners;
+import dev.fenceline.client.internal.call.Ticker;
+import dev.fenceline.client.internal.decision.BranchEncoder;
+import dev.fenceline.client.internal.decision.Coordinator;
+import dev.fenceline.client.internal.group.GroupSessions;
+import dev.fenceline.client.internal.query.Compensator;
+import dev.fenceline.client.internal.query.Explainer;
+import dev.fenceline.client.internal.query.Operations;
+import dev.fenceline.client.internal.query.Queries;
+import dev.fenceline.protocol.InputRules;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.evidence.Fork;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.Frame;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * The implementation of the public API. Create it through {@link FencelineClient} or {@link
+ * ClientEndpoint}.
+ */
+public final class ClientNode implements ClientEndpoint {
+  private final Environment environment;
+  private final ClientOptions options;
+  private final GroupSessions sessions;
+  private final Coordinator coordinator;
+  private final Dispatcher dispatcher;
+  private final BranchEncoder encoder;
+  private final Operations operations;
+  private final Queries queries;
+  private final Runnable onClose;
+
+  public ClientNode(
+      Environment environment, ClientOptions options, Consumer<Fork> onFork, Runnable onClose) {
+    var ticker = new Ticker(environment.scheduler());
+    this.environment = environment;
+    this.options = options;
+    this.dispatcher = new Dispatcher(environment.scheduler(), ticker, options);
+    Consumer<Fork> reportEvidence =
+        fork -> Listeners.notifyListener(() -> options.evidenceListener().accept(fork.evidence()));
+    this.sessions = new GroupSessions(environment, ticker, onFork.andThen(reportEvidence));
+    this.encoder = new BranchEncoder(environment.config(), environment.keyring().getPrincipal());
+    this.coordinator = new Coordinator(environment, options, ticker, dispatcher, sessions, encoder);
+    this.operations = new Operations(environment, dispatcher, sessions);
+    this.queries = new Queries(coordinator, encoder, operations);
+    this.onClose = onClose;
+  }
+
+  @Override
+  public ClusterConfig getConfig() {
+    return environment.config();
+  }
+
+  @Override
+  public DecisionId createDecisionId(String home, String name) {
+    long nowSeconds = environment.scheduler().getWallClockMillis() / 1000;
+    long granularity = environment.config().getSetting(Setting.DATE_GRANULARITY_SECONDS);
+    return new DecisionId(
+        home,
+        nowSeconds - nowSeconds % granularity,
+        name,
+        /* isCompensation= */ false,
+        /* isDateImplicit= */ true);
+  }
+
+  @Override
+  public CompletableFuture<Void> connect(Collection<String> terminals) {
+    return operations.connectTerminals(terminals);
+  }
+
+  @Override
+  public Decision launch(DecisionId id, List<Branch> branches, DecisionListener listener) {
+    return coordinator.launchDecision(id, branches, listener);
+  }
+
+  @Override
+  public CompletableFuture<Outcome> commit(DecisionId id, List<Branch> branches) {
+    return commit(id, branches, options.timeout());
+  }
+
+  @Override
+  public CompletableFuture<Outcome> commit(DecisionId id, List<Branch> branches, Duration timeout) {
+    return coordinator.commitDecision(id, branches, timeout);
+  }
+
+  @Override
+  public CompletableFuture<Outcome> abort(DecisionId id) {
+    DecisionKey key = id.toKey();
+    encoder.routeDecision(key);
+    InputRules.throwIfPresent(InputRules.describeDecision(key));
+    return coordinator.abortDecision(id);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitApplied(Outcome.Committed committed) {
+    return CompletableFuture.allOf(
+        committed.groups().stream()
+            .map(group -> queries.readAppliedEffects(committed.decision(), group))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  @Override
+  public CompletableFuture<Compensation> compensate(DecisionId original) {
+    encoder.routeDecision(original.toKey());
+    return new Compensator(coordinator, queries).compensateDecision(original);
+  }
+
+  @Override
+  public CompletableFuture<ResourceState> readResource(
+      String resource, TimeWindow window, int leaseLimit) {
+    admitRead(resource);
+    return queries.readResource(resource, window, leaseLimit);
+  }
+
+  @Override
+  public CompletableFuture<FreeWindowPage> findFreeWindows(
+      String resource, TimeWindow window, Duration minimumLength, int limit) {
+    admitRead(resource);
+    return queries.findFreeWindows(resource, window, minimumLength, limit);
+  }
+
+  @Override
+  public CompletableFuture<HistoryPage> readHistory(String resource, long fromVersion, int limit) {
+    admitRead(resource);
+    return queries.readHistory(resource, fromVersion, limit);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Outcome.Certified>> readOutcome(DecisionId id) {
+    admitRead(id.home());
+    return queries.readOutcome(id);
+  }
+
+  @Override
+  public CompletableFuture<Explanation> explainDecision(DecisionId id) {
+    return new Explainer(getConfig(), dispatcher, coordinator, queries, operations)
+        .explainDecision(id);
+  }
+
+  @Override
+  public ClusterOperations getOperations() {
+    return operations;
+  }
+
+  @Override
+  public void close() {
+    if (dispatcher.close(
+        () -> {
+          coordinator.closeDecisions();
+          sessions.closeSessions();
+        })) {
+      onClose.run();
+    }
+  }
+
+  @Override
+  public void onConnected(Connection connection) {
+    sessions.onConnected(connection);
+  }
+
+  @Override
+  public void onFrame(Connection connection, Frame frame) {
+    sessions.onFrame(connection, frame);
+  }
+
+  @Override
+  public void onDisconnected(Connection connection) {
+    sessions.onDisconnected(connection);
+  }
+
+  /**
+   * Reads share the allowance of an overloaded group, which they would otherwise keep overloaded.
+   */
+  private void admitRead(String zoneOrResource) {
+    sessions.admitCall(encoder.routeRead(zoneOrResource));
+  }
+}

@@ -1,0 +1,126 @@
+package dev.fenceline.client.internal;
+
+import dev.fenceline.client.ClientOptions;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.delivery.EffectConsumer;
+import dev.fenceline.client.stream.ConsumerEndpoint;
+import dev.fenceline.client.stream.StreamConsumer;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.evidence.EvidenceFiles;
+import dev.fenceline.protocol.evidence.EvidenceVerifier;
+import dev.fenceline.protocol.evidence.Fork;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.transport.NettyNode;
+import io.netty.util.concurrent.DefaultEventExecutor;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a client or a consumer on its own {@link NettyNode}, and keeps fork evidence in the cluster
+ * directory.
+ */
+public final class NettyClients {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NettyClients.class);
+
+  private NettyClients() {}
+
+  public static FencelineClient openClient(Path root, Principal principal, ClientOptions options) {
+    return startClient(new NettyNode(ClusterDirectory.open(root), principal), root, options);
+  }
+
+  /**
+   * Runs a client on {@code node}, which is not started yet. Closing the client closes the node.
+   */
+  public static FencelineClient startClient(NettyNode node, Path root, ClientOptions options) {
+    Path evidenceDirectory = root.resolve(EvidenceFiles.DIRECTORY_NAME);
+    try {
+      List<Fork> forks = loadForks(evidenceDirectory, node.getEnvironment());
+      ClientNode client =
+          node.start(
+              environment ->
+                  new ClientNode(
+                      environment,
+                      options,
+                      fork -> saveFork(evidenceDirectory, fork),
+                      node::close));
+      forks.forEach(fork -> client.getOperations().reportEvidence(fork.evidence()));
+      return client;
+    } catch (RuntimeException exception) {
+      node.close();
+      throw exception;
+    }
+  }
+
+  /** Opens a consumer with one handler thread. {@code onFork} runs on the network thread. */
+  public static EffectConsumer openConsumer(Path root, Principal principal, Consumer<Fork> onFork) {
+    Path evidenceDirectory = root.resolve(EvidenceFiles.DIRECTORY_NAME);
+    NettyNode node = new NettyNode(ClusterDirectory.open(root), principal);
+    EventExecutor handlerExecutor =
+        new DefaultEventExecutor(new DefaultThreadFactory(principal + "-handler", true));
+    Runnable closeThreads =
+        () -> {
+          if (!handlerExecutor.isShuttingDown()) {
+            // The node outlives the running handler, so that it sends the last acknowledgement.
+            handlerExecutor.execute(node::close);
+            var unused = handlerExecutor.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+          }
+          if (!handlerExecutor.inEventLoop() && !node.isOnLoop()) {
+            handlerExecutor.terminationFuture().awaitUninterruptibly();
+          }
+        };
+    try {
+      List<Fork> savedForks = loadForks(evidenceDirectory, node.getEnvironment());
+      var consumer =
+          new ConsumerEndpoint(
+              node.getEnvironment(),
+              group -> handlerExecutor,
+              onFork.andThen(fork -> saveFork(evidenceDirectory, fork)),
+              closeThreads);
+      node.setFailureHandler(consumer::failSubscriptions);
+      StreamConsumer streams = node.start(environment -> consumer.getStreams());
+      node.execute(() -> savedForks.forEach(fork -> streams.observeEvidence(fork.evidence())));
+      return consumer;
+    } catch (RuntimeException exception) {
+      closeThreads.run();
+      throw exception;
+    }
+  }
+
+  private static List<Fork> loadForks(Path directory, Environment environment) {
+    var verifier =
+        new EvidenceVerifier(new CertificateVerifier(environment.config(), environment.keyring()));
+    List<Fork> forks = new ArrayList<>();
+    try {
+      for (Path file : EvidenceFiles.listFiles(directory)) {
+        try {
+          forks.add(EvidenceFiles.loadFork(file, verifier));
+        } catch (InvalidCertificateException exception) {
+          LOGGER.warn("Ignored {}: {}", file, exception.getMessage());
+        }
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot read the evidence in " + directory, exception);
+    }
+    return forks;
+  }
+
+  private static void saveFork(Path directory, Fork fork) {
+    try {
+      LOGGER.error("Saved the evidence as {}", EvidenceFiles.saveFork(directory, fork));
+    } catch (IOException exception) {
+      LOGGER.error("Cannot save the evidence in {}", directory, exception);
+    }
+  }
+}

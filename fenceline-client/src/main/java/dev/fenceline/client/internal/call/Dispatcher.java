@@ -1,0 +1,126 @@
+package dev.fenceline.client.internal.call;
+
+import dev.fenceline.client.ClientOptions;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.protocol.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Passes work from any thread to the client's until it closes, and ends overdue calls. */
+public final class Dispatcher {
+  private final Scheduler scheduler;
+  private final Ticker ticker;
+  private final Duration defaultTimeout;
+  private final Permits requestPermits;
+  private final Permits waitPermits;
+  private final Set<PendingCall<?>> calls = new LinkedHashSet<>();
+  private boolean isClosed;
+
+  public Dispatcher(Scheduler scheduler, Ticker ticker, ClientOptions options) {
+    this.scheduler = scheduler;
+    this.ticker = ticker;
+    this.defaultTimeout = options.timeout();
+    this.requestPermits = new Permits("maxRequestCount", options.maxRequestCount());
+    this.waitPermits = new Permits("maxDecisionCount", options.maxDecisionCount());
+    ticker.addListener(this::checkDeadlines);
+  }
+
+  public <T> CompletableFuture<T> startCall(PendingCall<T> call) {
+    return startCall(call, defaultTimeout);
+  }
+
+  public <T> CompletableFuture<T> startCall(PendingCall<T> call, Duration timeout) {
+    return startCall(call, timeout, requestPermits);
+  }
+
+  private <T> CompletableFuture<T> startCall(
+      PendingCall<T> call, Duration timeout, Permits permits) {
+    if (timeout.isNegative() || timeout.isZero()) {
+      throw new IllegalArgumentException("timeout=" + timeout + " is not positive");
+    }
+    execute(permits, () -> runCall(call, timeout, permits::release));
+    return call.future;
+  }
+
+  /** Starts a call that sends no request of its own, so it takes no request permit. */
+  public <T> CompletableFuture<T> startWait(PendingCall<T> call) {
+    return startWait(call, defaultTimeout);
+  }
+
+  public <T> CompletableFuture<T> startWait(PendingCall<T> call, Duration timeout) {
+    return startCall(call, timeout, waitPermits);
+  }
+
+  /** On the client's thread, starts a step of a call that already holds a permit. */
+  public <T> CompletableFuture<T> startNestedCall(PendingCall<T> call) {
+    runCall(call, defaultTimeout, () -> {});
+    return call.future;
+  }
+
+  public synchronized void execute(Runnable task) {
+    checkOpen();
+    scheduler.execute(task);
+  }
+
+  /** Runs {@code task}, which then owns one of {@code permits}. */
+  public synchronized void execute(Permits permits, Runnable task) {
+    checkOpen();
+    permits.acquire();
+    scheduler.execute(task);
+  }
+
+  public synchronized void executeIfOpen(Runnable task) {
+    if (!isClosed) {
+      scheduler.execute(task);
+    }
+  }
+
+  /**
+   * After the work passed so far, ends every call and runs {@code lastTask}. Returns false if the
+   * client was already closed.
+   */
+  public synchronized boolean close(Runnable lastTask) {
+    boolean wasOpen = !isClosed;
+    executeIfOpen(
+        () -> {
+          ticker.stopTicks();
+          List.copyOf(calls).forEach(call -> call.interrupt(createClosedFailure()));
+          lastTask.run();
+        });
+    isClosed = true;
+    return wasOpen;
+  }
+
+  private void runCall(PendingCall<?> call, Duration timeout, Runnable permitRelease) {
+    calls.add(call);
+    ticker.requestTick();
+    call.startCall(
+        ticker.getNowNanos(),
+        timeout,
+        () -> {
+          calls.remove(call);
+          permitRelease.run();
+        });
+  }
+
+  private boolean checkDeadlines(long nowNanos) {
+    for (PendingCall<?> call : new ArrayList<>(calls)) {
+      call.checkDeadline(nowNanos);
+    }
+    return !calls.isEmpty();
+  }
+
+  private void checkOpen() {
+    if (isClosed) {
+      throw createClosedFailure();
+    }
+  }
+
+  private static FencelineException createClosedFailure() {
+    return new FencelineException(FencelineException.Code.CLOSED, "the client is closed");
+  }
+}

@@ -1,0 +1,63 @@
+package dev.fenceline.client.internal.call;
+
+import dev.fenceline.protocol.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The one timer behind every timeout of a client. It stops while no listener needs it. */
+public final class Ticker {
+  /** A component with timeouts. */
+  public interface Listener {
+    /** Returns whether it needs another tick. */
+    boolean onTick(long nowNanos);
+  }
+
+  private final Scheduler scheduler;
+  private final List<Listener> listeners = new ArrayList<>();
+  private long dueNanos;
+  private long smoothedLagNanos;
+  private boolean isScheduled;
+  private boolean isStopped;
+
+  public Ticker(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  public long getNowNanos() {
+    return scheduler.getMonotonicNanos();
+  }
+
+  /** Returns the mean lateness of the ticks, which grows as the client's thread saturates. */
+  public long getLagNanos() {
+    return smoothedLagNanos;
+  }
+
+  public void addListener(Listener listener) {
+    listeners.add(listener);
+  }
+
+  public void requestTick() {
+    if (!isScheduled && !isStopped) {
+      isScheduled = true;
+      dueNanos = getNowNanos() + Timing.TICK_NANOS;
+      scheduler.schedule(Timing.TICK_NANOS, this::runTick);
+    }
+  }
+
+  public void stopTicks() {
+    isStopped = true;
+  }
+
+  private void runTick() {
+    isScheduled = false;
+    long nowNanos = getNowNanos();
+    // The cap keeps one pause from counting as sustained load.
+    smoothedLagNanos += (Math.min(nowNanos - dueNanos, Timing.TICK_NANOS) - smoothedLagNanos) / 16;
+    // A callback may add a listener, so this loop cannot use an iterator.
+    for (int index = 0; index < listeners.size() && !isStopped; index++) {
+      if (listeners.get(index).onTick(nowNanos)) {
+        requestTick();
+      }
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package dev.fenceline.client.internal.call;
+
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Setting;
+import java.util.concurrent.TimeUnit;
+
+/** Every time constant of the client, each with its rule. See journal/client-layout.md. */
+public final class Timing {
+  /** Timeouts are checked, and admission is renewed, at this interval. */
+  public static final long TICK_NANOS = toNanos(20);
+
+  /** A client sends one batch in this time on average, over all its groups. */
+  public static final long BATCH_INTERVAL_NANOS = 2_500_000;
+
+  /** A request waits for a flush for at most this time, however many groups are in use. */
+  public static final long MAX_FLUSH_INTERVAL_NANOS = toNanos(16);
+
+  /**
+   * The interval between a group's launch frames grows by this time for each live decision. That
+   * count is the rate times the think time, so only a busy client with long think times waits.
+   */
+  public static final long LAUNCH_LINGER_NANOS_PER_DECISION = 100_000;
+
+  /** A withdrawal waits this long, so that a slow follower still holds the winner's part. */
+  public static final long WITHDRAWAL_DELAY_NANOS = toNanos(100);
+
+  /** The reruns that no commit is waiting for are spread over this time. */
+  public static final long RERUN_SPREAD_NANOS = toNanos(1000);
+
+  /** A healthy group answers within this time. It is a batch's least timeout. */
+  public static final long MIN_TIMEOUT_NANOS = toNanos(150);
+
+  /** The first timeout of a request that needs 5 answers, and so also waits for followers. */
+  public static final long QUORUM_TIMEOUT_NANOS = toNanos(300);
+
+  /** A timeout doubles with each retransmission, up to this time. */
+  public static final long MAX_TIMEOUT_NANOS = toNanos(2000);
+
+  /** A call waits this much longer than expected for a cheap route before it takes a costly one. */
+  public static final long HEDGE_DELAY_NANOS = toNanos(50);
+
+  /** A replica that has failed at a duty is not relied on for it during this time. */
+  public static final long SUSPICION_NANOS = toNanos(5000);
+
+  /** While a leader is slow, one batch in this time also goes to the followers, which time it. */
+  public static final long PROBE_INTERVAL_NANOS = toNanos(250);
+
+  /** Every batch goes to all replicas for this time, if the leader is fast only for probes. */
+  public static final long BROADCAST_NANOS = toNanos(60_000);
+
+  /** A group's answer rate is averaged over this time, and a burst may queue that much work. */
+  public static final long BURST_NANOS = toNanos(750);
+
+  /** An overloaded group is given this much work, and is late at half of this delay. */
+  public static final long TARGET_DELAY_NANOS = toNanos(200);
+
+  /** A request of this age is about to expire, so its group's admission window shrinks. */
+  public static final long STALL_NANOS = toNanos(1500);
+
+  /** The longest pause between attempts. It is well below {@code claim_lifetime_ms}. */
+  public static final long MAX_BACKOFF_NANOS = toNanos(50);
+
+  /** The least {@code timestamp_window_ms} of a cross-group attempt. */
+  public static final long MIN_TIMESTAMP_WINDOW_MS = 250;
+
+  /** One relayed reply lowers a replica's clock offset by at most this time. */
+  public static final long MAX_CLOCK_DRIFT_MS = 2;
+
+  private Timing() {}
+
+  /**
+   * The lifetime doubles with each expired attempt, so that a slow group delays a decision but does
+   * not starve it. It stays below the cap by {@code clock_tolerance_ms}, by which the reported
+   * clocks may be ahead of the leader's.
+   */
+  public static long computeLifetimeMs(ClusterConfig config, int expiredAttemptCount) {
+    long capMs = config.getSetting(Setting.MAX_ATTEMPT_LIFETIME_MS);
+    long safeMs = Math.max(capMs - config.getSetting(Setting.CLOCK_TOLERANCE_MS), capMs / 4);
+    return Math.min(
+        config.getSetting(Setting.ATTEMPT_LIFETIME_MS) << Math.min(expiredAttemptCount, 16),
+        safeMs);
+  }
+
+  public static long toNanos(long millis) {
+    return TimeUnit.MILLISECONDS.toNanos(millis);
+  }
+}

@@ -1,0 +1,174 @@
+package dev.fenceline.client.internal.decision;
+
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.ClientOptions;
+import dev.fenceline.client.Decision;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.DecisionListener;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.client.internal.call.Dispatcher;
+import dev.fenceline.client.internal.call.Permits;
+import dev.fenceline.client.internal.call.Ticker;
+import dev.fenceline.client.internal.group.GroupSessions;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.DecisionKey;
+import java.io.ByteArrayOutputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Validates, admits and starts a client's decisions. Any thread may call it, except where noted.
+ */
+public final class Coordinator {
+  /**
+   * What this client knows of one of its live decisions.
+   *
+   * @param commitWaits what each running commit is waiting for
+   */
+  public record Progress(Set<Integer> groups, boolean isSpeculating, List<String> commitWaits) {}
+
+  private final ClientOptions options;
+  private final Dispatcher dispatcher;
+  private final GroupSessions sessions;
+  private final BranchEncoder encoder;
+  private final Launchers launchers;
+  private final Attempts attempts;
+  private final Verdicts verdicts;
+  private final Permits decisionPermits;
+
+  public Coordinator(
+      Environment environment,
+      ClientOptions options,
+      Ticker ticker,
+      Dispatcher dispatcher,
+      GroupSessions sessions,
+      BranchEncoder encoder) {
+    this.options = options;
+    this.dispatcher = dispatcher;
+    this.sessions = sessions;
+    this.encoder = encoder;
+    this.launchers = new Launchers(environment, ticker, sessions);
+    this.attempts = new Attempts(environment, sessions, options.fallbackPolicy());
+    this.verdicts = new Verdicts(environment, dispatcher, sessions);
+    this.decisionPermits = new Permits("maxDecisionCount", options.maxDecisionCount());
+  }
+
+  public Decision launchDecision(DecisionId id, List<Branch> branches, DecisionListener listener) {
+    LiveDecision decision = createDecision(id, listener);
+    List<EncodedBranch> encoded = encodeBranches(decision, branches);
+    dispatcher.execute(decisionPermits, () -> decision.open(encoded, decisionPermits));
+    return new DecisionHandle(this, dispatcher, encoder, decision, encoded);
+  }
+
+  public CompletableFuture<Outcome> commitDecision(
+      DecisionId id, List<Branch> branches, Duration timeout) {
+    LiveDecision decision = createDecision(id, DecisionListener.NONE);
+    return startCommit(decision, encodeBranches(decision, branches), timeout);
+  }
+
+  /**
+   * Commits a compensation, which can have more effects than a {@code Branch}. If they are
+   * infeasible, it fails with an {@link InfeasibleException}.
+   */
+  public CompletableFuture<Outcome> commitCompensation(
+      DecisionId id,
+      SortedMap<Integer, List<Effect>> effectsByGroup,
+      Map<Integer, List<Long>> leaseOrigins) {
+    List<EncodedBranch.Part> parts = new ArrayList<>();
+    var partIndexes = new ByteArrayOutputStream();
+    effectsByGroup.forEach(
+        (group, effects) -> {
+          effects.forEach(effect -> partIndexes.write(parts.size()));
+          parts.add(new EncodedBranch.Part(group, PartCodec.encodePart(effects)));
+        });
+    DecisionKey key = id.toKey();
+    var decision =
+        new LiveDecision(
+            launchers,
+            id,
+            key,
+            encoder.routeRead(id.home()),
+            DecisionListener.NONE,
+            /* isSpeculationEnabled= */ false);
+    decision.leaseOrigins = leaseOrigins;
+    sessions.admitCall(decision.homeGroup);
+    return startCommit(
+        decision,
+        List.of(new EncodedBranch(key, parts, partIndexes.toByteArray())),
+        getDefaultTimeout());
+  }
+
+  public CompletableFuture<Outcome> abortDecision(DecisionId id) {
+    return verdicts.abortDecision(id);
+  }
+
+  /** Gets the certified outcome of an explicit {@code id} that is known to have one. */
+  public CompletableFuture<Outcome> lookUpOutcome(DecisionId id) {
+    return verdicts.lookUpOutcome(id);
+  }
+
+  /** Only the client's thread may call this. */
+  public List<Progress> listProgress(DecisionId id) {
+    return launchers.listDecisions().stream()
+        .filter(decision -> decision.id.equals(id))
+        .map(Coordinator::describeProgress)
+        .toList();
+  }
+
+  /** Withdraws every live decision. Only the client's thread may call this. */
+  public void closeDecisions() {
+    launchers.closeDecisions();
+  }
+
+  Duration getDefaultTimeout() {
+    return options.timeout();
+  }
+
+  CompletableFuture<Outcome> startCommit(
+      LiveDecision decision, List<EncodedBranch> ranking, Duration timeout) {
+    return dispatcher.startCall(new CommitCall(attempts, verdicts, decision, ranking), timeout);
+  }
+
+  private static Progress describeProgress(LiveDecision decision) {
+    Set<Integer> groups = new TreeSet<>();
+    decision.getBranches().forEach(branch -> branch.parts.forEach(part -> groups.add(part.group)));
+    return new Progress(
+        groups,
+        decision.isSpeculating(),
+        decision.getCommits().stream().map(CommitCall::describeWait).toList());
+  }
+
+  private LiveDecision createDecision(DecisionId id, DecisionListener listener) {
+    if (id.isCompensation()) {
+      throw new IllegalArgumentException(
+          "id.isCompensation=true; only compensate commits under such an id");
+    }
+    DecisionKey key = id.toKey();
+    return new LiveDecision(
+        launchers, id, key, encoder.routeDecision(key), listener, options.isSpeculationEnabled());
+  }
+
+  private List<EncodedBranch> encodeBranches(LiveDecision decision, List<Branch> branches) {
+    DecisionHandle.checkBranchCount(branches.size());
+    sessions.admitCall(decision.homeGroup);
+    List<EncodedBranch> encoded = new ArrayList<>(branches.size());
+    for (Branch branch : branches) {
+      encoded.add(encoder.encodeBranch(decision.key, decision.homeGroup, branch));
+    }
+    // A lower rank is rarely needed, so its groups must not spread their outage to the decision.
+    for (EncodedBranch.Part part : encoded.get(0).parts) {
+      if (part.group != decision.homeGroup) {
+        sessions.admitCall(part.group);
+      }
+    }
+    return encoded;
+  }
+}

@@ -1,0 +1,63 @@
+package dev.fenceline.client.internal.decision;
+
+import dev.fenceline.client.internal.call.Ticker;
+import dev.fenceline.client.internal.group.GroupSessions;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.runtime.Environment;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The launcher of each group, and the live decisions, whose count measures the client's load. */
+final class Launchers {
+  private final Environment environment;
+  private final Ticker ticker;
+  private final GroupSessions sessions;
+  private final Map<Integer, Launcher> launchersByGroup = new LinkedHashMap<>();
+  private final Set<LiveDecision> decisions = new LinkedHashSet<>();
+  private final long relayThresholdCount;
+
+  Launchers(Environment environment, Ticker ticker, GroupSessions sessions) {
+    this.environment = environment;
+    this.ticker = ticker;
+    this.sessions = sessions;
+    this.relayThresholdCount =
+        environment.keyring().getPrincipal().role() == Principal.Role.COORDINATOR
+            ? environment.config().getSetting(Setting.RELAY_THRESHOLD_DECISIONS)
+            : Long.MAX_VALUE;
+    updateRelayUse();
+  }
+
+  Launcher getLauncher(int group) {
+    return launchersByGroup.computeIfAbsent(
+        group, key -> new Launcher(environment, ticker, sessions, key, decisions::size));
+  }
+
+  /** Returns the decisions that hold launches, in launch order. */
+  List<LiveDecision> listDecisions() {
+    return List.copyOf(decisions);
+  }
+
+  void addDecision(LiveDecision decision) {
+    decisions.add(decision);
+    updateRelayUse();
+  }
+
+  void removeDecision(LiveDecision decision) {
+    decisions.remove(decision);
+    updateRelayUse();
+  }
+
+  void closeDecisions() {
+    listDecisions().forEach(decision -> decision.close(true));
+    launchersByGroup.values().forEach(Launcher::flushWithdrawals);
+  }
+
+  /** Only a client with many live decisions gains: its think time hides the relay's latency. */
+  private void updateRelayUse() {
+    sessions.setRelayEnabled(decisions.size() >= relayThresholdCount);
+  }
+}

@@ -1,0 +1,156 @@
+package dev.fenceline.client.internal.decision;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.client.internal.call.Dispatcher;
+import dev.fenceline.client.internal.call.PendingCall;
+import dev.fenceline.client.internal.group.GroupSessions;
+import dev.fenceline.client.internal.group.OrderedCall;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.AbortRequest;
+import dev.fenceline.protocol.wire.Attempt;
+import dev.fenceline.protocol.wire.Candidate;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.GroupFence;
+import dev.fenceline.protocol.wire.PartReference;
+import dev.fenceline.protocol.wire.ReleaseReason;
+import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.ResolveRequest;
+import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.Verdict;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+
+/** Gets a decision's certified outcome from its home group, without proposing a branch. */
+final class Verdicts {
+  private final class VerdictCall extends OrderedCall<Outcome> {
+    private final DecisionId id;
+
+    VerdictCall(DecisionId id, Request.Builder request, ByteString attemptId) {
+      super(
+          sessions,
+          config.getGroup(id.home()),
+          request,
+          result ->
+              result.getVerdict().getAttemptId().equals(attemptId)
+                  && isAnswer(id, result.getVerdict()));
+      this.id = id;
+    }
+
+    @Override
+    protected void onResult(Result result, Certificate certificate) {
+      Verdict verdict = result.getVerdict();
+      if (verdict.hasRelease()) {
+        // A lookup is not enough: a compensation can be undecided on the date of its original.
+        redirectCall(
+            this,
+            createAbort(id.withDate(verdict.getRelease().getDecidedDate())),
+            UnaryOperator.identity());
+        return;
+      }
+      if (principal.role() == Principal.Role.COORDINATOR) {
+        Outcomes.requireTimestamp(sessions, config.getGroup(id.home()), verdict, certificate);
+      }
+      complete(Outcomes.createOutcome(id, verdict.getOutcome(), certificate, List.of(), 0));
+    }
+
+    @Override
+    protected void interrupt(FencelineException cause) {
+      complete(new Outcome.Unknown(id, String.valueOf(cause.getMessage()), 0));
+    }
+  }
+
+  private final ClusterConfig config;
+  private final Principal principal;
+  private final Dispatcher dispatcher;
+  private final GroupSessions sessions;
+
+  Verdicts(Environment environment, Dispatcher dispatcher, GroupSessions sessions) {
+    this.config = environment.config();
+    this.principal = environment.keyring().getPrincipal();
+    this.dispatcher = dispatcher;
+    this.sessions = sessions;
+  }
+
+  CompletableFuture<Outcome> lookUpOutcome(DecisionId id) {
+    return dispatcher.startCall(createLookup(id));
+  }
+
+  CompletableFuture<Outcome> abortDecision(DecisionId id) {
+    return dispatcher.startCall(createAbort(id));
+  }
+
+  /** Completes a running {@code call} with the converted outcome of {@code decided}. */
+  void redirectToOutcome(
+      PendingCall<Outcome> call, DecisionId decided, UnaryOperator<Outcome.Certified> converter) {
+    redirectCall(call, createLookup(decided), converter);
+  }
+
+  private VerdictCall createAbort(DecisionId id) {
+    AbortRequest.Builder abort =
+        AbortRequest.newBuilder()
+            .setDecision(id.toKey())
+            .setIsDateImplicit(id.isDateImplicit())
+            .setNonce(sessions.createMessageId());
+    return new VerdictCall(
+        id, Request.newBuilder().setAbort(abort), Digests.encodeAbortId(abort.getNonce()));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void redirectCall(
+      PendingCall<Outcome> call, VerdictCall target, UnaryOperator<Outcome.Certified> converter) {
+    dispatcher
+        .startNestedCall(target)
+        .whenComplete(
+            (outcome, failure) -> {
+              if (failure instanceof RuntimeException refusal) {
+                call.fail(refusal);
+              } else {
+                call.complete(
+                    outcome instanceof Outcome.Certified certified
+                        ? converter.apply(certified)
+                        : outcome);
+              }
+            });
+  }
+
+  private static boolean isAnswer(DecisionId id, Verdict verdict) {
+    return verdict.getDecision().equals(id.toKey())
+        && (verdict.hasOutcome()
+            || (id.isDateImplicit()
+                && verdict.getRelease().getReason() == ReleaseReason.DECIDED_ON_OTHER_DATE));
+  }
+
+  /**
+   * Creates a call for an explicit id that is known to have an outcome. It resolves an attempt that
+   * was never made, which any reader may do and which cannot change the decision.
+   */
+  private VerdictCall createLookup(DecisionId id) {
+    DecisionKey decision = id.toKey();
+    int homeGroup = config.getGroup(decision.getHome());
+    PartReference.Builder part =
+        PartReference.newBuilder()
+            .setGroup(homeGroup)
+            .setDigest(ByteString.copyFrom(new byte[Digests.SIZE]));
+    Attempt attempt =
+        Attempt.newBuilder()
+            .setDecision(decision)
+            .setCoordinator(principal.index())
+            .setNonce(sessions.createMessageId())
+            .addCandidates(Candidate.newBuilder().addParts(part))
+            .addFences(GroupFence.newBuilder().setGroup(homeGroup))
+            .build();
+    return new VerdictCall(
+        id,
+        Request.newBuilder()
+            .setResolve(ResolveRequest.newBuilder().setAttempt(attempt.toByteString())),
+        Digests.computeDigest(Digests.Domain.ATTEMPT, attempt.toByteString()));
+  }
+}

@@ -1,0 +1,223 @@
+package dev.fenceline.client.internal.group;
+
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.internal.call.Timing;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.batch.Batches;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Refusal;
+import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.SubmitReply;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/** Chooses the first recipients of one group's batches, and handles the replies and refusals. */
+final class BatchSender {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BatchSender.class);
+  private static final int TIMEOUT_LATENCY_MULTIPLE = 4;
+  private static final int MIN_OVERLOAD_REQUESTS = 64;
+
+  private final int group;
+  private final Scheduler scheduler;
+  private final BatchAuthenticator authenticator;
+  private final GroupView view;
+  private final ReplicaHealth health;
+  private final Router router;
+  private final RequestTable requests;
+  private final LeaderProbe probe;
+
+  /**
+   * A leader controls the latency from which the timeout derives. Without this bound it could make
+   * every request expire before a follower sees a batch.
+   */
+  private final long maxFirstTimeoutNanos;
+
+  /**
+   * The follower that also gets each batch while the leader is suspected. A leader that commits but
+   * withholds its replies is never deposed, and would otherwise cost a timeout every time.
+   */
+  private int witnessIndex;
+
+  private int warnedReplicaMask;
+
+  BatchSender(
+      int group,
+      Environment environment,
+      BatchAuthenticator authenticator,
+      GroupView view,
+      ReplicaHealth health,
+      Router router,
+      RequestTable requests) {
+    this.group = group;
+    this.scheduler = environment.scheduler();
+    this.authenticator = authenticator;
+    this.view = view;
+    this.health = health;
+    this.router = router;
+    this.requests = requests;
+    ClusterConfig config = environment.config();
+    this.maxFirstTimeoutNanos =
+        Math.min(Timing.toNanos(Timing.computeLifetimeMs(config, 0)) / 4, Timing.MAX_TIMEOUT_NANOS);
+    this.probe =
+        new LeaderProbe(
+            Timing.toNanos(config.getSetting(Setting.SLOW_LEADER_MARGIN_MS)),
+            scheduler.getMonotonicNanos());
+  }
+
+  SentBatch sendBatch(Batches.Signed signed, List<Submission> submissions, boolean isUrgent) {
+    var batch = new SentBatch(router, signed, submissions, isUrgent);
+    FencelineException distrust = health.findDistrust();
+    if (distrust != null) {
+      batch.failSubmissions(distrust);
+      return batch;
+    }
+    long timeoutNanos =
+        Math.max(Timing.MIN_TIMEOUT_NANOS, TIMEOUT_LATENCY_MULTIPLE * health.getLatencyNanos());
+    requests.addRequest(
+        signed.digest(), batch, Route.LEADER, Math.min(timeoutNanos, maxFirstTimeoutNanos));
+    batch.latencyStartNanos = batch.sentAtNanos;
+    LeaderProbe.Mode mode =
+        probe.selectMode(
+            countSentRequests(),
+            batch.isSingleRound() ? health.getLatencyNanos() : 0,
+            batch.sentAtNanos);
+    batch.isProbe = mode == LeaderProbe.Mode.PROBE;
+    int leaderIndex = view.getLeaderIndex();
+    if (mode != LeaderProbe.Mode.LEADER
+        || leaderIndex == GroupView.NO_REPLICA
+        || !router.sendFrame(leaderIndex, batch.createFrame(leaderIndex))) {
+      batch.switchToDirectRoute();
+    } else if (health.isSuspected(ReplicaHealth.Duty.REPLY, leaderIndex)) {
+      batch.sendToReplica(witnessIndex);
+    }
+    return batch;
+  }
+
+  /** Returns the batch that {@code reply} proves committed, or null if there is none. */
+  @Nullable SentBatch onReply(int replicaIndex, SubmitReply reply) {
+    if (!(requests.findRequest(reply.getBatchDigest()) instanceof SentBatch batch)) {
+      return null;
+    }
+    if (reply.hasRefusal()) {
+      onRefusal(replicaIndex, batch, reply.getRefusal());
+      return null;
+    }
+    try {
+      Receipt receipt = authenticator.verifyReceipt(group, reply);
+      List<Result> results = authenticator.verifyResults(batch, receipt, reply);
+      requests.removeRequest(reply.getBatchDigest());
+      recordReply(replicaIndex, batch);
+      view.recordCertifiedEpoch(receipt.getEpoch());
+      deliverResults(batch, reply, results);
+      return batch;
+    } catch (InvalidCertificateException exception) {
+      if (batch.route == Route.LEADER) {
+        logInvalidReply(replicaIndex, exception);
+        batch.isOverdue = true;
+        batch.switchToDirectRoute();
+      }
+      return null;
+    }
+  }
+
+  void onEpochChanged() {
+    probe.onEpochChanged(scheduler.getMonotonicNanos());
+    for (PendingRequest request : requests.listRequests()) {
+      if (request instanceof SentBatch && view.getLeaderIndex() != GroupView.NO_REPLICA) {
+        request.sendToReplica(view.getLeaderIndex());
+      }
+    }
+  }
+
+  /** Warns once for each replica, so that a faulty one cannot fill the log. */
+  private void logInvalidReply(int replicaIndex, InvalidCertificateException exception) {
+    LOGGER
+        .atLevel((warnedReplicaMask & 1 << replicaIndex) == 0 ? Level.WARN : Level.DEBUG)
+        .log(
+            "Ignored a reply from {}: {}",
+            Principal.ofReplica(group, replicaIndex),
+            exception.getMessage());
+    warnedReplicaMask |= 1 << replicaIndex;
+  }
+
+  private void onRefusal(int replicaIndex, SentBatch batch, Refusal refusal) {
+    if (refusal.getCode() == ErrorCode.MISSING_PARTS
+        && (batch.partRecipientMask & 1 << replicaIndex) == 0) {
+      batch.sendToReplica(replicaIndex);
+    } else if (RefusalTally.isTransient(refusal)) {
+      if (replicaIndex == view.getLeaderIndex()) {
+        onLeaderRefusal(batch, refusal);
+      }
+    } else if (batch.refusals.addRefusal(replicaIndex, refusal)) {
+      requests.removeRequest(batch.signed.digest());
+      batch.failSubmissions(RefusalTally.createFailure(group, refusal));
+    } else {
+      batch.switchToDirectRoute();
+    }
+  }
+
+  /**
+   * An overloaded leader gets a pause, after which the followers can tell overload from censorship.
+   * It refuses only a sender with a long queue, so any other refusal goes to the followers at once.
+   */
+  private void onLeaderRefusal(SentBatch batch, Refusal refusal) {
+    if (refusal.getCode() == ErrorCode.RESOURCE_EXHAUSTED
+        && countSentRequests() >= MIN_OVERLOAD_REQUESTS) {
+      batch.isRefused = true;
+    } else {
+      batch.switchToDirectRoute();
+    }
+  }
+
+  private int countSentRequests() {
+    int requestCount = 0;
+    for (PendingRequest request : requests.listRequests()) {
+      requestCount += request instanceof SentBatch batch ? batch.submissions.size() : 0;
+    }
+    return requestCount;
+  }
+
+  private void recordReply(int replicaIndex, SentBatch batch) {
+    long nowNanos = scheduler.getMonotonicNanos();
+    requests.recordAnswers(batch.countUnanswered(), nowNanos);
+    int leaderIndex = view.getLeaderIndex();
+    if (batch.isOverdue && leaderIndex != GroupView.NO_REPLICA && replicaIndex != leaderIndex) {
+      witnessIndex = replicaIndex;
+      health.suspectReplicas(ReplicaHealth.Duty.REPLY, 1 << leaderIndex);
+    }
+    if (batch.isProbe) {
+      probe.recordProbe(nowNanos - batch.sentAtNanos, health.getLatencyNanos(), nowNanos);
+    }
+    if (batch.isSingleRound()) {
+      health.recordLatency(nowNanos - batch.latencyStartNanos);
+    }
+  }
+
+  private void deliverResults(SentBatch batch, SubmitReply reply, List<Result> results) {
+    for (int index = 0; index < results.size(); index++) {
+      Result result = results.get(index);
+      Certificate certificate =
+          CertificateVerifier.createCertificate(reply.getResults(index), reply.getProof());
+      if (result.hasVerdict()) {
+        authenticator.forkDetector.observeOutcome(certificate, result.getVerdict());
+      }
+      FencelineException distrust = health.findDistrust();
+      if (distrust == null) {
+        batch.submissions.get(index).complete(group, result, certificate);
+      } else {
+        batch.submissions.get(index).fail(distrust, false);
+      }
+    }
+  }
+}

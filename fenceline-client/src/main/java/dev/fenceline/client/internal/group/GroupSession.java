@@ -1,0 +1,166 @@
+package dev.fenceline.client.internal.group;
+
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.internal.call.Ticker;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.evidence.Fork;
+import dev.fenceline.protocol.evidence.ForkDetector;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.LaunchReply;
+import dev.fenceline.protocol.wire.RelayReply;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Composes the client's components for one group, and passes the group's frames to them. */
+public final class GroupSession {
+  /** The owner of the group's launches. */
+  public interface LaunchHandler {
+    void onReply(int replicaIndex, LaunchReply reply);
+
+    void onDistrust(FencelineException failure);
+  }
+
+  public final int group;
+  public final GroupView view;
+  public final ReplicaHealth health;
+  public final Router router;
+  public final RequestTable requests;
+  public final AdmissionWindow admission;
+  public final Submitter submitter;
+
+  private final Relay relay;
+  private final ForkDetector forkDetector;
+  private @Nullable LaunchHandler launchHandler;
+
+  GroupSession(
+      int group,
+      Environment environment,
+      Ticker ticker,
+      Batcher batcher,
+      BatchAuthenticator authenticator,
+      AdmissionWindow admission,
+      BooleanSupplier isRelayEnabled) {
+    List<Connection> connections =
+        IntStream.range(0, Quorums.GROUP_SIZE)
+            .mapToObj(
+                index -> environment.network().getConnection(Principal.ofReplica(group, index)))
+            .toList();
+    this.group = group;
+    this.admission = admission;
+    this.forkDetector = authenticator.forkDetector;
+    this.view = new GroupView(ticker);
+    this.health = new ReplicaHealth(ticker, connections);
+    this.relay = new Relay(environment.random());
+    this.router = new Router(connections, view, health, relay, isRelayEnabled);
+    this.requests = new RequestTable(ticker, view, health, admission);
+    var sender = new BatchSender(group, environment, authenticator, view, health, router, requests);
+    this.submitter = new Submitter(group, environment.scheduler(), batcher, authenticator, sender);
+    view.addEpochListener(sender::onEpochChanged);
+    ticker.addListener(requests::onTick);
+  }
+
+  public void setLaunchHandler(LaunchHandler handler) {
+    launchHandler = handler;
+  }
+
+  void onFrame(int replicaIndex, Frame frame) {
+    if (health.getFork() != null && !frame.hasStatusReply() && !frame.hasEpochNotice()) {
+      return;
+    }
+    switch (frame.getKindCase()) {
+      case LAUNCH_REPLY -> onLaunchReply(replicaIndex, frame.getLaunchReply(), false);
+      case SUBMIT_REPLY -> submitter.onReply(replicaIndex, frame.getSubmitReply());
+      case READ_REPLY -> deliverReply(frame.getReadReply().getRequestId(), replicaIndex, frame);
+      case STATUS_REPLY -> deliverReply(frame.getStatusReply().getRequestId(), replicaIndex, frame);
+      case EPOCH_NOTICE -> onNotice(replicaIndex, frame.getEpochNotice().getEpoch());
+      case RELAY_REPLY -> onRelayReply(frame.getRelayReply());
+      case RELAY_REFUSAL -> {
+        if (router.isRelayAvailable() && replicaIndex == view.getLeaderIndex()) {
+          requests.suspendRelay();
+        }
+      }
+      case EVIDENCE -> forkDetector.observeEvidence(frame.getEvidence());
+      default -> {}
+    }
+  }
+
+  void onConnected(int replicaIndex) {
+    Fork fork = health.getFork();
+    if (fork != null) {
+      router.sendFrame(replicaIndex, Frame.newBuilder().setEvidence(fork.evidence()).build());
+    }
+    requests.listRequests().forEach(request -> request.onConnectionChanged(replicaIndex, true));
+  }
+
+  void onDisconnected(int replicaIndex) {
+    health.setActive(replicaIndex, false);
+    relay.discardKey(replicaIndex);
+    if (replicaIndex == view.getLeaderIndex()) {
+      requests.bypassRoute(Route.RELAY);
+      requests.bypassRoute(Route.LEADER);
+    }
+    requests.listRequests().forEach(request -> request.onConnectionChanged(replicaIndex, false));
+  }
+
+  void distrustGroup(Fork fork) {
+    health.setFork(fork);
+    router.broadcastFrame(Frame.newBuilder().setEvidence(fork.evidence()).build());
+  }
+
+  void failPendingWork() {
+    FencelineException failure = Objects.requireNonNull(health.findDistrust());
+    if (launchHandler != null) {
+      launchHandler.onDistrust(failure);
+    }
+    requests.listRequests().forEach(request -> request.onDistrust(failure));
+  }
+
+  private void deliverReply(long requestId, int replicaIndex, Frame frame) {
+    PendingRequest request = requests.findRequest(requestId);
+    if (request != null) {
+      request.onReply(replicaIndex, frame);
+    }
+  }
+
+  /** The relay may have delayed the reply, so it must not lower the replica's epoch. */
+  private void onRelayReply(RelayReply reply) {
+    Frame frame = relay.unwrapReply(reply);
+    if (frame == null) {
+      return;
+    }
+    int replicaIndex = reply.getReplicaIndex();
+    if (frame.hasReadReply()) {
+      onFrame(replicaIndex, frame);
+    } else if (frame.hasLaunchReply()
+        && frame.getLaunchReply().getEpoch() >= view.getReportedEpoch(replicaIndex)) {
+      onLaunchReply(replicaIndex, frame.getLaunchReply(), true);
+    }
+  }
+
+  private void onLaunchReply(int replicaIndex, LaunchReply reply, boolean isRelayed) {
+    view.recordClock(replicaIndex, reply.getGroupClockMs(), isRelayed);
+    view.recordReportedEpoch(replicaIndex, reply.getEpoch());
+    if (launchHandler != null) {
+      launchHandler.onReply(replicaIndex, reply);
+    }
+  }
+
+  /** A notice means that the replica may have dropped every request that it has not answered. */
+  private void onNotice(int replicaIndex, long reportedEpoch) {
+    boolean wasActive = health.isActive(replicaIndex);
+    health.setActive(replicaIndex, true);
+    boolean isHighestEpoch = view.recordReportedEpoch(replicaIndex, reportedEpoch);
+    if ((!wasActive || isHighestEpoch) && reportedEpoch <= view.getEpoch() + 1) {
+      requests.resendRequests(replicaIndex);
+    } else {
+      // A liar can send any number of other notices, so they cost one resend for each tick at most.
+      requests.resendRequestsAtNextTick(replicaIndex);
+    }
+  }
+}

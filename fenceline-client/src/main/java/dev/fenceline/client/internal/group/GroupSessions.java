@@ -1,0 +1,147 @@
+package dev.fenceline.client.internal.group;
+
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.internal.call.Ticker;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.evidence.Fork;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Endpoint;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.Evidence;
+import dev.fenceline.protocol.wire.Frame;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens a session for each group on first use, and passes network events to the sessions. */
+public final class GroupSessions implements Endpoint {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupSessions.class);
+
+  public final Batcher batcher;
+
+  private final Environment environment;
+  private final Ticker ticker;
+  private final Consumer<Fork> forkListener;
+  private final BatchAuthenticator authenticator;
+  private final AdmissionWindow[] admissionWindows;
+  private final @Nullable GroupSession[] sessionsByGroup;
+  private final AtomicLong lastMessageId;
+  private boolean isRelayEnabled;
+  private boolean isClosed;
+
+  public GroupSessions(Environment environment, Ticker ticker, Consumer<Fork> forkListener) {
+    this.environment = environment;
+    this.ticker = ticker;
+    this.forkListener = forkListener;
+    this.batcher = new Batcher(environment.scheduler());
+    this.sessionsByGroup = new GroupSession[environment.config().groupCount()];
+    this.admissionWindows = new AdmissionWindow[sessionsByGroup.length];
+    Arrays.setAll(admissionWindows, group -> new AdmissionWindow());
+    this.lastMessageId = new AtomicLong(environment.random().nextLong() >>> 2);
+    this.authenticator = new BatchAuthenticator(environment, this::createMessageId, this::onFork);
+  }
+
+  /** Returns the session of {@code group}, and connects to it on first use. */
+  public GroupSession getSession(int group) {
+    GroupSession session = sessionsByGroup[group];
+    if (session == null) {
+      session =
+          new GroupSession(
+              group,
+              environment,
+              ticker,
+              batcher,
+              authenticator,
+              admissionWindows[group],
+              () -> isRelayEnabled);
+      sessionsByGroup[group] = session;
+    }
+    return session;
+  }
+
+  /** Returns an id or nonce above all earlier ones. Any thread may call this. */
+  public long createMessageId() {
+    return lastMessageId.incrementAndGet();
+  }
+
+  /** Counts a new decision or read against a group, or refuses it. Any thread may call this. */
+  public void admitCall(int group) {
+    if (!admissionWindows[group].tryAdmit()) {
+      throw new FencelineException(
+          FencelineException.Code.RESOURCE_EXHAUSTED,
+          "group="
+              + group
+              + " is overloaded, has no quorum, or has refused launches of this coordinator as excess");
+    }
+  }
+
+  public void setRelayEnabled(boolean isEnabled) {
+    isRelayEnabled = isEnabled;
+  }
+
+  public void observeEvidence(Evidence evidence) {
+    authenticator.forkDetector.observeEvidence(evidence);
+  }
+
+  public Map<Integer, Integer> countActiveReplicas() {
+    Map<Integer, Integer> countsByGroup = new TreeMap<>();
+    visitSessions(session -> countsByGroup.put(session.group, session.health.getActiveCount()));
+    return countsByGroup;
+  }
+
+  /** Sends the requests that are still queued, and ignores all later network events. */
+  public void closeSessions() {
+    isClosed = true;
+    visitSessions(session -> session.submitter.flushMessages());
+  }
+
+  @Override
+  public void onConnected(Connection connection) {
+    GroupSession session = findSession(connection.getPeer());
+    if (session != null) {
+      session.onConnected(connection.getPeer().index());
+    }
+  }
+
+  @Override
+  public void onFrame(Connection connection, Frame frame) {
+    GroupSession session = findSession(connection.getPeer());
+    if (session != null) {
+      session.onFrame(connection.getPeer().index(), frame);
+    }
+  }
+
+  @Override
+  public void onDisconnected(Connection connection) {
+    GroupSession session = findSession(connection.getPeer());
+    if (session != null) {
+      session.onDisconnected(connection.getPeer().index());
+    }
+  }
+
+  private @Nullable GroupSession findSession(Principal peer) {
+    return isClosed || peer.role() != Principal.Role.REPLICA ? null : sessionsByGroup[peer.group()];
+  }
+
+  private void visitSessions(Consumer<GroupSession> visitor) {
+    for (GroupSession session : sessionsByGroup) {
+      if (session != null) {
+        visitor.accept(session);
+      }
+    }
+  }
+
+  private void onFork(Fork fork) {
+    LOGGER.error("ALARM: {}. This client no longer trusts the group.", fork.formatAlarm());
+    GroupSession session = getSession(fork.group());
+    session.distrustGroup(fork);
+    // The fork is found in the middle of a reply, so the calls end in a task of their own.
+    environment.scheduler().execute(session::failPendingWork);
+    forkListener.accept(fork);
+  }
+}

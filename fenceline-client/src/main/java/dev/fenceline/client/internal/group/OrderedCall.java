@@ -1,0 +1,59 @@
+package dev.fenceline.client.internal.group;
+
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.internal.call.PendingCall;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.Result;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** A call that is one request through a group's log. */
+public abstract class OrderedCall<T> extends PendingCall<T> {
+  private final GroupSessions sessions;
+  private final int group;
+  private final Submission submission;
+
+  protected OrderedCall(
+      GroupSessions sessions, int group, Request.Builder request, Predicate<Result> matcher) {
+    this.sessions = sessions;
+    this.group = group;
+    this.submission = new Submission(request, List.of(), matcher, this::onResult, this::onFailure);
+  }
+
+  /** Creates a call whose only result is an acknowledgement. */
+  public static OrderedCall<Boolean> createAcknowledged(
+      GroupSessions sessions, int group, Request.Builder request) {
+    return new OrderedCall<>(sessions, group, request, result -> false) {
+      @Override
+      protected void onResult(Result result, Certificate certificate) {
+        complete(true);
+      }
+    };
+  }
+
+  protected abstract void onResult(Result result, Certificate certificate);
+
+  @Override
+  protected final void onStart() {
+    sessions.getSession(group).submitter.submitRequest(submission, /* isUrgent= */ false);
+  }
+
+  @Override
+  protected final void onFinish() {
+    submission.cancel();
+  }
+
+  @Override
+  protected final String describeWait() {
+    return "a certificate from group=" + group;
+  }
+
+  private void onFailure(FencelineException failure, boolean isCertified) {
+    if (isCertified) {
+      fail(failure);
+    } else {
+      interrupt(failure);
+    }
+  }
+}

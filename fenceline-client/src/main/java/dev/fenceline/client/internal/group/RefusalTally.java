@@ -1,0 +1,54 @@
+package dev.fenceline.client.internal.group;
+
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.wire.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/** Counts the refusals of one request. They have no proof, so only 3 with one code are believed. */
+public final class RefusalTally {
+  private final @Nullable Refusal[] refusals = new Refusal[Quorums.GROUP_SIZE];
+
+  /** Records a replica's latest refusal, and returns whether 3 replicas have given its code. */
+  public boolean addRefusal(int replicaIndex, Refusal refusal) {
+    refusals[replicaIndex] = refusal;
+    int matchCount = 0;
+    for (Refusal other : refusals) {
+      if (other != null && other.getCodeValue() == refusal.getCodeValue()) {
+        matchCount++;
+      }
+    }
+    return matchCount >= Quorums.WEAK_QUORUM;
+  }
+
+  /** Returns whether sending the same request again soon may succeed. */
+  static boolean isTransient(Refusal refusal) {
+    return switch (refusal.getCode()) {
+      case INVALID_ARGUMENT,
+          PERMISSION_DENIED,
+          DATE_OUT_OF_RETENTION,
+          DISK_FULL,
+          RESTORE_PENDING,
+          EFFECTS_LOST ->
+          false;
+      default -> true;
+    };
+  }
+
+  public static FencelineException createFailure(int group, Refusal refusal) {
+    FencelineException.Code code =
+        switch (refusal.getCode()) {
+          case INVALID_ARGUMENT -> FencelineException.Code.INVALID_ARGUMENT;
+          case PERMISSION_DENIED -> FencelineException.Code.PERMISSION_DENIED;
+          case RESOURCE_EXHAUSTED -> FencelineException.Code.RESOURCE_EXHAUSTED;
+          case DATE_OUT_OF_RETENTION -> FencelineException.Code.DATE_OUT_OF_RETENTION;
+          case DISK_FULL -> FencelineException.Code.DISK_FULL;
+          case EFFECTS_LOST -> FencelineException.Code.EFFECTS_LOST;
+          case RESTORE_PENDING -> FencelineException.Code.RESTORE_PENDING;
+          default -> FencelineException.Code.UNAVAILABLE;
+        };
+    return new FencelineException(
+        code, "group=" + group + " refused the request: " + Names.quote(refusal.getMessage()));
+  }
+}

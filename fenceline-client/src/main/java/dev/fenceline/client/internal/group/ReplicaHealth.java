@@ -1,0 +1,157 @@
+package dev.fenceline.client.internal.group;
+
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.internal.call.Ticker;
+import dev.fenceline.client.internal.call.Timing;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.evidence.Fork;
+import dev.fenceline.protocol.runtime.Connection;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The client's one view of which replicas of a group work, and of how fast the group is. */
+public final class ReplicaHealth {
+  /** Work for which the client relies on a single replica, until that fails at it. */
+  public enum Duty {
+    /** The leader replies to a committed batch. */
+    REPLY,
+    /** The leader relays launches and reads. */
+    RELAY,
+    /** A follower computes the hints that are assigned to it. */
+    HINTS
+  }
+
+  private static final int LAG_MULTIPLE = 32;
+
+  private final Ticker ticker;
+  private final List<Connection> connections;
+  private final Map<Duty, long[]> suspicionEndNanos = new EnumMap<>(Duty.class);
+  private final long[] lastAnsweredIds = new long[Quorums.GROUP_SIZE];
+  private final long[] lastAnswerNanos = new long[Quorums.GROUP_SIZE];
+  private int activeMask;
+  private long latencyNanos;
+  private long lastProgressNanos;
+  private boolean isStalled;
+  private @Nullable Fork fork;
+
+  ReplicaHealth(Ticker ticker, List<Connection> connections) {
+    this.ticker = ticker;
+    this.connections = connections;
+    this.lastProgressNanos = ticker.getNowNanos();
+    for (Duty duty : Duty.values()) {
+      long[] endNanos = new long[Quorums.GROUP_SIZE];
+      Arrays.fill(endNanos, lastProgressNanos);
+      suspicionEndNanos.put(duty, endNanos);
+    }
+  }
+
+  /** Returns how many replicas have announced themselves on their current connection. */
+  public int getActiveCount() {
+    return Integer.bitCount(activeMask);
+  }
+
+  public boolean isConnected(int replicaIndex) {
+    return connections.get(replicaIndex).isConnected();
+  }
+
+  /** Returns whether the group has stopped answering, or too few replicas are connected. */
+  public boolean isQuorumInDoubt() {
+    int connectedCount = 0;
+    for (Connection connection : connections) {
+      connectedCount += connection.isConnected() ? 1 : 0;
+    }
+    return connectedCount < Quorums.QUORUM || isStalled;
+  }
+
+  /** Returns why the group must not be used, or null if it is trusted. */
+  public @Nullable FencelineException findDistrust() {
+    return fork == null
+        ? null
+        : new FencelineException(FencelineException.Code.GROUP_DISTRUSTED, fork.formatAlarm());
+  }
+
+  /** Returns the mean time from sending a batch to its reply. */
+  public long getLatencyNanos() {
+    return latencyNanos;
+  }
+
+  /**
+   * Returns the time by which the client's own lag extends a quorum's timeouts. A direct request
+   * costs it 14 packets, so a saturated client that bypassed the relay would stay saturated.
+   */
+  public long computeLagMarginNanos() {
+    return LAG_MULTIPLE * ticker.getLagNanos();
+  }
+
+  /**
+   * Suspects the replicas in {@code replicaMask}. Of the followers that compute hints it suspects
+   * at most the number that can be faulty: if more are late, the group is overloaded.
+   */
+  public void suspectReplicas(Duty duty, int replicaMask) {
+    long nowNanos = ticker.getNowNanos();
+    long[] endNanos = Objects.requireNonNull(suspicionEndNanos.get(duty));
+    for (int mask = replicaMask; mask != 0; mask &= mask - 1) {
+      long suspectCount = Arrays.stream(endNanos).filter(end -> end - nowNanos > 0).count();
+      if (duty != Duty.HINTS || suspectCount < Quorums.GROUP_SIZE - Quorums.QUORUM) {
+        endNanos[Integer.numberOfTrailingZeros(mask)] = nowNanos + Timing.SUSPICION_NANOS;
+      }
+    }
+  }
+
+  /** Records that a replica has answered the launch {@code launchId}. Ids grow with time. */
+  public void recordAnswer(int replicaIndex, long launchId, long nowNanos) {
+    if (launchId > lastAnsweredIds[replicaIndex]) {
+      lastAnsweredIds[replicaIndex] = launchId;
+      lastAnswerNanos[replicaIndex] = nowNanos;
+    }
+  }
+
+  /** Returns whether a replica is still working through the launches before {@code launchId}. */
+  public boolean isBacklogged(int replicaIndex, long launchId) {
+    return !connections.get(replicaIndex).isWritable()
+        || (lastAnsweredIds[replicaIndex] != 0
+            && lastAnsweredIds[replicaIndex] < launchId
+            && ticker.getNowNanos() - lastAnswerNanos[replicaIndex] < Timing.QUORUM_TIMEOUT_NANOS);
+  }
+
+  boolean isActive(int replicaIndex) {
+    return (activeMask & 1 << replicaIndex) != 0;
+  }
+
+  boolean isSuspected(Duty duty, int replicaIndex) {
+    return Objects.requireNonNull(suspicionEndNanos.get(duty))[replicaIndex] - ticker.getNowNanos()
+        > 0;
+  }
+
+  void setActive(int replicaIndex, boolean isActive) {
+    activeMask = isActive ? activeMask | 1 << replicaIndex : activeMask & ~(1 << replicaIndex);
+  }
+
+  @Nullable Fork getFork() {
+    return fork;
+  }
+
+  void setFork(Fork newFork) {
+    fork = newFork;
+  }
+
+  /** The cap on {@code sampleNanos} keeps one stall from lengthening the timeouts for long. */
+  void recordLatency(long sampleNanos) {
+    latencyNanos +=
+        (Math.min(sampleNanos, 2 * latencyNanos + Timing.TICK_NANOS) - latencyNanos) / 8;
+  }
+
+  void recordProgress(long nowNanos) {
+    lastProgressNanos = nowNanos;
+    isStalled = false;
+  }
+
+  /** A group is stalled if a request is late, and it has completed none in that time. */
+  void checkProgress(long nowNanos, long oldestAgeNanos) {
+    isStalled = Math.min(oldestAgeNanos, nowNanos - lastProgressNanos) > Timing.MIN_TIMEOUT_NANOS;
+  }
+}

@@ -1,0 +1,140 @@
+package dev.fenceline.client.internal.group;
+
+import dev.fenceline.client.internal.call.Ticker;
+import dev.fenceline.client.internal.call.Timing;
+import dev.fenceline.protocol.Quorums;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group's unanswered requests, and the one rule that repeats them: after a timeout a request
+ * goes directly to all 7 replicas, and its timeout doubles.
+ */
+public final class RequestTable {
+  private final Ticker ticker;
+  private final GroupView view;
+  private final ReplicaHealth health;
+  private final AdmissionWindow admission;
+  private final Map<Object, PendingRequest> requestsById = new LinkedHashMap<>();
+  private int deferredResendMask;
+
+  RequestTable(Ticker ticker, GroupView view, ReplicaHealth health, AdmissionWindow admission) {
+    this.ticker = ticker;
+    this.view = view;
+    this.health = health;
+    this.admission = admission;
+  }
+
+  /** Sends a request for the replicas' own answers directly, and tracks it. */
+  public void sendRequest(long id, PendingRequest request) {
+    addRequest(id, request, Route.DIRECT);
+    request.sendToAllReplicas();
+  }
+
+  /** Tracks a request for the replicas' own answers, which the caller has sent on {@code route}. */
+  public void addRequest(long id, PendingRequest request, Route route) {
+    addRequest(id, request, route, Timing.QUORUM_TIMEOUT_NANOS);
+  }
+
+  void addRequest(Object id, PendingRequest request, Route route, long timeoutNanos) {
+    request.route = route;
+    request.sentAtNanos = ticker.getNowNanos();
+    request.timeoutNanos = timeoutNanos;
+    request.retryAtNanos = request.sentAtNanos + timeoutNanos;
+    requestsById.put(id, request);
+    ticker.requestTick();
+  }
+
+  public void removeRequest(Object id) {
+    requestsById.remove(id);
+  }
+
+  /** Records that the group has completed {@code count} launches or ordered requests. */
+  public void recordAnswers(int count, long nowNanos) {
+    admission.recordAnswers(count);
+    health.recordProgress(nowNanos);
+  }
+
+  @Nullable PendingRequest findRequest(Object id) {
+    return requestsById.get(id);
+  }
+
+  /** Returns a copy, since a request's callback may add or remove requests. */
+  List<PendingRequest> listRequests() {
+    return new ArrayList<>(requestsById.values());
+  }
+
+  /** Sends to all 7 replicas the requests that depend on {@code failedRoute}. */
+  void bypassRoute(Route failedRoute) {
+    for (PendingRequest request : requestsById.values()) {
+      if (request.route == failedRoute) {
+        request.switchToDirectRoute();
+      }
+    }
+  }
+
+  /** Bypasses the relay for the pending requests, and for new ones while it is suspected. */
+  void suspendRelay() {
+    if (view.getLeaderIndex() != GroupView.NO_REPLICA) {
+      health.suspectReplicas(ReplicaHealth.Duty.RELAY, 1 << view.getLeaderIndex());
+    }
+    bypassRoute(Route.RELAY);
+  }
+
+  /** Resends what a replica should hold, since it may have dropped it. */
+  void resendRequests(int replicaIndex) {
+    for (PendingRequest request : requestsById.values()) {
+      if (request.route != Route.LEADER || replicaIndex == view.getLeaderIndex()) {
+        request.sendToReplica(replicaIndex);
+      }
+    }
+  }
+
+  void resendRequestsAtNextTick(int replicaIndex) {
+    deferredResendMask |= 1 << replicaIndex;
+    ticker.requestTick();
+  }
+
+  boolean onTick(long nowNanos) {
+    requestsById.values().removeIf(request -> !request.isPending());
+    for (; deferredResendMask != 0; deferredResendMask &= deferredResendMask - 1) {
+      resendRequests(Integer.numberOfTrailingZeros(deferredResendMask));
+    }
+    int unansweredCount = 0;
+    long oldestAgeNanos = 0;
+    for (PendingRequest request : listRequests()) {
+      request.onTick(nowNanos);
+      int count = request.isSingleRound() ? request.countUnanswered() : 0;
+      if (count > 0) {
+        unansweredCount += count;
+        oldestAgeNanos = Math.max(oldestAgeNanos, nowNanos - request.sentAtNanos);
+      }
+      boolean isRelayed = request.route == Route.RELAY;
+      if (nowNanos - request.retryAtNanos >= (isRelayed ? health.computeLagMarginNanos() : 0)) {
+        retransmitRequest(request, nowNanos);
+        if (isRelayed && count > 0) {
+          suspendRelay();
+        }
+      }
+    }
+    health.checkProgress(nowNanos, oldestAgeNanos);
+    boolean hasWindow = admission.updateWindow(nowNanos, unansweredCount, oldestAgeNanos);
+    return hasWindow || !requestsById.isEmpty();
+  }
+
+  private static void retransmitRequest(PendingRequest request, long nowNanos) {
+    request.onTimeout(nowNanos);
+    request.hasTimedOut = true;
+    request.timeoutNanos = Math.min(2 * request.timeoutNanos, Timing.MAX_TIMEOUT_NANOS);
+    request.retryAtNanos = nowNanos + request.timeoutNanos;
+    for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
+      if (request.route != Route.DIRECT || request.mayBeLost(index)) {
+        request.sendToReplica(index);
+      }
+    }
+    request.route = Route.DIRECT;
+  }
+}

@@ -1,0 +1,92 @@
+package dev.fenceline.client.internal.group;
+
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.wire.Frame;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** Sends frames to one group's replicas: directly, to the leader, or through the leader. */
+public final class Router {
+  public static final int ALL_REPLICAS = (1 << Quorums.GROUP_SIZE) - 1;
+
+  /** A larger frame fills its own packets, and would only cost the leader bandwidth. */
+  public static final int MAX_RELAYED_BYTES = 48 << 10;
+
+  private final List<Connection> connections;
+  private final GroupView view;
+  private final ReplicaHealth health;
+  private final Relay relay;
+  private final BooleanSupplier isRelayEnabled;
+  private int lastFollowerIndex;
+
+  Router(
+      List<Connection> connections,
+      GroupView view,
+      ReplicaHealth health,
+      Relay relay,
+      BooleanSupplier isRelayEnabled) {
+    this.connections = connections;
+    this.view = view;
+    this.health = health;
+    this.relay = relay;
+    this.isRelayEnabled = isRelayEnabled;
+  }
+
+  public boolean sendFrame(int replicaIndex, Frame frame) {
+    return connections.get(replicaIndex).send(frame);
+  }
+
+  public void broadcastFrame(Frame frame) {
+    connections.forEach(connection -> connection.send(frame));
+  }
+
+  public boolean isRelayAvailable() {
+    int leaderIndex = view.getLeaderIndex();
+    return isRelayEnabled.getAsBoolean()
+        && leaderIndex != GroupView.NO_REPLICA
+        && isReliable(ReplicaHealth.Duty.RELAY, leaderIndex);
+  }
+
+  /**
+   * Sends {@code frame} through the leader, in the packets that carry commits and votes anyway.
+   * Returns false if the caller must send it to {@code recipientMask} directly.
+   */
+  public boolean relayFrame(int recipientMask, Frame frame) {
+    return isRelayAvailable()
+        && frame.getSerializedSize() <= MAX_RELAYED_BYTES
+        && !sendMissingKeys()
+        && connections
+            .get(view.getLeaderIndex())
+            .sendDeferred(relay.wrapRequest(recipientMask, frame));
+  }
+
+  /** Returns the mask of the next 3 followers in rotation for {@code duty}, or of all replicas. */
+  public int selectFollowers(ReplicaHealth.Duty duty) {
+    int leaderIndex = view.getLeaderIndex();
+    int mask = 0;
+    for (int step = 0; step < Quorums.GROUP_SIZE && leaderIndex != GroupView.NO_REPLICA; step++) {
+      lastFollowerIndex = (lastFollowerIndex + 1) % Quorums.GROUP_SIZE;
+      if (lastFollowerIndex != leaderIndex && isReliable(duty, lastFollowerIndex)) {
+        mask |= 1 << lastFollowerIndex;
+        if (Integer.bitCount(mask) == Quorums.WEAK_QUORUM) {
+          return mask;
+        }
+      }
+    }
+    return ALL_REPLICAS;
+  }
+
+  private boolean isReliable(ReplicaHealth.Duty duty, int replicaIndex) {
+    return health.isActive(replicaIndex) && !health.isSuspected(duty, replicaIndex);
+  }
+
+  /** Returns whether it sent a key, which a relayed frame could overtake. */
+  private boolean sendMissingKeys() {
+    boolean isKeySent = false;
+    for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
+      isKeySent |= health.isActive(index) && relay.sendMissingKey(index, connections.get(index));
+    }
+    return isKeySent;
+  }
+}

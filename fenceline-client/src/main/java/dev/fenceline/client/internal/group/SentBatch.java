@@ -1,0 +1,103 @@
+package dev.fenceline.client.internal.group;
+
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.protocol.batch.Batches;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.Submit;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A signed batch that has no verified reply yet. */
+final class SentBatch extends PendingRequest {
+  final Batches.Signed signed;
+  final List<Submission> submissions;
+  final RefusalTally refusals = new RefusalTally();
+
+  long provenTimestamp;
+  long latencyStartNanos;
+
+  /** The replicas that were sent the batch with all its parts. */
+  int partRecipientMask;
+
+  /** Whether the leader has let the batch time out, or has sent an invalid reply. */
+  boolean isOverdue;
+
+  boolean isRefused;
+  boolean isProbe;
+
+  private final Router router;
+  private final boolean isUrgent;
+  private @Nullable Frame frameWithParts;
+
+  SentBatch(Router router, Batches.Signed signed, List<Submission> submissions, boolean isUrgent) {
+    this.router = router;
+    this.signed = signed;
+    this.submissions = submissions;
+    this.isUrgent = isUrgent;
+  }
+
+  @Override
+  boolean isSingleRound() {
+    return submissions.get(0).awaitedGroups.isEmpty();
+  }
+
+  void failSubmissions(FencelineException failure) {
+    submissions.forEach(submission -> submission.fail(failure, false));
+  }
+
+  @Override
+  protected boolean isPending() {
+    return countUnanswered() > 0;
+  }
+
+  @Override
+  protected int countUnanswered() {
+    int count = 0;
+    for (Submission submission : submissions) {
+      count += submission.isPending() ? 1 : 0;
+    }
+    return count;
+  }
+
+  @Override
+  protected void sendToReplica(int replicaIndex) {
+    if (frameWithParts == null) {
+      frameWithParts = createFrame(part -> true);
+    }
+    partRecipientMask |= 1 << replicaIndex;
+    router.sendFrame(replicaIndex, frameWithParts);
+  }
+
+  @Override
+  protected void onTimeout(long nowNanos) {
+    if (route == Route.LEADER && isRefused) {
+      // The pause after a refusal is the timeout itself, which must not feed its own estimate.
+      latencyStartNanos = nowNanos;
+    } else if (route == Route.LEADER) {
+      isOverdue = true;
+    }
+  }
+
+  @Override
+  protected void onDistrust(FencelineException failure) {
+    failSubmissions(failure);
+  }
+
+  /** Returns the frame with only the parts that {@code replicaIndex} has not acknowledged. */
+  Frame createFrame(int replicaIndex) {
+    return createFrame(part -> !part.isHeldBy(replicaIndex));
+  }
+
+  private Frame createFrame(Predicate<Submission.Attachment> isIncluded) {
+    Submit.Builder submit = Submit.newBuilder().setBatch(signed.batch()).setIsUrgent(isUrgent);
+    for (Submission submission : submissions) {
+      for (Submission.Attachment part : submission.parts) {
+        if (isIncluded.test(part)) {
+          submit.addParts(part.getBytes());
+        }
+      }
+    }
+    return Frame.newBuilder().setSubmit(submit).build();
+  }
+}

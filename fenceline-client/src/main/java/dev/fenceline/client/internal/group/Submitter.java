@@ -1,0 +1,113 @@
+package dev.fenceline.client.internal.group;
+
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.batch.Batches;
+import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.SubmitReply;
+import dev.fenceline.protocol.wire.TimestampProof;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Queues the requests for one group's log, and packs them into signed batches at each flush. */
+public final class Submitter implements Batcher.Queue {
+  private static final int MAX_BYTES = Limits.MAX_BATCH_BYTES - 1024;
+  private static final int REQUEST_OVERHEAD_BYTES = 8;
+
+  private final int group;
+  private final Scheduler scheduler;
+  private final Batcher batcher;
+  private final BatchAuthenticator authenticator;
+  private final BatchSender sender;
+  private Map<BitSet, ArrayDeque<Submission>> queuesByAwaitedGroups = new LinkedHashMap<>();
+  private boolean hasUrgentRequest;
+
+  /** Every batch carries it until one that did has committed. */
+  private @Nullable TimestampProof timestampProof;
+
+  Submitter(
+      int group,
+      Scheduler scheduler,
+      Batcher batcher,
+      BatchAuthenticator authenticator,
+      BatchSender sender) {
+    this.group = group;
+    this.scheduler = scheduler;
+    this.batcher = batcher;
+    this.authenticator = authenticator;
+    this.sender = sender;
+  }
+
+  /**
+   * Queues a request, whose callback never runs inside this call. An urgent one does not wait for
+   * the next flush, and asks the leader for an early block.
+   */
+  public void submitRequest(Submission submission, boolean isUrgent) {
+    queuesByAwaitedGroups
+        .computeIfAbsent(submission.awaitedGroups, groups -> new ArrayDeque<>())
+        .add(submission);
+    if (!isUrgent) {
+      batcher.requestFlush(this);
+    } else if (!hasUrgentRequest) {
+      hasUrgentRequest = true;
+      scheduler.execute(this::flushMessages);
+    }
+  }
+
+  /** Makes the group's clock pass a commit timestamp before it executes any later batch. */
+  public void requireTimestamp(TimestampProof proof) {
+    if (timestampProof == null || proof.getTimestamp() > timestampProof.getTimestamp()) {
+      timestampProof = proof;
+    }
+  }
+
+  @Override
+  public boolean flushMessages() {
+    Collection<ArrayDeque<Submission>> queues = queuesByAwaitedGroups.values();
+    queuesByAwaitedGroups = new LinkedHashMap<>();
+    boolean isUrgent = hasUrgentRequest;
+    hasUrgentRequest = false;
+
+    for (ArrayDeque<Submission> queue : queues) {
+      queue.removeIf(submission -> !submission.isPending());
+      while (!queue.isEmpty()) {
+        List<Submission> submissions = pollBatch(queue);
+        Batches.Signed signed = authenticator.signBatch(group, submissions, timestampProof);
+        SentBatch batch = sender.sendBatch(signed, submissions, isUrgent);
+        batch.provenTimestamp = timestampProof == null ? 0 : timestampProof.getTimestamp();
+      }
+    }
+    return !queues.isEmpty();
+  }
+
+  void onReply(int replicaIndex, SubmitReply reply) {
+    SentBatch committed = sender.onReply(replicaIndex, reply);
+    if (committed != null
+        && timestampProof != null
+        && timestampProof.getTimestamp() <= committed.provenTimestamp) {
+      timestampProof = null;
+    }
+  }
+
+  /** An oversized request goes alone and is refused, instead of blocking the queue. */
+  private List<Submission> pollBatch(ArrayDeque<Submission> queue) {
+    List<Submission> submissions = new ArrayList<>();
+    int byteCount = timestampProof == null ? 0 : timestampProof.getSerializedSize();
+    int partByteCount = 0;
+    while (!queue.isEmpty() && submissions.size() < Limits.MAX_REQUESTS_PER_BATCH) {
+      byteCount += queue.element().request.getSerializedSize() + REQUEST_OVERHEAD_BYTES;
+      partByteCount += queue.element().countPartBytes();
+      if (!submissions.isEmpty()
+          && (byteCount > MAX_BYTES || partByteCount > Limits.MAX_BATCH_PART_BYTES)) {
+        break;
+      }
+      submissions.add(queue.remove());
+    }
+    return submissions;
+  }
+}

@@ -1,0 +1,198 @@
+package dev.fenceline.client.internal.query;
+
+import dev.fenceline.client.Compensation;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.Infeasibility;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.client.internal.decision.Coordinator;
+import dev.fenceline.client.internal.decision.InfeasibleException;
+import dev.fenceline.client.internal.decision.Outcomes;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.AppliedEffectsAnswer;
+import dev.fenceline.protocol.wire.Candidate;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads what a decision applied, and commits the reverse under the derived decision id. */
+public final class Compensator {
+  private final Coordinator coordinator;
+  private final Queries queries;
+
+  public Compensator(Coordinator coordinator, Queries queries) {
+    this.coordinator = coordinator;
+    this.queries = queries;
+  }
+
+  public CompletableFuture<Compensation> compensateDecision(DecisionId original) {
+    if (original.isCompensation()) {
+      throw new IllegalArgumentException("a compensation cannot be compensated");
+    }
+    return queries
+        .readOutcomeAnswer(original)
+        .thenCompose(
+            answer ->
+                answer.getOutcome().getKind() == OutcomeKind.COMMITTED
+                    ? reverseBranch(
+                        Outcomes.getDecidedId(original, answer), answer.getOutcome().getBranch())
+                    : CompletableFuture.completedFuture(
+                        createResult(Compensation.Status.NOT_COMMITTED, null, List.of(), null)));
+  }
+
+  private CompletableFuture<Compensation> reverseBranch(DecisionId original, Candidate branch) {
+    DecisionId id = original.toCompensationId();
+    return mapConcurrently(
+            branch.getPartsList(), part -> readSurvivingReversal(original, part.getGroup()))
+        .thenApply(parts -> parts.stream().flatMap(Optional::stream).toList())
+        .thenCompose(
+            reversals ->
+                readRecordedResult(id, reversals)
+                    .thenCompose(
+                        recorded ->
+                            recorded
+                                .map(CompletableFuture::completedFuture)
+                                .orElseGet(() -> commitReversals(id, reversals))));
+  }
+
+  /** A part that a restore has lost has left nothing to reverse. */
+  private CompletableFuture<Optional<Reversal>> readSurvivingReversal(DecisionId id, int group) {
+    return queries
+        .readAppliedAnswer(id, group)
+        .thenApply(Optional::of)
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof FencelineException refusal
+                        && refusal.getCode() == FencelineException.Code.EFFECTS_LOST
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : CompletableFuture.failedFuture(failure))
+        .thenApply(
+            surviving -> {
+              if (surviving.filter(AppliedEffectsAnswer::getIsCompensationMissing).isPresent()) {
+                throw new FencelineException(
+                    FencelineException.Code.EFFECTS_LOST,
+                    "the compensation has committed, but a restore has lost its effects in group="
+                        + group);
+              }
+              return surviving.map(answer -> createReversal(group, answer.getAppliedList()));
+            });
+  }
+
+  private CompletableFuture<Reversal> readReversal(DecisionId id, int group) {
+    return queries
+        .readAppliedEffects(id, group)
+        .thenApply(results -> createReversal(group, results));
+  }
+
+  private static Reversal createReversal(int group, List<Applied> results) {
+    if (results.isEmpty()) {
+      throw new FencelineException(
+          FencelineException.Code.UNAVAILABLE,
+          "group=" + group + " has no record of its part of the committed branch");
+    }
+    return Reversal.createReversal(group, results.get(0));
+  }
+
+  /** Returns nothing if the home group has no outcome for the compensation {@code id}. */
+  private CompletableFuture<Optional<Compensation>> readRecordedResult(
+      DecisionId id, List<Reversal> reversals) {
+    return queries
+        .readOutcomeAnswer(id)
+        .thenCompose(
+            answer ->
+                answer.hasOutcome()
+                    ? coordinator
+                        .lookUpOutcome(id)
+                        .thenApply(outcome -> Optional.of(convertOutcome(outcome, reversals)))
+                    : CompletableFuture.completedFuture(Optional.empty()));
+  }
+
+  private CompletableFuture<Compensation> commitReversals(DecisionId id, List<Reversal> reversals) {
+    List<Reversal> parts = reversals.stream().filter(part -> !part.steps().isEmpty()).toList();
+    if (parts.isEmpty()) {
+      return CompletableFuture.completedFuture(
+          createResult(Compensation.Status.NOTHING_TO_REVERSE, null, reversals, null));
+    }
+    return mapConcurrently(
+            parts,
+            part ->
+                new LeaseTracer(queries, part, other -> readReversal(other, part.group()))
+                    .traceLeases())
+        .thenCompose(traced -> startCommit(id, traced))
+        .thenApply(outcome -> convertOutcome(outcome, reversals))
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof InfeasibleException infeasible
+                    ? confirmInfeasibility(id, reversals, infeasible.failure.orElse(null))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** A participant also votes {@code INFEASIBLE} once a concurrent call has released the leases. */
+  private CompletableFuture<Compensation> confirmInfeasibility(
+      DecisionId id, List<Reversal> reversals, @Nullable Infeasibility infeasibility) {
+    return readRecordedResult(id, reversals)
+        .handle(
+            (recorded, failure) -> {
+              if (failure == null) {
+                return recorded.orElseGet(
+                    () ->
+                        createResult(
+                            Compensation.Status.INFEASIBLE, null, reversals, infeasibility));
+              }
+              Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+              return convertOutcome(
+                  new Outcome.Unknown(id, String.valueOf(cause.getMessage()), 0), reversals);
+            });
+  }
+
+  private CompletableFuture<Outcome> startCommit(DecisionId id, List<Reversal> reversals) {
+    SortedMap<Integer, List<Effect>> effects = new TreeMap<>();
+    Map<Integer, List<Long>> origins = new HashMap<>();
+    for (Reversal reversal : reversals) {
+      effects.put(reversal.group(), reversal.listEffects());
+      origins.put(reversal.group(), reversal.listLeaseOrigins());
+    }
+    return coordinator.commitCompensation(id, effects, origins);
+  }
+
+  private static Compensation convertOutcome(Outcome outcome, List<Reversal> reversals) {
+    // A client of another release may have encoded the same reversal differently.
+    Outcome decided = outcome instanceof Outcome.Conflict conflict ? conflict.winner() : outcome;
+    Compensation.Status status = Compensation.Status.ABORTED;
+    if (decided instanceof Outcome.Committed) {
+      status = Compensation.Status.REVERSED;
+    } else if (decided instanceof Outcome.Unknown) {
+      status = Compensation.Status.UNKNOWN;
+    }
+    return createResult(status, decided, reversals, null);
+  }
+
+  private static Compensation createResult(
+      Compensation.Status status,
+      @Nullable Outcome outcome,
+      List<Reversal> reversals,
+      @Nullable Infeasibility failure) {
+    return new Compensation(
+        status,
+        Optional.ofNullable(outcome),
+        reversals.stream().flatMap(reversal -> reversal.listEffects().stream()).toList(),
+        reversals.stream().flatMap(reversal -> reversal.commands().stream()).toList(),
+        Optional.ofNullable(failure));
+  }
+
+  private static <T, R> CompletableFuture<List<R>> mapConcurrently(
+      List<T> inputs, Function<T, CompletableFuture<R>> call) {
+    List<CompletableFuture<R>> calls = inputs.stream().map(call).toList();
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+        .thenApply(unused -> calls.stream().map(CompletableFuture::join).toList());
+  }
+}

@@ -1,0 +1,203 @@
+package dev.fenceline.client.internal.query;
+
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.Explanation;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.client.internal.call.Dispatcher;
+import dev.fenceline.client.internal.call.Timing;
+import dev.fenceline.client.internal.decision.Coordinator;
+import dev.fenceline.client.internal.decision.Outcomes;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.EffectFailure;
+import dev.fenceline.protocol.wire.ReplicaState;
+import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.protocol.wire.WaitingReservation;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/** Explains a decision from its outcome, this client's state and the replicas' status reports. */
+public final class Explainer {
+
+  private final Dispatcher dispatcher;
+  private final ClusterConfig config;
+  private final Coordinator coordinator;
+  private final Queries queries;
+  private final Operations operations;
+
+  /** Whether this client or a reservation shows that the decision was submitted. */
+  private boolean isInProgress;
+
+  public Explainer(
+      ClusterConfig config,
+      Dispatcher dispatcher,
+      Coordinator coordinator,
+      Queries queries,
+      Operations operations) {
+    this.dispatcher = dispatcher;
+    this.config = config;
+    this.coordinator = coordinator;
+    this.queries = queries;
+    this.operations = operations;
+  }
+
+  /** Call it once. */
+  public CompletableFuture<Explanation> explainDecision(DecisionId id) {
+    return queries
+        .readOutcome(id)
+        .thenCompose(outcome -> explainAnswer(id, outcome))
+        .exceptionallyCompose(failure -> explainFailure(id, failure));
+  }
+
+  private CompletableFuture<Explanation> explainAnswer(
+      DecisionId id, Optional<Outcome.Certified> outcome) {
+    List<String> reasons = new ArrayList<>();
+    if (outcome.isPresent()) {
+      describeOutcome(outcome.get(), reasons);
+      long recordedDate = outcome.get().decision().date();
+      if (recordedDate != id.date()) {
+        reasons.add(
+            "The outcome is recorded under the date " + Instant.ofEpochSecond(recordedDate) + ".");
+      }
+      return CompletableFuture.completedFuture(
+          new Explanation(id, outcome, false, List.copyOf(reasons)));
+    }
+    return describeWaits(id, reasons)
+        .thenApply(
+            unused -> {
+              reasons.add(
+                  0, isInProgress ? "The decision has no outcome yet." : describeAbsence(id));
+              return new Explanation(id, outcome, false, List.copyOf(reasons));
+            });
+  }
+
+  private CompletableFuture<Explanation> explainFailure(DecisionId id, Throwable failure) {
+    Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+    if (!(cause instanceof FencelineException exception && exception.isRetryable())) {
+      return CompletableFuture.failedFuture(cause);
+    }
+    List<String> reasons = new ArrayList<>();
+    reasons.add(
+        "The outcome is unknown, because the home group gave no answer: " + cause.getMessage());
+    return describeWaits(id, reasons)
+        .thenApply(unused -> new Explanation(id, Optional.empty(), true, List.copyOf(reasons)));
+  }
+
+  private static String describeAbsence(DecisionId id) {
+    return "Nothing is recorded for home %s, %s and name %s, so it has no outcome yet. A launch through another client is not visible here."
+        .formatted(
+            Names.quote(id.home()),
+            id.isDateImplicit() ? "any retained date" : "date " + Instant.ofEpochSecond(id.date()),
+            Names.quote(id.name()));
+  }
+
+  private static void describeOutcome(Outcome.Certified certified, List<String> reasons) {
+    DecisionOutcome outcome = Outcomes.parseOutcome(certified);
+    if (certified instanceof Outcome.Committed committed) {
+      reasons.add(
+          "Branch %s committed in epoch %d, with effects in the groups %s."
+              .formatted(committed.branchId(), committed.epoch(), committed.groups()));
+    } else if (certified instanceof Outcome.Aborted) {
+      reasons.add("A coordinator aborted the decision in epoch " + outcome.getEpoch() + ".");
+    } else {
+      reasons.add("The decision was rejected because no branch was feasible.");
+      for (int index = 0; index < outcome.getFailuresCount(); index++) {
+        EffectFailure failure = outcome.getFailures(index);
+        reasons.add(
+            "Candidate %d of the last attempt failed with %s at effect %d of its part in group %d."
+                .formatted(
+                    index, failure.getReason(), failure.getEffectIndex(), failure.getGroup()));
+      }
+    }
+  }
+
+  private CompletableFuture<Void> describeWaits(DecisionId id, List<String> reasons) {
+    CompletableFuture<Set<Integer>> groups = new CompletableFuture<>();
+    dispatcher.execute(() -> groups.complete(describeLocalState(id, reasons)));
+    return groups.thenCompose(
+        involved ->
+            CompletableFuture.allOf(
+                involved.stream()
+                    .map(group -> describeGroup(id, group, reasons))
+                    .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  /** Returns the groups in which the decision is known or likely to have parts. */
+  private Set<Integer> describeLocalState(DecisionId id, List<String> reasons) {
+    Set<Integer> groups =
+        new TreeSet<>(
+            Objects.requireNonNull(config.terminals().get(Names.getTerminal(id.home()))).groups());
+    groups.add(config.getGroup(id.home()));
+    for (Coordinator.Progress progress : coordinator.listProgress(id)) {
+      isInProgress = true;
+      groups.addAll(progress.groups());
+      if (progress.isSpeculating()) {
+        reasons.add("This client has launched its branches, and the planner has not chosen.");
+      }
+      for (String wait : progress.commitWaits()) {
+        reasons.add("This client's commit is waiting for " + wait + ".");
+      }
+    }
+    return groups;
+  }
+
+  private CompletableFuture<Void> describeGroup(DecisionId id, int group, List<String> reasons) {
+    List<ReplicaStatus> statuses = new ArrayList<>();
+    CompletableFuture<?>[] requests = new CompletableFuture<?>[Quorums.GROUP_SIZE];
+    Arrays.setAll(
+        requests,
+        index ->
+            operations
+                .readStatus(group, index, true, Duration.ofNanos(Timing.STALL_NANOS))
+                .thenAccept(statuses::add));
+    return CompletableFuture.allOf(requests)
+        .handle((unused, failure) -> statuses)
+        .thenAccept(received -> describeStatuses(id, group, received, reasons));
+  }
+
+  private void describeStatuses(
+      DecisionId id, int group, List<ReplicaStatus> statuses, List<String> reasons) {
+    long activeCount =
+        statuses.stream().filter(status -> status.getState() == ReplicaState.ACTIVE).count();
+    if (activeCount < Quorums.QUORUM) {
+      reasons.add(
+          "Group %d has no quorum that this client can reach: %d of its 7 replicas answered as active."
+              .formatted(group, activeCount));
+    }
+    Map<DecisionKey, Integer> reportCounts = new HashMap<>();
+    for (ReplicaStatus status : statuses) {
+      Set<DecisionKey> reported = new HashSet<>();
+      for (WaitingReservation reservation : status.getWaitingReservationsList()) {
+        DecisionKey key = reservation.getDecision();
+        if (reported.add(key) && reportCounts.merge(key, 1, Integer::sum) == Quorums.WEAK_QUORUM) {
+          isInProgress |= key.equals(id.toKey());
+          reasons.add(
+              "In group %d, %s has reserved %s for %d ms and waits for the verdict of group %d."
+                  .formatted(
+                      group,
+                      key.equals(id.toKey())
+                          ? "this decision"
+                          : "decision " + Names.quote(key.getName()),
+                      reservation.getResourcesList().stream().map(Names::quote).toList(),
+                      reservation.getAgeMs(),
+                      reservation.getHomeGroup()));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package dev.fenceline.client.internal.query;
+
+import dev.fenceline.client.FreeWindowPage;
+import dev.fenceline.client.ResourceState;
+import dev.fenceline.client.TimeWindow;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Collects one {@link FreeWindowPage} from consecutive pages of leases. */
+final class FreeWindowSearch {
+  private final Function<TimeWindow, CompletableFuture<ResourceState>> leaseReader;
+  private final long minimumSeconds;
+  private final int limit;
+  private final List<TimeWindow> gaps = new ArrayList<>();
+  private int leaseCount;
+
+  FreeWindowSearch(
+      Function<TimeWindow, CompletableFuture<ResourceState>> leaseReader,
+      long minimumSeconds,
+      int limit) {
+    this.leaseReader = leaseReader;
+    this.minimumSeconds = minimumSeconds;
+    this.limit = limit;
+  }
+
+  CompletableFuture<FreeWindowPage> searchWindow(TimeWindow window) {
+    return leaseReader.apply(window).thenCompose(state -> scanLeases(window, state));
+  }
+
+  private CompletableFuture<FreeWindowPage> scanLeases(TimeWindow window, ResourceState state) {
+    long start = window.start();
+    for (ResourceState.Lease lease : state.leases()) {
+      addGap(start, lease.start());
+      start = lease.end();
+      if (start >= window.end()) {
+        return completePage(state, OptionalLong.empty());
+      }
+      if (gaps.size() == limit || ++leaseCount == FreeWindowPage.MAX_SCANNED_LEASES) {
+        return completePage(state, OptionalLong.of(start));
+      }
+    }
+    if (state.hasMoreLeases()) {
+      return searchWindow(new TimeWindow(start, window.end()));
+    }
+    addGap(start, window.end());
+    return completePage(state, OptionalLong.empty());
+  }
+
+  private void addGap(long start, long end) {
+    if (start < end && Long.compareUnsigned(end - start, minimumSeconds) >= 0) {
+      gaps.add(new TimeWindow(start, end));
+    }
+  }
+
+  private CompletableFuture<FreeWindowPage> completePage(
+      ResourceState state, OptionalLong nextStart) {
+    return CompletableFuture.completedFuture(
+        new FreeWindowPage(state.resource(), List.copyOf(gaps), nextStart));
+  }
+}

@@ -1,0 +1,122 @@
+package dev.fenceline.client.internal.query;
+
+import dev.fenceline.client.ClusterOperations;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.internal.call.Dispatcher;
+import dev.fenceline.client.internal.group.GroupSessions;
+import dev.fenceline.client.internal.group.OrderedCall;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.Evidence;
+import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.RestoreRequest;
+import dev.fenceline.protocol.wire.ResumePruningRequest;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Implements the calls for operators, consumers and tools. */
+public final class Operations implements ClusterOperations {
+  private final Environment environment;
+  private final Dispatcher dispatcher;
+  private final GroupSessions sessions;
+  private final ClusterConfig config;
+  private final Principal principal;
+  private final AtomicLong unmatchedAnswerBytes = new AtomicLong();
+
+  public Operations(Environment environment, Dispatcher dispatcher, GroupSessions sessions) {
+    this.environment = environment;
+    this.dispatcher = dispatcher;
+    this.sessions = sessions;
+    this.config = environment.config();
+    this.principal = environment.keyring().getPrincipal();
+  }
+
+  /** Completes once 5 replicas are active in each group of {@code terminals}. */
+  public CompletableFuture<Void> connectTerminals(Collection<String> terminals) {
+    Set<Integer> groups = new TreeSet<>();
+    for (String name : terminals) {
+      ClusterConfig.Terminal terminal = config.terminals().get(name);
+      if (terminal == null) {
+        throw new IllegalArgumentException("unknown terminal " + Names.quote(name));
+      }
+      groups.addAll(terminal.groups());
+      groups.addAll(terminal.zoneOverrides().values());
+    }
+    return CompletableFuture.allOf(dispatcher.startWait(new ConnectCall(sessions, groups)));
+  }
+
+  @Override
+  public CompletableFuture<ReplicaStatus> readStatus(
+      int group, int replicaIndex, boolean includeDetails, Duration timeout) {
+    Principal replica = Principal.ofReplica(group, replicaIndex);
+    config.getMember(replica);
+    return dispatcher.startWait(new StatusCall(sessions, replica, includeDetails), timeout);
+  }
+
+  @Override
+  public CompletableFuture<Map<Integer, Integer>> countActiveReplicas() {
+    return CompletableFuture.supplyAsync(sessions::countActiveReplicas, dispatcher::execute);
+  }
+
+  @Override
+  public CompletableFuture<Long> requestHandover(int group) {
+    checkAccess(group, Principal.Role.OPERATOR);
+    return dispatcher.startCall(new HandoverCall(sessions, group));
+  }
+
+  @Override
+  public CompletableFuture<Void> resumePruning(int group, long pausedAtSequence) {
+    checkAccess(group, Principal.Role.OPERATOR);
+    var request = ResumePruningRequest.newBuilder().setPausedAtSequence(pausedAtSequence);
+    return submitRequest(group, Request.newBuilder().setResumePruning(request));
+  }
+
+  @Override
+  public CompletableFuture<Certificate> submitRestoreStep(int group, RestoreRequest step) {
+    checkAccess(group, Principal.Role.OPERATOR);
+    return dispatcher.startCall(new RestoreCall(sessions, group, step));
+  }
+
+  @Override
+  public CompletableFuture<QueryResult> runQuery(int group, Query query) {
+    checkGroup(group);
+    return dispatcher.startCall(
+        new QuorumRead(environment, sessions, unmatchedAnswerBytes, group, query));
+  }
+
+  @Override
+  public void reportEvidence(Evidence evidence) {
+    dispatcher.execute(() -> sessions.observeEvidence(evidence));
+  }
+
+  private CompletableFuture<Void> submitRequest(int group, Request.Builder request) {
+    return CompletableFuture.allOf(
+        dispatcher.startCall(OrderedCall.createAcknowledged(sessions, group, request)));
+  }
+
+  private void checkAccess(int group, Principal.Role role) {
+    checkGroup(group);
+    if (principal.role() != role) {
+      throw new FencelineException(
+          FencelineException.Code.PERMISSION_DENIED,
+          "the call needs the role %s; the client is %s".formatted(role, principal));
+    }
+  }
+
+  private void checkGroup(int group) {
+    if (group < 0 || group >= config.groupCount()) {
+      throw new IllegalArgumentException(
+          "group=%d; expected 0 to %d".formatted(group, config.groupCount() - 1));
+    }
+  }
+}

@@ -1,0 +1,203 @@
+package dev.fenceline.client.internal.query;
+
+import dev.fenceline.client.BranchId;
+import dev.fenceline.client.ClusterOperations;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.FreeWindowPage;
+import dev.fenceline.client.HistoryPage;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.client.ResourceState;
+import dev.fenceline.client.TimeWindow;
+import dev.fenceline.client.internal.decision.BranchEncoder;
+import dev.fenceline.client.internal.decision.Coordinator;
+import dev.fenceline.client.internal.decision.Outcomes;
+import dev.fenceline.protocol.InputRules;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.AppliedEffectsAnswer;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.HistoryAnswer;
+import dev.fenceline.protocol.wire.HistoryQuery;
+import dev.fenceline.protocol.wire.HistoryRecord;
+import dev.fenceline.protocol.wire.OutcomeAnswer;
+import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.ResourceAnswer;
+import dev.fenceline.protocol.wire.ResourceQuery;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Builds queries, and converts their answers to the public types. */
+public final class Queries {
+  /** JavaScript's largest safe integer. From here on, the end of a window stands for no end. */
+  private static final long MIN_UNBOUNDED_TIME = (1L << 53) - 1;
+
+  private final Coordinator coordinator;
+  private final BranchEncoder encoder;
+  private final Operations operations;
+
+  public Queries(Coordinator coordinator, BranchEncoder encoder, Operations operations) {
+    this.coordinator = coordinator;
+    this.encoder = encoder;
+    this.operations = operations;
+  }
+
+  public CompletableFuture<ResourceState> readResource(
+      String resource, TimeWindow window, int leaseLimit) {
+    checkRange("leaseLimit", leaseLimit, 0, Limits.MAX_PAGE_SIZE);
+    ResourceQuery.Builder query =
+        ResourceQuery.newBuilder()
+            .setResource(resource)
+            .setFrom(window.start())
+            .setTo(window.end())
+            .setLeaseLimit(leaseLimit);
+    return runResourceQuery(resource, Query.newBuilder().setResource(query))
+        .thenApply(
+            result -> {
+              ResourceAnswer answer = result.answer().getResource();
+              refuseEmptyAnswer(InputRules.describeEmptyAnswer(query.build(), answer));
+              return new ResourceState(
+                  resource,
+                  answer.getVersion(),
+                  answer.getBalance(),
+                  answer.getLeasesList().stream()
+                      .map(
+                          lease ->
+                              new ResourceState.Lease(
+                                  lease.getStart(), lease.getEnd(), lease.getHolder()))
+                      .toList(),
+                  answer.getHasMoreLeases(),
+                  result.certificate());
+            });
+  }
+
+  public CompletableFuture<FreeWindowPage> findFreeWindows(
+      String resource, TimeWindow window, Duration minimumLength, int limit) {
+    checkRange("limit", limit, 1, FreeWindowPage.MAX_WINDOWS);
+    Names.checkResource(resource);
+    InputRules.throwIfPresent(InputRules.describeResource(resource));
+    InputRules.throwIfPresent(InputRules.describeTime("from", window.start()));
+    if (window.end() < MIN_UNBOUNDED_TIME) {
+      InputRules.throwIfPresent(InputRules.describeTime("to", window.end()));
+    }
+    if (minimumLength.isNegative()) {
+      throw new IllegalArgumentException("minimumLength=" + minimumLength + " is negative");
+    }
+    return new FreeWindowSearch(
+            rest -> readResource(resource, rest, Limits.MAX_PAGE_SIZE),
+            minimumLength.toSeconds(),
+            limit)
+        .searchWindow(window);
+  }
+
+  public CompletableFuture<HistoryPage> readHistory(String resource, long fromVersion, int limit) {
+    checkRange("fromVersion", fromVersion, 0, Long.MAX_VALUE);
+    checkRange("limit", limit, 1, Limits.MAX_PAGE_SIZE);
+    HistoryQuery.Builder query =
+        HistoryQuery.newBuilder()
+            .setResource(resource)
+            .setFromVersion(Math.max(1, fromVersion))
+            .setLimit(limit);
+    return runResourceQuery(resource, Query.newBuilder().setHistory(query))
+        .thenApply(
+            result -> {
+              HistoryAnswer answer = result.answer().getHistory();
+              if (fromVersion <= 1
+                  && answer.getRecordsCount() == 0
+                  && answer.getPrunedVersion() == 0) {
+                refuseEmptyAnswer(InputRules.describeResource(resource));
+              }
+              return new HistoryPage(
+                  resource,
+                  answer.getRecordsList().stream().map(Queries::createEntry).toList(),
+                  answer.getHasMore(),
+                  answer.getPrunedVersion(),
+                  result.certificate());
+            });
+  }
+
+  /** Reads an outcome without its certificate, which saves a round through the log. */
+  CompletableFuture<OutcomeAnswer> readOutcomeAnswer(DecisionId id) {
+    DecisionKey key = id.toKey();
+    encoder.checkDecision(key);
+    return operations
+        .runQuery(
+            encoder.routeRead(id.home()),
+            Query.newBuilder().setOutcome(key).setIsDateImplicit(id.isDateImplicit()).build())
+        .thenApply(
+            result -> {
+              OutcomeAnswer answer = result.answer().getOutcome();
+              if (!answer.hasOutcome() && !id.isCompensation()) {
+                refuseEmptyAnswer(InputRules.describeDecision(key));
+              }
+              return answer;
+            });
+  }
+
+  public CompletableFuture<Optional<Outcome.Certified>> readOutcome(DecisionId id) {
+    return readOutcomeAnswer(id)
+        .thenCompose(
+            answer ->
+                answer.hasOutcome()
+                    ? coordinator
+                        .lookUpOutcome(Outcomes.getDecidedId(id, answer))
+                        .thenApply(outcome -> Optional.of(requireCertified(outcome)))
+                    : CompletableFuture.completedFuture(Optional.empty()));
+  }
+
+  /** Completes once {@code group} has applied its part of a committed decision. */
+  public CompletableFuture<List<Applied>> readAppliedEffects(DecisionId id, int group) {
+    return readAppliedAnswer(id, group).thenApply(AppliedEffectsAnswer::getAppliedList);
+  }
+
+  CompletableFuture<AppliedEffectsAnswer> readAppliedAnswer(DecisionId id, int group) {
+    return operations
+        .runQuery(group, Query.newBuilder().setAppliedEffects(id.toKey()).build())
+        .thenApply(result -> result.answer().getAppliedEffects());
+  }
+
+  /**
+   * Fails a read that found nothing under input that cannot be written. Its empty answer would be
+   * taken for the state of the name or time that the caller meant.
+   */
+  private static void refuseEmptyAnswer(Optional<String> inputError) {
+    if (inputError.isPresent()) {
+      throw new FencelineException(FencelineException.Code.INVALID_ARGUMENT, inputError.get());
+    }
+  }
+
+  private CompletableFuture<ClusterOperations.QueryResult> runResourceQuery(
+      String resource, Query.Builder query) {
+    Names.checkResource(resource);
+    return operations.runQuery(encoder.routeRead(resource), query.build());
+  }
+
+  private static Outcome.Certified requireCertified(Outcome outcome) {
+    if (outcome instanceof Outcome.Unknown unknown) {
+      throw new FencelineException(
+          FencelineException.Code.UNAVAILABLE,
+          "the outcome has no certificate: " + unknown.reason());
+    }
+    return (Outcome.Certified) outcome;
+  }
+
+  private static HistoryPage.Entry createEntry(HistoryRecord record) {
+    return new HistoryPage.Entry(
+        record.getVersion(),
+        DecisionId.fromKey(record.getDecision()),
+        new BranchId(record.getBranchId()),
+        record.getCommitTimestamp(),
+        List.copyOf(PartCodec.decodePart(record.getEffects().toByteArray())));
+  }
+
+  private static void checkRange(String name, long value, long minimum, long maximum) {
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          "%s=%d; expected %d to %d".formatted(name, value, minimum, maximum));
+    }
+  }
+}

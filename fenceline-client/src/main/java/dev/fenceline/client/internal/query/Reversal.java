@@ -1,0 +1,77 @@
+package dev.fenceline.client.internal.query;
+
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.wire.Applied;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+
+/** The effects that undo a committed part, and its commands, which nothing undoes. */
+record Reversal(int group, List<Step> steps, List<Effect.ExternalCommand> commands) {
+  /**
+   * One reversing effect.
+   *
+   * @param version the version that the original gave the resource
+   * @param leaseOrigin identifies the lease to release or restore; 0 if the group has not recorded
+   *     it
+   */
+  record Step(Effect effect, long version, long leaseOrigin) {}
+
+  /** {@code applied} covers all effects of the part. */
+  static Reversal createReversal(int group, Applied applied) {
+    List<Step> steps = new ArrayList<>();
+    List<Effect.ExternalCommand> commands = new ArrayList<>();
+    Iterator<Long> versions = applied.getVersionsList().iterator();
+    Iterator<Long> releasedEnds = applied.getReleasedLeaseEndsList().iterator();
+    Iterator<Long> origins = PartCodec.decodeLeaseOrigins(applied).iterator();
+    for (Effect effect : PartCodec.decodePart(applied.getPart().toByteArray())) {
+      String resource = effect.resource();
+      long version = versions.next();
+      long origin = isLeaseEffect(effect) && origins.hasNext() ? origins.next() : 0;
+      if (effect instanceof Effect.AcquireLease lease) {
+        steps.add(
+            new Step(
+                new Effect.ReleaseLease(resource, lease.start(), lease.holder()), version, origin));
+      } else if (effect instanceof Effect.ReleaseLease lease) {
+        var inverse =
+            new Effect.AcquireLease(resource, lease.start(), releasedEnds.next(), lease.holder());
+        // A lease that the branch both acquired and released needs no reversal.
+        if (!steps.removeIf(step -> step.effect().equals(lease))) {
+          steps.add(new Step(inverse, version, origin));
+        }
+      } else if (effect instanceof Effect.PostLedgerLine line) {
+        // The negation of Long.MIN_VALUE does not fit in one line.
+        for (long amount :
+            line.amount() == Long.MIN_VALUE
+                ? List.of(1L, Long.MAX_VALUE)
+                : List.of(-line.amount())) {
+          var inverse =
+              new Effect.PostLedgerLine(
+                  resource, amount, Effect.PostLedgerLine.NO_MINIMUM, line.memo());
+          steps.add(new Step(inverse, version, 0));
+        }
+      } else if (effect instanceof Effect.ExternalCommand command) {
+        commands.add(command);
+      }
+    }
+    Collections.reverse(steps);
+    return new Reversal(group, steps, commands);
+  }
+
+  List<Effect> listEffects() {
+    return steps.stream().map(Step::effect).toList();
+  }
+
+  List<Long> listLeaseOrigins() {
+    return steps.stream()
+        .filter(step -> isLeaseEffect(step.effect()))
+        .map(Step::leaseOrigin)
+        .toList();
+  }
+
+  private static boolean isLeaseEffect(Effect effect) {
+    return effect instanceof Effect.AcquireLease || effect instanceof Effect.ReleaseLease;
+  }
+}
