@@ -12,9 +12,11 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.MerkleTree;
+import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.ConsumerPosition;
+import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Receipt;
@@ -104,34 +106,27 @@ public final class Engine implements StateMachine {
   }
 
   @Override
-  public Speculation[] speculateParts(Principal coordinator, List<byte[]> parts)
+  public @Nullable EffectFailure[] speculateParts(Principal coordinator, List<byte[]> parts)
       throws RefusalException {
     state.cache.evictAfterGrowth();
     ResolvedPart[] resolved = state.resources.resolveTransientParts(coordinator, parts, true);
-    Speculation[] speculations = new Speculation[resolved.length];
+    @Nullable EffectFailure[] failures = new EffectFailure[resolved.length];
     for (int index = 0; index < resolved.length; index++) {
-      ResolvedPart part = resolved[index];
-      Feasibility.Failure failure = Feasibility.findFailure(part);
-      speculations[index] =
-          new Speculation(
-              failure == null ? null : failure.toMessage(state.group),
-              Barriers.createLaunchBarrier(part.effects, state.clock));
+      Feasibility.Failure failure = Feasibility.findFailure(resolved[index]);
+      failures[index] = failure == null ? null : failure.toMessage(state.group);
     }
-    return speculations;
+    return failures;
   }
 
   @Override
-  public Barrier createLaunchBarrier(Principal coordinator, List<byte[]> parts)
+  public Barrier createLaunchBarrier(Principal coordinator, PartRecords launch)
       throws RefusalException {
-    if (getReservationCount() == 0) {
-      return Barrier.CLEARED;
-    }
-    state.cache.evictAfterGrowth();
-    List<ResolvedEffect> effects = new ArrayList<>();
-    for (ResolvedPart part : state.resources.resolveTransientParts(coordinator, parts, false)) {
-      effects.addAll(part.effects);
-    }
-    return Barriers.createLaunchBarrier(effects, state.clock);
+    return LaunchBarrier.createBarrier(state, coordinator, launch);
+  }
+
+  @Override
+  public long[] takeReleasedBlockers() {
+    return state.reservations.blockers.takeReleased(state.clock.getTimestamp());
   }
 
   @Override

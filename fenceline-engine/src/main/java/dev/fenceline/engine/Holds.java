@@ -12,6 +12,12 @@ final class Holds {
   /** Up to this many effects, a scan is faster than maintaining an index. */
   static final int MAX_SCANNED_EFFECTS = 16;
 
+  /** The fields of {@link ReservedResources}, which has this object while it is not empty. */
+  char nameHash;
+
+  @Nullable Holds previousInBucket;
+  @Nullable Holds nextInBucket;
+
   private @Nullable Hold first;
   private @Nullable Hold last;
 
@@ -74,14 +80,22 @@ final class Holds {
   }
 
   /**
-   * Returns whether a hold that existed at {@code arrivalTimestamp} may still commit with a
-   * timestamp above {@code currentTimestamp}, which must not decrease between calls.
+   * Returns a hold that existed at {@code arrivalTimestamp} and may still commit with a timestamp
+   * above {@code currentTimestamp}, which must not decrease between calls. It prefers the newest
+   * hold of the resource.
    */
-  boolean hasHoldAbove(long arrivalTimestamp, long currentTimestamp) {
+  @Nullable Hold findHoldAbove(long arrivalTimestamp, long currentTimestamp) {
+    if (last != null
+        && last.proposedTimestamp <= arrivalTimestamp
+        && last.timestampLimit > currentTimestamp) {
+      return last;
+    }
     while (firstUnelapsed != null && firstUnelapsed.timestampLimit <= currentTimestamp) {
       firstUnelapsed = firstUnelapsed.next;
     }
-    return firstUnelapsed != null && firstUnelapsed.proposedTimestamp <= arrivalTimestamp;
+    return firstUnelapsed != null && firstUnelapsed.proposedTimestamp <= arrivalTimestamp
+        ? firstUnelapsed
+        : null;
   }
 
   /** Returns the balances under any outcome. Admission keeps both ends within 64 bits. */

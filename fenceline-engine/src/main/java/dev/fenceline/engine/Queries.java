@@ -56,9 +56,7 @@ final class Queries {
         state.authorizer.checkDecision(query.getAppliedEffects());
         state.authorizer.checkReader(reader, query.getAppliedEffects().getHome());
         RowKey decisionId = DecisionIndex.createDecisionId(query.getAppliedEffects());
-        yield () ->
-            state.reservations.findDecision(decisionId) == null
-                && !state.commitOrder.isQueued(decisionId);
+        yield () -> findDecisionBlocker(decisionId);
       }
       case KIND_NOT_SET ->
           throw new RefusalException(ErrorCode.INVALID_ARGUMENT, "the query has no known kind");
@@ -99,6 +97,17 @@ final class Queries {
         : answer;
   }
 
+  private long findDecisionBlocker(RowKey decisionId) {
+    ReservedDecision reserved = state.reservations.findDecision(decisionId);
+    Blockers blockers = state.reservations.blockers;
+    if (reserved != null) {
+      return blockers.awaitSettlement(reserved.attempts.getLast().proposedTimestamp());
+    }
+    return state.commitOrder.isQueued(decisionId)
+        ? blockers.awaitSettlement(Blockers.ANY_RESERVATION)
+        : StateMachine.Barrier.NO_BLOCKER;
+  }
+
   private StateMachine.Barrier createResourceBarrier(Principal reader, String name, int limit)
       throws RefusalException {
     if (limit < 0 || limit > Limits.MAX_PAGE_SIZE) {
@@ -109,7 +118,10 @@ final class Queries {
     try {
       Resource resource = state.resources.getResource(name);
       state.authorizer.checkReader(reader, name);
-      return Barriers.createReadBarrier(resource, state.clock.getTimestamp());
+      return resource.contention == null
+          ? StateMachine.Barrier.CLEARED
+          : new ResourceBarrier(
+              resource.contention, state.clock.getTimestamp(), state.reservations.blockers);
     } catch (IllegalArgumentException exception) {
       throw new RefusalException(exception);
     }

@@ -24,6 +24,9 @@ final class Reservations {
   /** A shorter timestamp window counts as this long, so that a block scans few reservations. */
   private static final long MIN_ELAPSED_WINDOW_MS = 50;
 
+  final ReservedResources reservedResources = new ReservedResources();
+  final Blockers blockers = new Blockers();
+
   private final Quotas quotas;
   private final ResidentRows rows = new ResidentRows(KeySpace.RESERVATION);
   private final Map<RowKey, ReservedDecision> decisions = new HashMap<>();
@@ -120,6 +123,7 @@ final class Reservations {
     }
     attempts.remove(proposal);
     rows.deleteRow(proposal);
+    blockers.onSettled(proposal);
     quotas.removeUsage(reserved.attempt().getCoordinator(), reserved.computeCost());
     List<Resource> resources = new ArrayList<>(decision.holds.size());
     // An attempt's holds are adjacent, and an escrow removes its newest hold fastest.
@@ -128,7 +132,11 @@ final class Reservations {
       Hold hold = decision.holds.get(index - 1);
       if (hold.proposedTimestamp == proposal) {
         Resource resource = hold.footprint.chain.resource;
-        resource.getOrCreateContention().holds.removeHold(hold);
+        Holds holds = resource.getOrCreateContention().holds;
+        holds.removeHold(hold);
+        if (holds.isEmpty()) {
+          reservedResources.removeHolds(holds);
+        }
         decision.effectCount -= hold.footprint.effectCount;
         resources.add(resource);
       }
@@ -155,6 +163,9 @@ final class Reservations {
         for (ResolvedEffect effect : part.effects) {
           if (effect.isChainStart()) {
             Holds holds = effect.resource.getOrCreateContention().holds;
+            if (holds.isEmpty()) {
+              reservedResources.addHolds(holds, (char) effect.nameHash);
+            }
             decision.holds.add(holds.addHold(decision, reserved, new Footprint(effect)));
           }
         }

@@ -8,6 +8,7 @@ import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.crypto.MerkleTree;
+import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.ConsumerPosition;
@@ -71,14 +72,17 @@ public interface StateMachine {
 
   /** The entries that were reserved or queued on some resources at one point. */
   interface Barrier {
-    Barrier CLEARED = () -> true;
+    long NO_BLOCKER = 0;
+    Barrier CLEARED = () -> NO_BLOCKER;
 
-    /** Returns whether all are settled, and for a read also visible. Amortized constant time. */
-    boolean isCleared();
+    /**
+     * Returns {@link #NO_BLOCKER} if all are settled, and for a read also visible. Otherwise the
+     * barrier holds at least until {@link #takeReleasedBlockers} returns the result.
+     *
+     * @throws RefusalException if it finds a launch to be invalid or unauthorized
+     */
+    long findBlocker() throws RefusalException;
   }
-
-  /** The result of running a part early; {@code failure} is null if it is feasible. */
-  record Speculation(@Nullable EffectFailure failure, Barrier barrier) {}
 
   /** A reservation that awaits its home group's verdict. */
   record Reservation(ParsedAttempt attempt, long ageMs, List<String> resources) {}
@@ -92,19 +96,18 @@ public interface StateMachine {
   /** Returns the last executed block's receipt; the default instance before the first. */
   Receipt getLastReceipt();
 
-  /** Runs a part in a private overlay. Leaves the replicated state unchanged. */
-  default Speculation speculate(Principal coordinator, byte[] part) throws RefusalException {
-    return speculateParts(coordinator, List.of(part))[0];
-  }
-
-  /** Runs the parts of one launch, each in its own overlay. It is faster than one at a time. */
-  Speculation[] speculateParts(Principal coordinator, List<byte[]> parts) throws RefusalException;
-
   /**
-   * Returns the barrier of {@link #speculateParts} for all of {@code parts}, without running them.
-   * While the group has no reservation, it neither validates nor reads them.
+   * Runs each part in a private overlay, and returns its failure, or null if it is feasible. Leaves
+   * the replicated state unchanged.
    */
-  Barrier createLaunchBarrier(Principal coordinator, List<byte[]> parts) throws RefusalException;
+  @Nullable EffectFailure[] speculateParts(Principal coordinator, List<byte[]> parts)
+      throws RefusalException;
+
+  /** Returns the reservations that a launch must wait for. It need not validate the parts. */
+  Barrier createLaunchBarrier(Principal coordinator, PartRecords launch) throws RefusalException;
+
+  /** Returns the results of {@link Barrier#findBlocker} that were released since the last call. */
+  long[] takeReleasedBlockers();
 
   /** Validates and authorizes a query, and returns the entries that it must wait for. */
   Barrier createBarrier(Principal reader, Query query) throws RefusalException;

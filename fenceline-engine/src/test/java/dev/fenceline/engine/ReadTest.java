@@ -3,6 +3,7 @@ package dev.fenceline.engine;
 import static dev.fenceline.engine.TestCluster.acquireLease;
 import static dev.fenceline.engine.TestCluster.postLine;
 import static dev.fenceline.engine.TestCluster.releaseLease;
+import static dev.fenceline.engine.TestGroup.isCleared;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -38,6 +39,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -72,10 +74,10 @@ class ReadTest {
     assertThat(participant.readResource(BERTH)).isEqualTo(before);
     assertThat(participant.appliedResults.getLast().getVersionsList())
         .containsExactly(0L, 0L, 0L, 2L);
-    assertThat(barrier.isCleared()).isFalse();
+    assertThat(isCleared(barrier)).isFalse();
 
     cluster.cancelAttempt(slow);
-    assertThat(barrier.isCleared()).isTrue();
+    assertThat(isCleared(barrier)).isTrue();
     assertThat(participant.appliedResults.getLast().getVersionsList())
         .containsExactly(2L, 2L, 2L, 0L);
     Applied merged = participant.readAnswer(appliedQuery).getAppliedEffects().getApplied(0);
@@ -88,13 +90,13 @@ class ReadTest {
     Attempt earlier = cluster.createAttempt(acquireLease(BERTH, 0, 10));
     Reply verdict = cluster.commitAttempt(earlier, cluster.reserveAttempt(1, earlier));
     StateMachine.Barrier read = participant.engine.createBarrier(COORDINATOR, createQuery(BERTH));
-    StateMachine.Barrier launch = speculateEffects(postLine(BERTH, 1)).barrier();
+    StateMachine.Barrier launch = participant.createLaunchBarrier(postLine(BERTH, 1));
     cluster.reserveAttempt(1, cluster.createAttempt(acquireLease(BERTH, 10, 20)));
 
-    assertThat(List.of(read, launch)).noneMatch(StateMachine.Barrier::isCleared);
-    assertThat(speculateEffects(postLine(CRANE, 1)).barrier().isCleared()).isTrue();
+    assertThat(List.of(read, launch)).noneMatch(TestGroup::isCleared);
+    assertThat(isCleared(participant.createLaunchBarrier(postLine(CRANE, 1)))).isTrue();
     cluster.finalizeVerdict(1, verdict);
-    assertThat(List.of(read, launch)).allMatch(StateMachine.Barrier::isCleared);
+    assertThat(List.of(read, launch)).allMatch(TestGroup::isCleared);
   }
 
   @Test
@@ -105,19 +107,18 @@ class ReadTest {
     Attempt later = cluster.createAttempt(acquireLease(BERTH, 10, 20));
     cluster.reserveAttempt(1, later);
     cluster.finalizeVerdict(1, cluster.commitAttempt(earlier, vote));
-    assertThat(read.isCleared()).isFalse();
+    assertThat(isCleared(read)).isFalse();
     cluster.cancelAttempt(later);
-    assertThat(read.isCleared()).isTrue();
+    assertThat(isCleared(read)).isTrue();
   }
 
   @Test
   void speculatesWithoutChangingState() throws RefusalException {
     cluster.commitRemotely(acquireLease(BERTH, 0, 10));
-    assertThat(speculateEffects(releaseLease(BERTH, 0), acquireLease(BERTH, 5, 15)).failure())
-        .isNull();
+    assertThat(speculateEffects(releaseLease(BERTH, 0), acquireLease(BERTH, 5, 15))).isNull();
     assertThat(
-            speculateEffects(postLine(CRANE, 1), acquireLease(BERTH, 5, 15), postLine(CRANE, -2, 0))
-                .failure())
+            speculateEffects(
+                postLine(CRANE, 1), acquireLease(BERTH, 5, 15), postLine(CRANE, -2, 0)))
         .isEqualTo(
             EffectFailure.newBuilder()
                 .setGroup(1)
@@ -134,10 +135,10 @@ class ReadTest {
     byte[] foreign = PartCodec.encodePart(List.of(postLine(HOME_BERTH, 1)));
     for (byte[] part :
         List.of(new byte[0], Arrays.copyOf(valid, valid.length - 1), malformedName, foreign)) {
-      assertThatThrownBy(() -> participant.engine.speculate(COORDINATOR, part))
-          .isInstanceOf(RefusalException.class);
+      assertThatThrownBy(() -> speculatePart(part)).isInstanceOf(RefusalException.class);
     }
-    assertThatThrownBy(() -> participant.engine.speculate(Principal.ofCoordinator(2), valid))
+    assertThatThrownBy(
+            () -> participant.engine.speculateParts(Principal.ofCoordinator(2), List.of(valid)))
         .hasMessageContaining("no grant");
   }
 
@@ -146,7 +147,8 @@ class ReadTest {
     Engine engine =
         new TestCluster(Map.of(Setting.ENGINE_CACHE_BYTES, 1L << 20), 1).getGroup(1).engine;
     for (int index = 0; index < 50_000; index++) {
-      engine.speculate(COORDINATOR, PartCodec.encodePart(List.of(postLine(BERTH + index, 1))));
+      engine.speculateParts(
+          COORDINATOR, List.of(PartCodec.encodePart(List.of(postLine(BERTH + index, 1)))));
     }
     assertThat(engine.getCacheByteCount()).isLessThan(2L << 20);
   }
@@ -159,9 +161,8 @@ class ReadTest {
     byte[] split =
         HexFormat.of().parseHex("0d00" + header + "0500" + "047a312f62" + "0300543031" + "0000");
     assertThat(PartCodec.decodePart(split)).isEqualTo(PartCodec.decodePart(canonical));
-    assertThat(participant.engine.speculate(COORDINATOR, canonical).failure()).isNull();
-    assertThatThrownBy(() -> participant.engine.speculate(COORDINATOR, split))
-        .hasMessageContaining("not terminal/zone");
+    assertThat(speculatePart(canonical)).isNull();
+    assertThatThrownBy(() -> speculatePart(split)).hasMessageContaining("not terminal/zone");
   }
 
   /** The longer names differ only between their first and last 8 bytes. */
@@ -215,7 +216,7 @@ class ReadTest {
   @Test
   void authorizesReaders() throws RefusalException {
     for (Principal reader : List.of(Principal.OPERATOR, Principal.ofConsumer(0), COORDINATOR)) {
-      assertThat(home.engine.createBarrier(reader, createQuery(HOME_BERTH)).isCleared()).isTrue();
+      assertThat(isCleared(home.engine.createBarrier(reader, createQuery(HOME_BERTH)))).isTrue();
     }
     for (Principal reader : List.of(Principal.ofConsumer(1), Principal.ofCoordinator(2))) {
       assertThatThrownBy(() -> home.engine.createBarrier(reader, createQuery(HOME_BERTH)))
@@ -290,8 +291,12 @@ class ReadTest {
     assertThat(home.store.countRows(KeySpace.LEASE_PAGE)).isEqualTo(1);
   }
 
-  private StateMachine.Speculation speculateEffects(Effect... effects) throws RefusalException {
-    return participant.engine.speculate(COORDINATOR, PartCodec.encodePart(List.of(effects)));
+  private @Nullable EffectFailure speculatePart(byte[] part) throws RefusalException {
+    return participant.engine.speculateParts(COORDINATOR, List.of(part))[0];
+  }
+
+  private @Nullable EffectFailure speculateEffects(Effect... effects) throws RefusalException {
+    return speculatePart(PartCodec.encodePart(List.of(effects)));
   }
 
   private static Query createQuery(String resource) {

@@ -10,13 +10,18 @@ import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.batch.RequiredParts;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.BlockResults;
@@ -242,5 +247,39 @@ final class TestGroup {
   private Engine createEngine(ClusterConfig config, StateReader reader) {
     Keyring keyring = new DigestKeyring(Principal.ofReplica(group, 0));
     return new Engine(config, group, new CertificateVerifier(config, keyring), reader, 0);
+  }
+
+  StateMachine.Barrier createLaunchBarrier(Effect... effects) throws RefusalException {
+    return engine.createLaunchBarrier(Principal.ofCoordinator(0), encodeLaunch(effects));
+  }
+
+  static boolean isCleared(StateMachine.Barrier barrier) {
+    try {
+      return barrier.findBlocker() == StateMachine.Barrier.NO_BLOCKER;
+    } catch (RefusalException exception) {
+      throw new AssertionError(exception);
+    }
+  }
+
+  static PartRecords encodeLaunch(Effect... effects) {
+    byte[] part = PartCodec.encodePart(List.of(effects));
+    PartRecords.Source source =
+        new PartRecords.Source() {
+          @Override
+          public ByteString getBranchId() {
+            return ByteString.copyFrom(new byte[Digests.SIZE]);
+          }
+
+          @Override
+          public byte[] getPart() {
+            return part;
+          }
+
+          @Override
+          public int getEffectCount() {
+            return effects.length;
+          }
+        };
+    return new PartRecords(PartRecords.encodeRecords(List.of(source)));
   }
 }

@@ -1,12 +1,12 @@
 package dev.fenceline.engine;
 
 import static dev.fenceline.engine.TestCluster.postLine;
+import static dev.fenceline.engine.TestGroup.isCleared;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.engine.TestGroup.Reply;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.AdvanceClockRequest;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -43,14 +43,17 @@ class TimestampWindowTest {
             .getCommitTimestamp();
     StateMachine.Barrier barrier = createLaunchBarrier();
     advanceClock(WINDOW_MS - 50);
-    assertThat(barrier.isCleared()).isFalse();
+    assertThat(isCleared(barrier)).isFalse();
     assertThat(isClockAdvanceDue()).isFalse();
 
     cluster.timeMs += 50;
     assertThat(isClockAdvanceDue()).isTrue();
-    assertThat(barrier.isCleared()).isFalse();
+    assertThat(isCleared(barrier)).isFalse();
+    long blocker = barrier.findBlocker();
+    assertThat(participant.engine.takeReleasedBlockers()).isEmpty();
     advanceClock(0);
-    assertThat(barrier.isCleared()).isTrue();
+    assertThat(participant.engine.takeReleasedBlockers()).containsExactly(blocker);
+    assertThat(isCleared(barrier)).isTrue();
     assertThat(isClockAdvanceDue()).isFalse();
     Attempt next =
         cluster.createAttempt(
@@ -65,7 +68,7 @@ class TimestampWindowTest {
   void holdsLaunchBehindReservationWithoutWindow() throws RefusalException {
     cluster.reserveAttempt(1, createAttempt(0));
     advanceClock(3_600_000);
-    assertThat(createLaunchBarrier().isCleared()).isFalse();
+    assertThat(isCleared(createLaunchBarrier())).isFalse();
     assertThat(isClockAdvanceDue()).isFalse();
   }
 
@@ -104,7 +107,6 @@ class TimestampWindowTest {
   }
 
   private StateMachine.Barrier createLaunchBarrier() throws RefusalException {
-    byte[] part = PartCodec.encodePart(List.of(postLine(ACCOUNT, 1)));
-    return participant.engine.speculate(Principal.ofCoordinator(0), part).barrier();
+    return participant.createLaunchBarrier(postLine(ACCOUNT, 1));
   }
 }

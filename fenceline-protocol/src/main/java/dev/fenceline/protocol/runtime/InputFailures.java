@@ -18,11 +18,16 @@ public final class InputFailures {
     try {
       handler.run();
     } catch (RuntimeException exception) {
-      if (!isInvalidValue(exception)) {
-        throw exception;
-      }
-      connection.disconnectPeer(exception);
+      handleFailure(connection, exception);
     }
+  }
+
+  /** Disconnects the peer if {@code exception} reports an invalid value, and otherwise rethrows. */
+  public static void handleFailure(Connection connection, RuntimeException exception) {
+    if (!isInvalidValue(exception)) {
+      throw exception;
+    }
+    connection.disconnectPeer(exception);
   }
 
   /** Runs a change that must not stay incomplete: {@link #runFrameHandler} rethrows its failure. */

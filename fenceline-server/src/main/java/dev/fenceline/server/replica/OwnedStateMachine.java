@@ -3,9 +3,11 @@ package dev.fenceline.server.replica;
 import dev.fenceline.engine.StateMachine;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.ConsumerPosition;
+import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Receipt;
@@ -73,28 +75,25 @@ final class OwnedStateMachine implements StateMachine {
     }
     return () -> {
       checkOwnership();
-      return barrier.isCleared();
+      return barrier.findBlocker();
     };
   }
 
   @Override
-  public Speculation[] speculateParts(Principal coordinator, List<byte[]> parts)
+  public @Nullable EffectFailure[] speculateParts(Principal coordinator, List<byte[]> parts)
       throws RefusalException {
-    Speculation[] speculations = getDelegate().speculateParts(coordinator, parts);
-    for (int index = 0; index < speculations.length; index++) {
-      Speculation speculation = speculations[index];
-      if (!speculation.barrier().equals(Barrier.CLEARED)) {
-        speculations[index] =
-            new Speculation(speculation.failure(), guardBarrier(speculation.barrier()));
-      }
-    }
-    return speculations;
+    return getDelegate().speculateParts(coordinator, parts);
   }
 
   @Override
-  public Barrier createLaunchBarrier(Principal coordinator, List<byte[]> parts)
+  public Barrier createLaunchBarrier(Principal coordinator, PartRecords launch)
       throws RefusalException {
-    return guardBarrier(getDelegate().createLaunchBarrier(coordinator, parts));
+    return guardBarrier(getDelegate().createLaunchBarrier(coordinator, launch));
+  }
+
+  @Override
+  public long[] takeReleasedBlockers() {
+    return getDelegate().takeReleasedBlockers();
   }
 
   @Override

@@ -1,24 +1,33 @@
 package dev.fenceline.server.replica;
 
 import dev.fenceline.engine.StateMachine;
+import dev.fenceline.engine.StateMachine.Barrier;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.SharedCapacity;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.InputFailures;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.Refusal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds answers until they are safe to send. A waiter is evaluated on the executed state, waits
  * until the entries that were unsettled on its resources are settled, and then until the block that
  * settled them, and so every block that the replica had commit-voted for, is committed.
+ *
+ * <p>A block wakes only the waiters whose blocker it releases. They continue in later tasks, so the
+ * vote on that block does not wait for them.
  */
 final class ReadBarrier {
 
@@ -33,19 +42,23 @@ final class ReadBarrier {
     private int byteCount;
     private long arrivalNanos;
     private long requiredSequence;
+    private Barrier barrier = Barrier.CLEARED;
+    private @Nullable Refusal refusal;
 
     Waiter(Connection connection) {
       this.connection = connection;
     }
 
     /** Evaluates the request on {@code engine}: at first, and again after a suspension. */
-    abstract void evaluate(StateMachine engine);
+    abstract Barrier createBarrier(StateMachine engine) throws RefusalException;
 
-    /** Returns true, and captures the answer, once the barrier of {@link #evaluate} is cleared. */
-    abstract boolean tryCapture(StateMachine engine);
+    /** Computes the answer, once the barrier is cleared. */
+    abstract void captureAnswer(StateMachine engine) throws RefusalException;
 
-    /** Sends the captured answer. */
-    abstract void release();
+    abstract void sendAnswer();
+
+    /** A refusal can depend on the executed state too, so it also waits for the commit. */
+    abstract void sendRefusal(Refusal cause);
 
     /** Called on each tick while the barrier is not cleared. */
     void onDelayed() {}
@@ -53,14 +66,24 @@ final class ReadBarrier {
 
   private final Scheduler scheduler;
   private final ExecutionChain chain;
+  private final BackgroundExecution background;
+  private final Runnable onSliceFinished;
   private final long timeoutNanos;
   private final List<Waiter> suspendedWaiters = new ArrayList<>();
-  private final List<Waiter> awaitingSettlement = new ArrayList<>();
+  private final Map<Long, List<Waiter>> waitersByBlocker = new LinkedHashMap<>();
+  private final Deque<Waiter> wokenWaiters = new ArrayDeque<>();
   private final Deque<Waiter> awaitingCommit = new ArrayDeque<>();
   private final SharedCapacity<Principal> waitingBytes =
       new SharedCapacity<>(MAX_WAITING_BYTES, RESERVED_WAITING_BYTES);
+  private boolean isSliceScheduled;
 
-  ReadBarrier(Environment environment, ExecutionChain chain) {
+  ReadBarrier(
+      Environment environment,
+      ExecutionChain chain,
+      BackgroundExecution background,
+      Runnable onSliceFinished) {
+    this.background = background;
+    this.onSliceFinished = onSliceFinished;
     this.scheduler = environment.scheduler();
     this.chain = chain;
     this.timeoutNanos = environment.config().getSetting(Setting.PROVISIONAL_TTL_MS) * 1_000_000;
@@ -73,11 +96,11 @@ final class ReadBarrier {
     }
   }
 
-  /** Adds an evaluated waiter that retains about {@code byteCount} bytes. */
+  /** Adds a waiter that retains about {@code byteCount} bytes. */
   void addWaiter(Waiter waiter, int byteCount) {
     chargeWaiter(waiter, byteCount);
     waiter.arrivalNanos = scheduler.getMonotonicNanos();
-    enqueueWaiter(waiter);
+    advanceWaiter(waiter, true);
     releaseCommitted();
   }
 
@@ -88,7 +111,13 @@ final class ReadBarrier {
   }
 
   void onBlockExecuted() {
-    awaitingSettlement.removeIf(this::tryAdvance);
+    for (long blocker : chain.getEngine().takeReleasedBlockers()) {
+      List<Waiter> waiters = waitersByBlocker.remove(blocker);
+      if (waiters != null) {
+        wokenWaiters.addAll(waiters);
+      }
+    }
+    scheduleSlice();
   }
 
   void releaseCommitted() {
@@ -96,27 +125,32 @@ final class ReadBarrier {
         && awaitingCommit.getFirst().requiredSequence <= chain.getCommittedSequence()) {
       Waiter waiter = awaitingCommit.removeFirst();
       releaseQuota(waiter);
-      waiter.release();
+      if (waiter.refusal == null) {
+        waiter.sendAnswer();
+      } else {
+        waiter.sendRefusal(waiter.refusal);
+      }
     }
   }
 
   /**
    * Voids every evaluation, because the state that it used is being replaced. The new state may
-   * lack blocks that the replica has commit-voted for, so neither an answer nor a hint is sent
-   * until {@link #resumeWaiters}.
+   * lack blocks that the replica has commit-voted for, so no answer is sent until {@link
+   * #resumeWaiters}.
    */
   void suspendWaiters() {
-    suspendedWaiters.addAll(awaitingSettlement);
+    waitersByBlocker.values().forEach(suspendedWaiters::addAll);
+    suspendedWaiters.addAll(wokenWaiters);
     suspendedWaiters.addAll(awaitingCommit);
-    awaitingSettlement.clear();
+    waitersByBlocker.clear();
+    wokenWaiters.clear();
     awaitingCommit.clear();
   }
 
   /** Evaluates the suspended waiters as if they had just arrived. Requires an active replica. */
   void resumeWaiters() {
     for (Waiter waiter : suspendedWaiters) {
-      waiter.evaluate(chain.getEngine());
-      enqueueWaiter(waiter);
+      advanceWaiter(waiter, true);
     }
     suspendedWaiters.clear();
     releaseCommitted();
@@ -133,7 +167,8 @@ final class ReadBarrier {
           return isDropped;
         };
     suspendedWaiters.removeIf(drop);
-    awaitingSettlement.removeIf(drop);
+    waitersByBlocker.values().removeIf(waiters -> waiters.removeIf(drop) && waiters.isEmpty());
+    wokenWaiters.removeIf(drop);
     awaitingCommit.removeIf(drop);
   }
 
@@ -142,22 +177,50 @@ final class ReadBarrier {
     dropWaiters(
         waiter ->
             nowNanos - waiter.arrivalNanos > timeoutNanos || !waiter.connection.isConnected());
-    awaitingSettlement.forEach(Waiter::onDelayed);
+    waitersByBlocker.values().forEach(waiters -> waiters.forEach(Waiter::onDelayed));
   }
 
-  private void enqueueWaiter(Waiter waiter) {
-    if (!tryAdvance(waiter)) {
-      awaitingSettlement.add(waiter);
+  private void scheduleSlice() {
+    if (!isSliceScheduled && !wokenWaiters.isEmpty()) {
+      isSliceScheduled = true;
+      scheduler.execute(() -> background.runWhenIdle(this::runSlice));
     }
   }
 
-  private boolean tryAdvance(Waiter waiter) {
-    if (!waiter.tryCapture(chain.getEngine())) {
-      return false;
+  private void runSlice() {
+    isSliceScheduled = false;
+    for (int byteCount = 0; byteCount < SliceQueue.SLICE_BYTES && !wokenWaiters.isEmpty(); ) {
+      Waiter waiter = wokenWaiters.remove();
+      advanceWaiter(waiter, false);
+      byteCount += waiter.byteCount;
+    }
+    releaseCommitted();
+    onSliceFinished.run();
+    scheduleSlice();
+  }
+
+  private void advanceWaiter(Waiter waiter, boolean needsBarrier) {
+    StateMachine engine = chain.getEngine();
+    try {
+      if (needsBarrier) {
+        waiter.refusal = null;
+        waiter.barrier = waiter.createBarrier(engine);
+      }
+      long blocker = waiter.barrier.findBlocker();
+      if (blocker != Barrier.NO_BLOCKER) {
+        waitersByBlocker.computeIfAbsent(blocker, _ -> new ArrayList<>()).add(waiter);
+        return;
+      }
+      waiter.captureAnswer(engine);
+    } catch (RefusalException exception) {
+      waiter.refusal = exception.getRefusal();
+    } catch (RuntimeException exception) {
+      InputFailures.handleFailure(waiter.connection, exception);
+      releaseQuota(waiter);
+      return;
     }
     waiter.requiredSequence = chain.getExecutedSequence();
     awaitingCommit.add(waiter);
-    return true;
   }
 
   private void releaseQuota(Waiter waiter) {

@@ -12,6 +12,7 @@ import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.ReadReply;
 import dev.fenceline.protocol.wire.ReadRequest;
+import dev.fenceline.protocol.wire.Refusal;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -67,10 +68,8 @@ final class ReadService {
       sendReply(connection, request, ReadReply.newBuilder().setRefusal(exception.getRefusal()));
       return;
     }
-    WaitingRead read = new WaitingRead(connection, request);
-    read.evaluate(chain.getEngine());
-
-    readBarrier.addWaiter(read, BYTES_PER_READ + request.getSerializedSize());
+    readBarrier.addWaiter(
+        new WaitingRead(connection, request), BYTES_PER_READ + request.getSerializedSize());
   }
 
   private static void sendReply(
@@ -82,7 +81,6 @@ final class ReadService {
   private final class WaitingRead extends ReadBarrier.Waiter {
     private final ReadRequest request;
     private final ReadReply.Builder reply = ReadReply.newBuilder();
-    private StateMachine.Barrier barrier = StateMachine.Barrier.CLEARED;
 
     WaitingRead(Connection connection, ReadRequest request) {
       super(connection);
@@ -90,36 +88,15 @@ final class ReadService {
     }
 
     @Override
-    void evaluate(StateMachine engine) {
-      reply.clear();
-      try {
-        restoreStatus.checkNotSuspended();
-        barrier = engine.createBarrier(connection.getPeer(), request.getQuery());
-      } catch (RefusalException exception) {
-        barrier = StateMachine.Barrier.CLEARED;
-        reply.setRefusal(exception.getRefusal());
-      }
-    }
-
-    @Override
-    boolean tryCapture(StateMachine engine) {
-      if (!barrier.isCleared()) {
-        return false;
-      }
-      if (!reply.hasRefusal()) {
-        InputFailures.runFrameHandler(connection, () -> captureAnswer(engine));
-      }
-      return true;
+    StateMachine.Barrier createBarrier(StateMachine engine) throws RefusalException {
+      restoreStatus.checkNotSuspended();
+      return engine.createBarrier(connection.getPeer(), request.getQuery());
     }
 
     /** One block can clear the barriers of all waiting reads, so capacity is checked again. */
-    private void captureAnswer(StateMachine engine) {
-      try {
-        readBarrier.checkCapacity(connection.getPeer());
-      } catch (RefusalException exception) {
-        reply.setRefusal(exception.getRefusal());
-        return;
-      }
+    @Override
+    void captureAnswer(StateMachine engine) throws RefusalException {
+      readBarrier.checkCapacity(connection.getPeer());
       ByteString answer =
           engine.answerQuery(connection.getPeer(), request.getQuery()).toByteString();
       reply.setAnswerDigest(Digests.computeDigest(Digests.Domain.ANSWER, answer));
@@ -128,7 +105,12 @@ final class ReadService {
     }
 
     @Override
-    void release() {
+    void sendRefusal(Refusal cause) {
+      sendReply(connection, request, ReadReply.newBuilder().setRefusal(cause));
+    }
+
+    @Override
+    void sendAnswer() {
       sendReply(connection, request, reply);
     }
   }

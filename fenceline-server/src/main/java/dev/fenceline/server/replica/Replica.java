@@ -108,7 +108,7 @@ public final class Replica implements Endpoint, FramePreparer {
     validator =
         new BlockValidator(environment, parser, foreignProofs, pool, configService, restoreStatus);
     consensus = new ConsensusNode(environment, log, new ConsensusListener());
-    readBarrier = new ReadBarrier(environment, chain);
+    readBarrier = new ReadBarrier(environment, chain, background, this::sendLaunchReplies);
     submitService =
         new SubmitService(environment, parser, foreignProofs, consensus, pool, chain, store);
     speculationService =
@@ -338,6 +338,10 @@ public final class Replica implements Endpoint, FramePreparer {
       readBarrier.resumeWaiters();
       speculationService.sendReplies();
     }
+  }
+
+  private void sendLaunchReplies() {
+    speculationService.sendReplies();
   }
 
   private void raiseAlarm(Fork fork) {

@@ -11,13 +11,14 @@ import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
-import dev.fenceline.protocol.runtime.InputFailures;
+import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.Launch;
 import dev.fenceline.protocol.wire.LaunchAnswer;
 import dev.fenceline.protocol.wire.LaunchBatch;
 import dev.fenceline.protocol.wire.LaunchReply;
+import dev.fenceline.protocol.wire.PartHint;
 import dev.fenceline.protocol.wire.Refusal;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -25,16 +26,18 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs launched parts early and acknowledges them after the read barrier. The answers to one batch
- * of launches share one message, unless one of them is slow.
+ * Stores launched parts, and after the read barrier runs and acknowledges them. The answers to one
+ * batch of launches share one message, unless one of them is slow.
  */
 final class SpeculationService {
-  /** How long ready answers wait for the rest of their batch, and hints for their barrier. */
+  /**
+   * How long ready answers wait for the rest of their batch, and a launch before it is reported as
+   * pending.
+   */
   private static final long MAX_REPLY_DELAY_NANOS = 60_000_000;
 
   private static final int BYTES_PER_LAUNCH = 256;
@@ -119,7 +122,7 @@ final class SpeculationService {
       try {
         admitLaunch(coordinator, launch, buffer);
       } catch (RefusalException exception) {
-        refuseLaunch(buffer, launch.getLaunchId(), exception);
+        refuseLaunch(buffer, launch.getLaunchId(), exception.getRefusal());
       }
     }
     sendReplies();
@@ -210,12 +213,10 @@ final class SpeculationService {
     restoreStatus.checkNotSuspended();
   }
 
-  private void refuseLaunch(ReplyBuffer buffer, long launchId, RefusalException exception) {
+  private void refuseLaunch(ReplyBuffer buffer, long launchId, Refusal refusal) {
     refusalCount++;
     buffer.unansweredCount--;
-    addAnswer(
-        buffer,
-        LaunchAnswer.newBuilder().setLaunchId(launchId).setRefusal(exception.getRefusal()).build());
+    addAnswer(buffer, LaunchAnswer.newBuilder().setLaunchId(launchId).setRefusal(refusal).build());
   }
 
   private void addAnswer(ReplyBuffer buffer, LaunchAnswer answer) {
@@ -228,22 +229,18 @@ final class SpeculationService {
   private final class WaitingLaunch extends ReadBarrier.Waiter implements SliceQueue.Job {
     private final long launchId;
     private final PartRecords launch;
-
     private final ReplyBuffer buffer;
-    private @Nullable LaunchEvaluation evaluation;
     private int[] rivalHoldCounts = {};
-    private long evaluatedSequence;
 
-    private boolean areHintsSent;
+    /** The result of each part; empty unless the client asked this replica for hints. */
+    private @Nullable EffectFailure[] failures = {};
 
-    /** Set if a grant was revoked while the launch waited. */
-    private @Nullable Refusal refusal;
+    private boolean isReportedPending;
 
     WaitingLaunch(long launchId, PartRecords launch, ReplyBuffer buffer) {
       super(buffer.connection);
       this.launchId = launchId;
       this.launch = launch;
-
       this.buffer = buffer;
     }
 
@@ -254,71 +251,55 @@ final class SpeculationService {
 
     @Override
     public void runJob() {
-      InputFailures.runFrameHandler(connection, this::runLaunch);
-    }
-
-    private void runLaunch() {
       try {
         checkActive();
-        runParts(chain.getEngine());
         readBarrier.addWaiter(this, getByteCount());
       } catch (RefusalException exception) {
-        provisional.withdrawLaunch(connection.getPeer().index(), launch);
-        refuseLaunch(buffer, launchId, exception);
-      }
-    }
-
-    private void runParts(StateMachine engine) throws RefusalException {
-      evaluation =
-          new LaunchEvaluation(
-              engine, connection.getPeer(), launch.listParts(), buffer.areHintsRequested);
-      evaluatedSequence = chain.getExecutedSequence();
-    }
-
-    @Override
-    void evaluate(StateMachine engine) {
-      try {
-        runParts(engine);
-      } catch (RefusalException exception) {
-        refusal = exception.getRefusal();
+        sendRefusal(exception.getRefusal());
       }
     }
 
     @Override
-    boolean tryCapture(StateMachine engine) {
-      try {
-        return refusal != null || Objects.requireNonNull(evaluation).tryFinish();
-      } catch (RefusalException exception) {
-        refusal = exception.getRefusal();
-        return true;
+    StateMachine.Barrier createBarrier(StateMachine engine) throws RefusalException {
+      return engine.createLaunchBarrier(connection.getPeer(), launch);
+    }
+
+    /** The parts run after the barrier, since their hints must see the planner's last commit. */
+    @Override
+    void captureAnswer(StateMachine engine) throws RefusalException {
+      if (buffer.areHintsRequested) {
+        failures = engine.speculateParts(connection.getPeer(), launch.listParts());
       }
     }
 
     @Override
-    void release() {
+    void sendAnswer() {
+      LaunchAnswer.Builder answer = LaunchAnswer.newBuilder().setLaunchId(launchId);
+      for (int index = 0; index < failures.length; index++) {
+        PartHint.Builder hint = PartHint.newBuilder().setRivalHoldCount(rivalHoldCounts[index]);
+        EffectFailure failure = failures[index];
+        answer.addHints(failure == null ? hint : hint.setFailure(failure));
+      }
       buffer.unansweredCount--;
-      addAnswer(buffer, createAnswer(false));
+      addAnswer(buffer, answer.build());
+    }
+
+    @Override
+    void sendRefusal(Refusal cause) {
+      provisional.withdrawLaunch(connection.getPeer().index(), launch);
+      refuseLaunch(buffer, launchId, cause);
     }
 
     @Override
     void onDelayed() {
-      if (!areHintsSent
-          && evaluatedSequence <= chain.getCommittedSequence()
+      if (!isReportedPending
           && environment.scheduler().getMonotonicNanos() - buffer.arrivalNanos
               > MAX_REPLY_DELAY_NANOS) {
-        areHintsSent = true;
-        addAnswer(buffer, createAnswer(true));
+        isReportedPending = true;
+        addAnswer(
+            buffer,
+            LaunchAnswer.newBuilder().setLaunchId(launchId).setIsBarrierPending(true).build());
       }
-    }
-
-    private LaunchAnswer createAnswer(boolean isBarrierPending) {
-      if (refusal != null) {
-        return LaunchAnswer.newBuilder().setLaunchId(launchId).setRefusal(refusal).build();
-      }
-      LaunchAnswer.Builder answer =
-          LaunchAnswer.newBuilder().setLaunchId(launchId).setIsBarrierPending(isBarrierPending);
-      Objects.requireNonNull(evaluation).addHints(answer, rivalHoldCounts);
-      return answer.build();
     }
   }
 }

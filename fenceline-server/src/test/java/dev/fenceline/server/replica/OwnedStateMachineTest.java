@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.engine.StateMachine;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.runtime.Scheduler;
 import java.lang.reflect.Array;
 import java.lang.reflect.Method;
@@ -26,7 +27,7 @@ final class OwnedStateMachineTest {
   private boolean isOnLoop = true;
   private final OwnedStateMachine engine =
       new OwnedStateMachine(
-          createStub(StateMachine.class, () -> (StateMachine.Barrier) () -> false),
+          createStub(StateMachine.class, () -> (StateMachine.Barrier) () -> 42),
           createStub(Scheduler.class, () -> isOnLoop));
 
   /** Every method of the stub returns {@code result}. */
@@ -56,11 +57,11 @@ final class OwnedStateMachineTest {
   @Test
   void refusesAnEarlierBarrierUntilOwnershipIsReclaimed() throws RefusalException {
     StateMachine.Barrier barrier =
-        engine.createLaunchBarrier(Principal.ofCoordinator(0), List.of());
+        engine.createLaunchBarrier(Principal.ofCoordinator(0), new PartRecords(ByteString.EMPTY));
     var _ = engine.transferOwnership(BLOCK);
-    assertThatThrownBy(barrier::isCleared).isInstanceOf(IllegalStateException.class);
+    assertThatThrownBy(barrier::findBlocker).isInstanceOf(IllegalStateException.class);
     engine.reclaimOwnership();
-    assertThat(barrier.isCleared()).isFalse();
+    assertThat(barrier.findBlocker()).isEqualTo(42);
   }
 
   @Test

@@ -1,0 +1,39 @@
+package dev.fenceline.engine;
+
+/** Waits until the entries that a resource had at {@code timestamp} are released or visible. */
+final class ResourceBarrier implements StateMachine.Barrier {
+  private final Contention contention;
+  private final long timestamp;
+  private final Blockers blockers;
+
+  /** The highest commit timestamp among the awaited entries; 0 until all are settled. */
+  private long lastCommitTimestamp;
+
+  ResourceBarrier(Contention contention, long timestamp, Blockers blockers) {
+    this.contention = contention;
+    this.timestamp = timestamp;
+    this.blockers = blockers;
+  }
+
+  @Override
+  public long findBlocker() {
+    // The lowest proposal is either an awaited entry, or what keeps one in the queue.
+    return isCleared() ? NO_BLOCKER : blockers.awaitSettlement(contention.getLowestProposal());
+  }
+
+  private boolean isCleared() {
+    if (lastCommitTimestamp == 0) {
+      if (contention.getLowestProposal() <= timestamp) {
+        return false;
+      }
+      lastCommitTimestamp = timestamp;
+      for (CommitQueue.QueuedChain queued : contention.queue.listChains()) {
+        if (queued.commit().admittedTimestamp <= timestamp) {
+          lastCommitTimestamp = Math.max(lastCommitTimestamp, queued.commit().timestamp);
+        }
+      }
+    }
+    return contention.queue.isEmpty()
+        || contention.queue.getLowestTimestamp() > lastCommitTimestamp;
+  }
+}
