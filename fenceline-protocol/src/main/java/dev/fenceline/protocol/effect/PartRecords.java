@@ -102,6 +102,14 @@ public final class PartRecords {
     return (int) INTS.get(bytes, offsets[index] + EFFECT_COUNT_OFFSET);
   }
 
+  public int countEffects() {
+    int effectCount = 0;
+    for (int index = 0; index < recordCount; index++) {
+      effectCount += getEffectCount(index);
+    }
+    return effectCount;
+  }
+
   public char getResourceHash(int index, int effectIndex) {
     return (char) CHARS.get(bytes, offsets[index] + computePartOffset(effectIndex));
   }

@@ -31,8 +31,19 @@ final class LaunchThrottle {
   /** The time constant of the moving average of a rate. */
   private static final double AVERAGING_SECONDS = 1;
 
-  /** Below this rate, in launches per second, a coordinator counts as absent. */
-  private static final double IDLE_RATE = 1;
+  /** Below this rate, in launches per second, a coordinator's account is removed. */
+  private static final double IDLE_RATE = 0.1;
+
+  /** Launches below this rate, such as an operator's commands, do not limit other coordinators. */
+  private static final double MIN_SHARING_RATE = 3;
+
+  /**
+   * A launch with fewer effects counts in proportion, down to {@link #MIN_LAUNCH_COST}. Otherwise a
+   * decision would count in full in each group that has a few of its effects.
+   */
+  static final int FULL_COST_EFFECT_COUNT = 48;
+
+  private static final double MIN_LAUNCH_COST = 0.25;
 
   /** 2^64 over the golden ratio, which spreads consecutive ids evenly. */
   private static final long RANK_MULTIPLIER = 0x9E3779B97F4A7C15L;
@@ -41,12 +52,13 @@ final class LaunchThrottle {
     double allowance;
     long refillNanos;
     double rate;
-    int launchCount;
+    double launchCount;
   }
 
   private final int floorRate;
   private final Map<Integer, Account> accounts = new HashMap<>();
   private double allowedRate;
+  private boolean isGroupShared;
   private long lastTickNanos;
 
   LaunchThrottle(int floorRate, long nowNanos) {
@@ -60,7 +72,8 @@ final class LaunchThrottle {
    *
    * @param queueOccupancy how full the coordinator's queue of launches is, from 0 to 1
    */
-  void admitLaunch(int coordinator, long launchId, double queueOccupancy, long nowNanos)
+  void admitLaunch(
+      int coordinator, long launchId, int effectCount, double queueOccupancy, long nowNanos)
       throws RefusalException {
     Account account = refillAccount(coordinator, nowNanos);
     double rank = (double) ((launchId * RANK_MULTIPLIER) >>> 11) * 0x1p-53;
@@ -68,7 +81,7 @@ final class LaunchThrottle {
       throw new RefusalException(
           ErrorCode.RESOURCE_EXHAUSTED, "the group is overloaded: its queue of launches is full");
     }
-    if (accounts.size() > 1 && account.allowance < 1 + rank * RANKED_SECONDS * allowedRate) {
+    if (isGroupShared && account.allowance < 1 + rank * RANKED_SECONDS * allowedRate) {
       throw new RefusalException(
           ErrorCode.RESOURCE_EXHAUSTED,
           "coordinator="
@@ -77,8 +90,9 @@ final class LaunchThrottle {
               + floorRate
               + " and its share of the group");
     }
-    account.allowance = Math.max(0, account.allowance - 1);
-    account.launchCount++;
+    double cost = Math.clamp((double) effectCount / FULL_COST_EFFECT_COUNT, MIN_LAUNCH_COST, 1);
+    account.allowance -= isGroupShared ? cost : 0;
+    account.launchCount += cost;
   }
 
   void enterEpoch() {
@@ -97,6 +111,7 @@ final class LaunchThrottle {
       secondRate = Math.max(secondRate, Math.min(highestRate, account.rate));
       highestRate = Math.max(highestRate, account.rate);
     }
+    isGroupShared = secondRate >= MIN_SHARING_RATE;
     allowedRate = Math.max(floorRate, RATE_MULTIPLE * secondRate);
     accounts.values().removeIf(account -> account.rate < IDLE_RATE);
   }

@@ -22,6 +22,9 @@ final class SliceQueue {
   /** A few large jobs are no sign of overload. */
   private static final int FULL_JOB_COUNT = 512;
 
+  /** The jobs that a stall has accumulated are no sign of overload if they drain in this time. */
+  static final int DRAIN_TICK_COUNT = 5;
+
   /** Work whose duration and memory are proportional to {@link #getByteCount}. */
   interface Job {
     int getByteCount();
@@ -32,6 +35,9 @@ final class SliceQueue {
   private final class SourceQueue {
     final ArrayDeque<Job> jobs = new ArrayDeque<>();
     int byteCount;
+
+    /** The ticks since the queue was empty. */
+    long tickCount;
 
     /** Runs jobs until at most {@code remainingBytes} are queued. */
     void runJobs(int remainingBytes) {
@@ -67,10 +73,17 @@ final class SliceQueue {
     scheduleSlice();
   }
 
-  /** Returns the share of its limit that the source's jobs take, by size or by count if lower. */
+  void onTick() {
+    queues.values().forEach(queue -> queue.tickCount++);
+  }
+
+  /**
+   * Returns the share of its limit that the source's jobs take, by size or by count if lower. It is
+   * 0 if the source's queue was empty within the last {@link #DRAIN_TICK_COUNT} ticks.
+   */
   double getOccupancy(int source) {
     SourceQueue queue = queues.get(source);
-    return queue == null
+    return queue == null || queue.tickCount < DRAIN_TICK_COUNT
         ? 0
         : Math.min(
             (double) queue.byteCount / MAX_SOURCE_BYTES,

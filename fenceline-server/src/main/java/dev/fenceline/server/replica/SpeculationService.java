@@ -103,6 +103,7 @@ final class SpeculationService {
 
   void onTick(long nowNanos) {
     throttle.onTick(nowNanos);
+    queue.onTick();
     sendReplies();
   }
 
@@ -187,17 +188,18 @@ final class SpeculationService {
     }
     checkActive();
     readBarrier.checkCapacity(coordinator);
-    throttle.admitLaunch(
-        coordinator.index(),
-        launch.getLaunchId(),
-        queue.getOccupancy(coordinator.index()),
-        buffer.arrivalNanos);
     PartRecords parsed;
     try {
       parsed = new PartRecords(launch.getPartRecords());
     } catch (IllegalArgumentException exception) {
       throw new RefusalException(exception);
     }
+    throttle.admitLaunch(
+        coordinator.index(),
+        launch.getLaunchId(),
+        parsed.countEffects(),
+        queue.getOccupancy(coordinator.index()),
+        buffer.arrivalNanos);
     WaitingLaunch waiter = new WaitingLaunch(launch.getLaunchId(), parsed, buffer);
     if (parsed.getRecordCount() > 0) {
       provisional.checkQuota(coordinator.index());

@@ -13,6 +13,8 @@ import org.junit.jupiter.api.Test;
 class LaunchThrottleTest {
   private static final int FLOOR_RATE = 1000;
 
+  private int effectCount = LaunchThrottle.FULL_COST_EFFECT_COUNT;
+
   @Test
   void limitsOnlyTheCoordinatorThatFloods() {
     assertThat(measureAdmittedRates(20_000, 100, 700))
@@ -34,15 +36,13 @@ class LaunchThrottleTest {
 
   @Test
   void refusesMostlyTheSameLaunchesOnEveryReplica() {
-    LaunchThrottle first = new LaunchThrottle(FLOOR_RATE, 0);
-    LaunchThrottle second = new LaunchThrottle(FLOOR_RATE, 0);
+    LaunchThrottle first = createSharedThrottle();
+    LaunchThrottle second = createSharedThrottle();
     int commonCount = 0;
     for (long launchId = 0; launchId < 100_000; launchId++) {
       // Frames of 64 launches at 10,000 launches/s, with up to 5 ms of jitter on one replica.
       long nowNanos = launchId / 64 * 6_400_000;
       long jitterNanos = new Random(launchId / 64).nextLong(5_000_000);
-      tryLaunch(first, 1, 0, 0, nowNanos);
-      tryLaunch(second, 1, 0, 0, nowNanos);
       boolean isAdmittedByFirst = tryLaunch(first, 0, launchId, 0, nowNanos);
       boolean isAdmittedBySecond = tryLaunch(second, 0, launchId, 0, nowNanos + jitterNanos);
       commonCount += isAdmittedByFirst && isAdmittedBySecond && launchId >= 50_000 ? 1 : 0;
@@ -60,14 +60,46 @@ class LaunchThrottleTest {
 
   @Test
   void allowsALargerBurstAfterALeaderChange() {
-    LaunchThrottle throttle = new LaunchThrottle(FLOOR_RATE, 0);
-    tryLaunch(throttle, 1, 0, 0, 0);
+    LaunchThrottle throttle = createSharedThrottle();
     assertThat(countAdmitted(throttle, 4000, 0)).isBetween(900, 1000);
     throttle.enterEpoch();
     assertThat(countAdmitted(throttle, 4000, 0)).isEqualTo(4000);
   }
 
-  private static int countAdmitted(LaunchThrottle throttle, int launchCount, double occupancy) {
+  @Test
+  void countsASmallLaunchAsAFraction() {
+    effectCount = LaunchThrottle.FULL_COST_EFFECT_COUNT / 2;
+    assertThat(measureAdmittedRates(20_000, 100).getFirst()).isBetween(1980, 2020);
+    effectCount = 0;
+    assertThat(measureAdmittedRates(20_000, 100).getFirst()).isBetween(3960, 4040);
+  }
+
+  @Test
+  void admitsABusyCoordinatorBesideOccasionalLaunches() {
+    LaunchThrottle throttle = new LaunchThrottle(FLOOR_RATE, 0);
+    for (int tick = 0; tick < 100; tick++) {
+      long nowNanos = tick * Replica.TICK_NANOS;
+      if (tick % 10 == 0) {
+        tryLaunch(throttle, 1, tick, 0, nowNanos);
+      }
+      for (int index = 0; index < 900; index++) {
+        assertThat(tryLaunch(throttle, 0, tick * 900L + index, 0, nowNanos)).isTrue();
+      }
+      throttle.onTick(nowNanos + Replica.TICK_NANOS);
+    }
+  }
+
+  /** Returns a throttle at time 0, after one tick in which two coordinators have launched. */
+  private LaunchThrottle createSharedThrottle() {
+    LaunchThrottle throttle = new LaunchThrottle(FLOOR_RATE, -Replica.TICK_NANOS);
+    for (int launchId = 0; launchId < 20; launchId++) {
+      tryLaunch(throttle, launchId % 2, launchId, 0, -Replica.TICK_NANOS);
+    }
+    throttle.onTick(0);
+    return throttle;
+  }
+
+  private int countAdmitted(LaunchThrottle throttle, int launchCount, double occupancy) {
     return (int)
         LongStream.rangeClosed(1, launchCount)
             .filter(launchId -> tryLaunch(throttle, 0, launchId, occupancy, 0))
@@ -75,7 +107,7 @@ class LaunchThrottleTest {
   }
 
   /** Offers each rate for 20 s, and returns the launches admitted in the last second. */
-  private static List<Integer> measureAdmittedRates(int... offeredRates) {
+  private List<Integer> measureAdmittedRates(int... offeredRates) {
     LaunchThrottle throttle = new LaunchThrottle(FLOOR_RATE, 0);
     int[] admitted = new int[offeredRates.length];
     long launchId = 0;
@@ -96,10 +128,10 @@ class LaunchThrottleTest {
     return Arrays.stream(admitted).boxed().toList();
   }
 
-  private static boolean tryLaunch(
+  private boolean tryLaunch(
       LaunchThrottle throttle, int coordinator, long launchId, double occupancy, long nowNanos) {
     try {
-      throttle.admitLaunch(coordinator, launchId, occupancy, nowNanos);
+      throttle.admitLaunch(coordinator, launchId, effectCount, occupancy, nowNanos);
       return true;
     } catch (RefusalException exception) {
       assertThat(exception.getRefusal().getCode()).isEqualTo(ErrorCode.RESOURCE_EXHAUSTED);

@@ -50,6 +50,21 @@ class SliceQueueTest {
     assertThat(events).containsExactly("current");
   }
 
+  @Test
+  void reportsOnlyAQueueThatDoesNotDrain() {
+    for (int round = 0; round < 2; round++) {
+      for (int index = 0; index < 2048; index++) {
+        addJob(0, "launch", 1024);
+      }
+      for (int tick = 0; tick < SliceQueue.DRAIN_TICK_COUNT; tick++) {
+        assertThat(queue.getOccupancy(0)).isZero();
+        queue.onTick();
+      }
+      assertThat(queue.getOccupancy(0)).isEqualTo(1);
+      scheduler.advance(0);
+    }
+  }
+
   private void addJob(int source, String name, int byteCount) {
     queue.addJob(
         source,
