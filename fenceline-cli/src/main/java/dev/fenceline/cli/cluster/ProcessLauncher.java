@@ -4,7 +4,6 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.cli.Main;
 import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import java.io.File;
 import java.io.IOException;
@@ -110,12 +109,7 @@ final class ProcessLauncher {
   }
 
   private boolean isHostLarge(Principal replica) {
-    ClusterConfig config = directory.getConfig();
-    String host = config.getMember(replica).host();
-    long replicaCount =
-        config.getPrincipals(Principal.Role.REPLICA).stream()
-            .filter(other -> config.getMember(other).host().equals(host))
-            .count();
+    long replicaCount = directory.getConfig().countHostReplicas(replica);
     return Runtime.getRuntime().availableProcessors() >= MULTICORE_CORE_COUNT * replicaCount
         && ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
             >= MULTICORE_MEMORY_BYTES * replicaCount;

@@ -153,6 +153,7 @@ final class ThreadStressIT {
         ReplicaStorage.open(
             directory.getDataDirectory(principal),
             node.getEnvironment(),
+            true,
             failure::completeExceptionally);
     ExecutorService executionThread = Executors.newSingleThreadExecutor(createThreadFactory());
     List.of(storage, executionThread, node).forEach(resources::push);

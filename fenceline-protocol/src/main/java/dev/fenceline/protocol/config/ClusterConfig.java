@@ -74,6 +74,14 @@ public record ClusterConfig(
     return member;
   }
 
+  /** Returns the number of replicas that have the host of {@code principal}. */
+  public long countHostReplicas(Principal principal) {
+    String host = getMember(principal).host();
+    return getPrincipals(Principal.Role.REPLICA).stream()
+        .filter(replica -> getMember(replica).host().equals(host))
+        .count();
+  }
+
   /** Returns a copy in which {@code principals} are on {@code host}, with their ports unchanged. */
   public ClusterConfig moveMembers(List<Principal> principals, String host) {
     Map<Principal, Member> movedMembers = new LinkedHashMap<>(members);

@@ -96,14 +96,19 @@ public final class ReplicaProcess {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
     NettyNode network = new NettyNode(directory, principal);
     network.setFailureHandler(ReplicaProcess::haltProcess);
+    // With a core or less, a second thread only adds wake-ups: journal/replica-runtime.md.
+    boolean hasSpareCore =
+        Runtime.getRuntime().availableProcessors()
+            > directory.getConfig().countHostReplicas(principal);
     ReplicaStorage storage =
         ReplicaStorage.open(
             directory.getDataDirectory(principal),
             network.getEnvironment(),
+            hasSpareCore,
             ReplicaProcess::haltProcess);
     ReplicaProcess process =
-        new ReplicaProcess(network, storage, startReplica(network, storage, factory));
-    if (Runtime.getRuntime().availableProcessors() > 1) {
+        new ReplicaProcess(network, storage, startReplica(network, storage, factory, hasSpareCore));
+    if (hasSpareCore) {
       network.execute(
           () ->
               process.replica.enableBackgroundExecution(
@@ -124,7 +129,8 @@ public final class ReplicaProcess {
   }
 
   private static Replica startReplica(
-      NettyNode network, ReplicaStorage storage, NodeFactory factory) throws IOException {
+      NettyNode network, ReplicaStorage storage, NodeFactory factory, boolean hasSpareCore)
+      throws IOException {
     EvidenceStore evidence =
         new EvidenceStore(storage.directory().getEvidencePath(), network.getEnvironment());
     List<Evidence> savedEvidence = evidence.loadEvidence();
@@ -138,8 +144,7 @@ public final class ReplicaProcess {
                   storage.log(),
                   storage.store(),
                   new Observer(environment.keyring().getPrincipal().group(), evidence));
-          if (node.endpoint instanceof FramePreparer preparer
-              && Runtime.getRuntime().availableProcessors() > 1) {
+          if (node.endpoint instanceof FramePreparer preparer && hasSpareCore) {
             network.enableWorker(preparer);
           }
           node.replica.setRestartEpoch(restartEpoch);

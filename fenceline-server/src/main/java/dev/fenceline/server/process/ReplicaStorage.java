@@ -19,7 +19,8 @@ public record ReplicaStorage(DataDirectory directory, FileLog log, RocksStateSto
   private static final int MULTICORE_INLINE_SYNC_DIVISOR = 2;
 
   public static ReplicaStorage open(
-      Path path, Environment environment, Consumer<Throwable> onFailure) throws IOException {
+      Path path, Environment environment, boolean hasSpareCore, Consumer<Throwable> onFailure)
+      throws IOException {
     ClusterConfig config = environment.config();
     Principal replica = environment.keyring().getPrincipal();
     DataDirectory directory = DataDirectory.open(path, config.clusterId(), replica);
@@ -27,9 +28,7 @@ public record ReplicaStorage(DataDirectory directory, FileLog log, RocksStateSto
     FileLog.Options logOptions =
         new FileLog.Options(
             FileLog.DEFAULT_SEGMENT_BYTES,
-            Runtime.getRuntime().availableProcessors() == 1
-                ? inlineSyncBytes
-                : inlineSyncBytes / MULTICORE_INLINE_SYNC_DIVISOR);
+            hasSpareCore ? inlineSyncBytes / MULTICORE_INLINE_SYNC_DIVISOR : inlineSyncBytes);
     RocksStateStore.Options storeOptions =
         new RocksStateStore.Options(
             config.getSetting(Setting.ROCKSDB_CACHE_BYTES),
