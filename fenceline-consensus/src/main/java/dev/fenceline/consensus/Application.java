@@ -2,6 +2,7 @@ package dev.fenceline.consensus;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.wire.Block;
+import dev.fenceline.protocol.wire.BlockVote;
 import dev.fenceline.protocol.wire.CommitProof;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,19 @@ public interface Application {
    * @param proof one receipt, equal to the one that {@link #executeBlock} returned, and signatures
    */
   void commitBlocks(long sequence, CommitProof proof);
+
+  /** Adds MACs to this replica's commit vote for an executed block. */
+  default BlockVote authenticateVote(BlockVote vote, ByteString receipt) {
+    return vote;
+  }
+
+  /** Gives the leader an unverified commit vote of its epoch. */
+  default void onCommitVote(int signerIndex, BlockVote vote) {}
+
+  /** Lists the MACs that the signers of a proof for {@code sequence} have made for this group. */
+  default List<ByteString> listAuthenticators(long sequence, CommitProof proof) {
+    return List.of();
+  }
 
   /** Called when the replica enters an epoch, and when {@link Consensus#isActive} changes. */
   void onStatusChanged();

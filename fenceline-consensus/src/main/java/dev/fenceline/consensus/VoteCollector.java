@@ -37,6 +37,9 @@ final class VoteCollector {
     if (isCollecting()) {
       addVotes(prepareVotes, signerIndex, message.getPrepareVotesList());
       addVotes(commitVotes, signerIndex, message.getCommitVotesList());
+      for (BlockVote vote : message.getCommitVotesList()) {
+        context.application.onCommitVote(signerIndex, vote);
+      }
     }
   }
 

@@ -160,7 +160,9 @@ final class Voter {
       if (block.rank.epoch() == epoch
           && block.getSequence() <= preparedSequence
           && (lastCommitVote == null || block.getSequence() > lastCommitVote.getSequence())) {
-        lastCommitVote = signVote(block.getSequence(), Keyring.Domain.COMMIT, block.receipt);
+        lastCommitVote =
+            context.application.authenticateVote(
+                signVote(block.getSequence(), Keyring.Domain.COMMIT, block.receipt), block.receipt);
         message.addCommitVotes(lastCommitVote);
       }
     }

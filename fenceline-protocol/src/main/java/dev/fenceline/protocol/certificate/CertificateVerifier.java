@@ -9,6 +9,7 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.crypto.MerkleTree;
+import dev.fenceline.protocol.crypto.SignedStatement;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
@@ -16,9 +17,11 @@ import dev.fenceline.protocol.wire.IncludedResult;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ReplicaSignature;
 import dev.fenceline.protocol.wire.Result;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one verifier of proofs and certificates, for clients, replicas and consumers. Its answer
@@ -30,6 +33,27 @@ public final class CertificateVerifier {
   /** A result and the receipt of the block that produced it. */
   public record CertifiedResult(Receipt receipt, Result result) {}
 
+  /**
+   * Decides whether a MAC shows that the signer at {@code position} of a proof cast {@code vote}.
+   */
+  public interface MacCheck {
+    boolean hasValidMac(int position, SignedStatement vote);
+  }
+
+  /** A serialized proof. Unlike a message, it is hashed and compared by vectorized code. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record ProofKey(byte[] bytes) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof ProofKey key && Arrays.equals(bytes, key.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+      return Arrays.hashCode(bytes);
+    }
+  }
+
   private static final int CACHE_SIZE = 1024;
 
   private final ClusterConfig config;
@@ -37,14 +61,14 @@ public final class CertificateVerifier {
 
   // The key includes the signatures. A cache keyed by receipt would accept a forged proof only on
   // replicas that had seen a valid one, and their states would diverge.
-  private final Map<CommitProof, Receipt> verifiedProofs;
+  private final Map<ProofKey, Receipt> verifiedProofs;
 
   public CertificateVerifier(ClusterConfig config, Keyring keyring) {
     this(config, keyring, new LinkedHashMap<>());
   }
 
   private CertificateVerifier(
-      ClusterConfig config, Keyring keyring, Map<CommitProof, Receipt> verifiedProofs) {
+      ClusterConfig config, Keyring keyring, Map<ProofKey, Receipt> verifiedProofs) {
     this.config = config;
     this.keyring = keyring;
     this.verifiedProofs = verifiedProofs;
@@ -111,21 +135,31 @@ public final class CertificateVerifier {
       verifyProof(proof.toBuilder().clearReceipts().addReceipts(signedReceipt).build());
       return first;
     }
+    ProofKey key = new ProofKey(proof.toByteArray());
     Receipt first;
     synchronized (verifiedProofs) {
-      first = verifiedProofs.get(proof);
+      first = verifiedProofs.get(key);
     }
     if (first == null) {
       first = verifyReceiptChain(proof.getReceiptsList());
-      verifySignatures(first.getGroup(), proof);
+      verifySignatures(first.getGroup(), proof, (position, vote) -> false);
       synchronized (verifiedProofs) {
         if (verifiedProofs.size() == CACHE_SIZE) {
           verifiedProofs.remove(verifiedProofs.keySet().iterator().next());
         }
-        verifiedProofs.put(proof, first);
+        verifiedProofs.put(key, first);
       }
     }
     return first;
+  }
+
+  /**
+   * Like {@link #verifyProof}, but it skips each signature that has a valid MAC. The receipts are
+   * then committed, but the proof may not verify elsewhere, and so is never cached.
+   */
+  public void authenticateProof(CommitProof proof, MacCheck macs)
+      throws InvalidCertificateException {
+    verifySignatures(verifyReceiptChain(proof.getReceiptsList()).getGroup(), proof, macs);
   }
 
   private Receipt verifyReceiptChain(List<ByteString> receipts) throws InvalidCertificateException {
@@ -161,21 +195,27 @@ public final class CertificateVerifier {
     }
   }
 
-  private void verifySignatures(int group, CommitProof proof) throws InvalidCertificateException {
+  private void verifySignatures(int group, CommitProof proof, MacCheck macs)
+      throws InvalidCertificateException {
     if (proof.getSignaturesCount() != Quorums.QUORUM) {
       throw new InvalidCertificateException(
           "signature count=%s; expected %s".formatted(proof.getSignaturesCount(), Quorums.QUORUM));
     }
     ByteString signedReceipt = proof.getReceipts(proof.getReceiptsCount() - 1);
     int previousIndex = -1;
-    for (ReplicaSignature signature : proof.getSignaturesList()) {
+    for (int position = 0; position < Quorums.QUORUM; position++) {
+      ReplicaSignature signature = proof.getSignatures(position);
       int index = signature.getReplicaIndex();
       if (index <= previousIndex) {
         throw new InvalidCertificateException(
             "replica_index=" + index + " is repeated or out of order");
       }
       Principal signer = Principal.ofReplica(group, index);
-      if (!keyring.verify(signer, Keyring.Domain.COMMIT, signedReceipt, signature.getSignature())) {
+      SignedStatement vote =
+          new SignedStatement(
+              signer, Keyring.Domain.COMMIT, signedReceipt, signature.getSignature());
+      if (!macs.hasValidMac(position, vote)
+          && !keyring.verify(signer, vote.domain(), vote.message(), vote.signature())) {
         throw new InvalidCertificateException("invalid signature of " + signer);
       }
       previousIndex = index;

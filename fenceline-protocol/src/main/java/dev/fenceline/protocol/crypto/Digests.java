@@ -32,6 +32,7 @@ public final class Digests {
     REPLICA_KEYS(12),
     TLS_KEY(20),
     GROUP_CONFIG(21),
+    SIGNED_STATEMENT(25),
     RELAYED_FRAME(13);
 
     private final byte tag;

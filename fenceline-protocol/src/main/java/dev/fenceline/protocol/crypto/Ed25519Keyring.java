@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ public final class Ed25519Keyring implements Keyring {
   private final Map<Principal, ByteString> publicKeys = new HashMap<>();
   private final Principal principal;
   private final @Nullable Signature signer;
+  private final Supplier<@Nullable KeyAgreement> agreementFactory;
   private final Map<Domain, byte[]> messagePrefixes = new EnumMap<>(Domain.class);
 
   /** Initialized instances, so that each key is converted to its native form once. */
@@ -59,6 +61,8 @@ public final class Ed25519Keyring implements Keyring {
     config.members().forEach((member, entry) -> publicKeys.put(member, entry.publicKey()));
     this.principal = principal;
     this.signer = privateKey == null ? null : createSigner(privateKey);
+    agreementFactory =
+        () -> privateKey == null ? null : new X25519KeyAgreement(privateKey, config.clusterId());
     for (Domain domain : Domain.values()) {
       ByteString tag = ByteString.copyFromUtf8(domain.getTag() + "\0");
       messagePrefixes.put(domain, tag.concat(config.clusterId()).toByteArray());
@@ -68,6 +72,7 @@ public final class Ed25519Keyring implements Keyring {
   private Ed25519Keyring(Ed25519Keyring original, Map<Principal, ByteString> memberKeys) {
     principal = original.principal;
     signer = original.signer;
+    agreementFactory = original.agreementFactory;
     messagePrefixes.putAll(original.messagePrefixes);
     publicKeys.putAll(original.publicKeys);
     publicKeys.keySet().removeIf(member -> member.role() != Principal.Role.REPLICA);
@@ -110,6 +115,11 @@ public final class Ed25519Keyring implements Keyring {
   @Override
   public Keyring withPublicKeys(Map<Principal, ByteString> memberKeys) {
     return new Ed25519Keyring(this, memberKeys);
+  }
+
+  @Override
+  public @Nullable KeyAgreement createKeyAgreement() {
+    return agreementFactory.get();
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Signs as one principal and verifies the signatures of all. The signed bytes are the domain's
@@ -22,7 +23,9 @@ public interface Keyring {
     RESTORE,
     /** The message names the TLS keys of both sides of a connection. */
     CONNECTION,
-    EPOCH_REPORT;
+    EPOCH_REPORT,
+    /** The message is the public key of a {@link KeyAgreement}. */
+    AGREEMENT_KEY;
 
     public String getTag() {
       return "fenceline/1/" + name().toLowerCase(Locale.ROOT);
@@ -37,6 +40,11 @@ public interface Keyring {
    */
   default Keyring withPublicKeys(Map<Principal, ByteString> publicKeys) {
     return this;
+  }
+
+  /** Returns null if the keyring has no private key, in which case nobody uses MACs with it. */
+  default @Nullable KeyAgreement createKeyAgreement() {
+    return null;
   }
 
   ByteString sign(Domain domain, ByteString message);

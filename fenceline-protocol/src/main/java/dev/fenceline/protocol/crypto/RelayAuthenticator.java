@@ -7,10 +7,7 @@ import dev.fenceline.protocol.limit.FrameLimits;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.SenderRole;
 import java.nio.ByteBuffer;
-import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,20 +17,18 @@ import org.jspecify.annotations.Nullable;
 public final class RelayAuthenticator {
   public static final int KEY_BYTES = 32;
 
-  private static final String ALGORITHM = "HmacSHA256";
-
-  private final Mac mac;
+  private final MacKey key;
   private final boolean isClient;
   private long receivedSequence;
 
   public RelayAuthenticator(ByteString key, boolean isClient) {
     this.isClient = isClient;
-    try {
-      mac = Mac.getInstance(ALGORITHM);
-      mac.init(new SecretKeySpec(key.toByteArray(), ALGORITHM));
-    } catch (GeneralSecurityException exception) {
-      throw new IllegalStateException(exception);
-    }
+    this.key = new MacKey(key);
+  }
+
+  /** Returns the key, which also authenticates the client's batches. */
+  public MacKey getKey() {
+    return key;
   }
 
   public static ByteString computeFrameDigest(ByteString frame) {
@@ -65,6 +60,6 @@ public final class RelayAuthenticator {
   private byte[] computeTag(boolean isFromClient, long sequence, ByteString frameDigest) {
     ByteBuffer message = ByteBuffer.allocate(1 + Long.BYTES + Digests.SIZE);
     frameDigest.copyTo(message.put((byte) (isFromClient ? 1 : 0)).putLong(sequence));
-    return mac.doFinal(message.array());
+    return key.computeTag(message.array());
   }
 }

@@ -9,7 +9,6 @@ import dev.fenceline.protocol.batch.RequiredParts;
 import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.config.GroupConfigs;
 import dev.fenceline.protocol.crypto.ByteStrings;
-import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.BlockPayload;
 import dev.fenceline.protocol.wire.GroupConfig;
@@ -25,27 +24,25 @@ final class BlockValidator {
   /** Unlike parts, batches take many times their size once they are parsed. */
   static final int MAX_BATCH_BYTES_PER_BLOCK = 1 << 20;
 
-  private final Environment environment;
   private final InputParser parser;
 
-  private final ForeignProofs foreignProofs;
+  private final MacVerifier macVerifier;
   private final RequestPool pool;
   private final RestoreStatus restoreStatus;
   private final ParsedBlockCache parsedBlocks;
   private final ConfigService configService;
 
   BlockValidator(
-      Environment environment,
       InputParser parser,
-      ForeignProofs foreignProofs,
+      MacVerifier macVerifier,
       RequestPool pool,
       ConfigService configService,
       RestoreStatus restoreStatus) {
     this.restoreStatus = restoreStatus;
     this.configService = configService;
-    this.environment = environment;
+
     this.parser = parser;
-    this.foreignProofs = foreignProofs;
+    this.macVerifier = macVerifier;
 
     this.pool = pool;
     parsedBlocks = new ParsedBlockCache(payload -> parser.parsePayload(payload, true).batches());
@@ -85,8 +82,7 @@ final class BlockValidator {
       }
       if (!isTrusted) {
         checkSize(block, parts);
-        checkSignatures(batches);
-        batches.forEach(foreignProofs::checkProofs);
+        batches.forEach(macVerifier::checkBatch);
       }
       return new Application.Validation.Valid(
           new BlockContent(
@@ -155,18 +151,6 @@ final class BlockValidator {
 
     if (byteCount > Limits.MAX_BLOCK_BYTES) {
       throw new IllegalArgumentException("the block is too large: bytes=" + byteCount);
-    }
-  }
-
-  private void checkSignatures(List<ParsedBatch> batches) {
-    for (ParsedBatch batch : batches) {
-      PendingBatch pending = pool.findBatch(batch.digest());
-      boolean isVerified =
-          pending != null
-              && pending.batch.signed().getSignature().equals(batch.signed().getSignature());
-      if (!isVerified && !batch.hasValidSignature(environment.keyring())) {
-        throw new IllegalArgumentException("a batch lacks a valid signature of " + batch.sender());
-      }
     }
   }
 }

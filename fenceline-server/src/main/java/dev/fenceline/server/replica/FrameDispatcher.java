@@ -16,6 +16,7 @@ import dev.fenceline.server.snapshot.SnapshotTransfer;
  */
 record FrameDispatcher(
     Principal self,
+    KeyExchange keyExchange,
     Consensus consensus,
     SnapshotTransfer snapshots,
     SpeculationService speculationService,
@@ -62,6 +63,7 @@ record FrameDispatcher(
       case CERTIFIED_RESULTS -> resultReceiver.onResults(peer, frame.getCertifiedResults());
       case SUBMIT_REPLY -> resolver.onSubmitReply(connection, frame.getSubmitReply());
       case READ -> readService.onRead(connection, frame.getRead());
+      case AGREEMENT_KEYS -> keyExchange.onKeys(peer, frame.getAgreementKeys());
       case RELAY_KEY -> relayService.onKey(connection, frame.getRelayKey());
       case RELAY_REQUEST -> relayService.onRequest(connection, frame.getRelayRequest());
       case RELAY_REPLY -> relayService.onReply(connection, frame.getRelayReply());

@@ -2,8 +2,10 @@ package dev.fenceline.server.replica;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.crypto.KeyAgreement;
 import dev.fenceline.protocol.crypto.Keyring;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A keyring that follows the member keys of the replicated state, so that replicas agree on a
@@ -31,6 +33,11 @@ final class GroupKeyring implements Keyring {
   @Override
   public Keyring withPublicKeys(Map<Principal, ByteString> publicKeys) {
     return current.withPublicKeys(publicKeys);
+  }
+
+  @Override
+  public @Nullable KeyAgreement createKeyAgreement() {
+    return fileKeyring.createKeyAgreement();
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.consensus.Consensus;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.crypto.MacKey;
 import dev.fenceline.protocol.crypto.RelayAuthenticator;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
@@ -93,6 +94,13 @@ final class RelayService {
       sessionsByClient.put(client, session);
       sessionsById.put(id, session);
     }
+  }
+
+  @Nullable MacKey findKey(Principal sender, long sessionId) {
+    Session session = sessionsById.get(new SessionId(sender.index(), sessionId));
+    return session != null && session.client.getPeer().equals(sender)
+        ? session.authenticator.getKey()
+        : null;
   }
 
   void onDisconnected(Connection client) {

@@ -10,6 +10,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.crypto.MacKey;
 import dev.fenceline.protocol.evidence.EvidenceVerifier;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.evidence.ForkDetector;
@@ -18,6 +19,7 @@ import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.FramePreparer;
 import dev.fenceline.protocol.wire.Block;
+import dev.fenceline.protocol.wire.BlockVote;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.EpochNotice;
 import dev.fenceline.protocol.wire.Evidence;
@@ -62,6 +64,9 @@ public final class Replica implements Endpoint, FramePreparer {
   private final InputParser parser;
   private final InputPreparer preparer;
   private final RequestPool pool;
+  private final KeyExchange keyExchange;
+  private final VoteAuthenticators voteAuthenticators;
+  private final MacVerifier macVerifier;
   private final BlockValidator validator;
   private final Consensus consensus;
   private final ReadBarrier readBarrier;
@@ -105,8 +110,10 @@ public final class Replica implements Endpoint, FramePreparer {
     parser = new InputParser(environment);
     preparer = new InputPreparer(environment);
     ForeignProofs foreignProofs = new ForeignProofs(verifier);
-    validator =
-        new BlockValidator(environment, parser, foreignProofs, pool, configService, restoreStatus);
+    keyExchange = new KeyExchange(environment);
+    voteAuthenticators = new VoteAuthenticators(self, keyExchange);
+    macVerifier = new MacVerifier(verifier, keyExchange, this::findSessionKey);
+    validator = new BlockValidator(parser, macVerifier, pool, configService, restoreStatus);
     consensus = new ConsensusNode(environment, log, new ConsensusListener());
     readBarrier = new ReadBarrier(environment, chain, background, this::sendLaunchReplies);
     submitService =
@@ -116,7 +123,7 @@ public final class Replica implements Endpoint, FramePreparer {
             environment, consensus, chain, background, readBarrier, provisional, restoreStatus);
     streamService = new StreamService(environment, chain, store);
     groupLinks = new GroupLinks(environment);
-    resultForwarder = new ResultForwarder(environment, consensus, groupLinks);
+    resultForwarder = new ResultForwarder(environment, consensus, groupLinks, voteAuthenticators);
     resolver =
         new Resolver(
             environment, consensus, chain, submitService, groupLinks, verifier, forkDetector);
@@ -138,6 +145,7 @@ public final class Replica implements Endpoint, FramePreparer {
     dispatcher =
         new FrameDispatcher(
             self,
+            keyExchange,
             consensus,
             snapshots,
             speculationService,
@@ -160,6 +168,7 @@ public final class Replica implements Endpoint, FramePreparer {
 
   /** Replays the log and starts recovery. */
   public void start() {
+    keyExchange.start();
     consensus.start(chain.getEngine().getLastReceipt());
     configService.synchronizeConfig();
     synchronizeEpoch();
@@ -194,6 +203,7 @@ public final class Replica implements Endpoint, FramePreparer {
 
   @Override
   public void onConnected(Connection connection) {
+    keyExchange.onConnected(connection);
     Principal peer = connection.getPeer();
     if (isOtherMember(peer)) {
       consensus.onPeerConnected(peer.index());
@@ -216,6 +226,7 @@ public final class Replica implements Endpoint, FramePreparer {
 
   @Override
   public void onDisconnected(Connection connection) {
+    keyExchange.onDisconnected(connection);
     clients.remove(connection);
     streamService.onDisconnected(connection);
     relayService.onDisconnected(connection);
@@ -259,6 +270,7 @@ public final class Replica implements Endpoint, FramePreparer {
     long now = environment.scheduler().getMonotonicNanos();
     provisional.reclaim(now);
     relayService.onTick();
+    keyExchange.onTick();
     groupLinks.onTick(now, consensus.getEpoch());
     resultForwarder.onTick(now);
     readBarrier.onTick(now);
@@ -279,6 +291,10 @@ public final class Replica implements Endpoint, FramePreparer {
     resultForwarder.setConfig(config);
     pool.removeBatchesIf(batch -> !batch.hasValidSignature(environment.keyring()));
     closeRevokedClients();
+  }
+
+  private @Nullable MacKey findSessionKey(Principal sender, long sessionId) {
+    return configService.isRevoked(sender) ? null : relayService.findKey(sender, sessionId);
   }
 
   private void closeRevokedClients() {
@@ -437,6 +453,22 @@ public final class Replica implements Endpoint, FramePreparer {
       readBarrier.releaseCommitted();
       speculationService.sendReplies();
       streamService.servePolls();
+    }
+
+    @Override
+    public BlockVote authenticateVote(BlockVote vote, ByteString receipt) {
+      return voteAuthenticators.authenticateVote(
+          vote, receipt, chain.listRoutes(vote.getSequence()));
+    }
+
+    @Override
+    public void onCommitVote(int signerIndex, BlockVote vote) {
+      voteAuthenticators.addVote(signerIndex, vote);
+    }
+
+    @Override
+    public List<ByteString> listAuthenticators(long sequence, CommitProof proof) {
+      return voteAuthenticators.listAuthenticators(sequence, proof, self.group());
     }
 
     @Override

@@ -36,10 +36,16 @@ final class ResultForwarder {
   private final Scheduler scheduler;
   private final Consensus consensus;
   private final GroupLinks links;
+  private final VoteAuthenticators authenticators;
   private final Map<Principal, Subscription> subscriptions = new LinkedHashMap<>();
   private ClusterConfig config;
 
-  ResultForwarder(Environment environment, Consensus consensus, GroupLinks links) {
+  ResultForwarder(
+      Environment environment,
+      Consensus consensus,
+      GroupLinks links,
+      VoteAuthenticators authenticators) {
+    this.authenticators = authenticators;
     this.scheduler = environment.scheduler();
     this.config = environment.config();
     this.consensus = consensus;
@@ -123,7 +129,12 @@ final class ResultForwarder {
       Principal recipient, CommittedBlock block, CommitProof proof, List<ResultRoute> routes) {
     Subscription subscription = subscriptions.get(recipient);
     for (Iterator<ResultRoute> remaining = routes.iterator(); remaining.hasNext(); ) {
-      CertifiedResults.Builder results = CertifiedResults.newBuilder().setProof(proof);
+      CertifiedResults.Builder results =
+          CertifiedResults.newBuilder()
+              .setProof(proof)
+              .addAllAuthenticators(
+                  authenticators.listAuthenticators(
+                      block.sequence() + proof.getReceiptsCount() - 1, proof, recipient.group()));
       int byteCount = 0;
       for (int count = 0;
           remaining.hasNext() && ResultReceiver.hasRoom(count, byteCount);

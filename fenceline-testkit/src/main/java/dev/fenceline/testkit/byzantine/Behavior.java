@@ -48,6 +48,10 @@ public enum Behavior {
   /** Omits, delays, corrupts and forges the results that it sends to other groups or to its own. */
   TAMPER_FORWARDED,
 
+  /** Puts valid MACs on invalid signatures, and passes on those of other faulty signers. */
+  INVALID_SIGNATURES,
+  /** Sends MACs that are valid for only some replicas. */
+  PARTIAL_MACS,
   /** Sends nothing. */
   SILENT,
   /** Sends nothing to a changing subset of peers and clients. */
@@ -75,6 +79,7 @@ public enum Behavior {
   public boolean isIrrevocable() {
     return switch (this) {
       case EQUIVOCATE,
+          INVALID_SIGNATURES,
           HIDE_CERTIFICATES,
           FORGE_CERTIFICATES,
           FALSE_REPLIES,

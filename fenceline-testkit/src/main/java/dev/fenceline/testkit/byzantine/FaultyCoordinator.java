@@ -37,6 +37,10 @@ public final class FaultyCoordinator {
     STRAND_RESERVATIONS,
     /** Signs altered copies of its requests, and races its commits with cancellations. */
     TAMPER_REQUESTS,
+    /** Puts valid MACs on invalid signatures. */
+    INVALID_SIGNATURES,
+    /** Sends MACs that are valid for only some replicas. */
+    PARTIAL_MACS,
     /** Alters fields of its frames. */
     CORRUPT_FRAMES
   }
@@ -48,7 +52,9 @@ public final class FaultyCoordinator {
       Environment environment, ClientOptions options, Set<Behavior> behaviors) {
     interceptor =
         new Interceptor(
-            environment,
+            behaviors.contains(Behavior.INVALID_SIGNATURES)
+                ? environment.withKeyring(new InvalidSignatureKeyring(environment.keyring()))
+                : environment,
             behaviors.stream()
                 .sorted()
                 .map(behavior -> createBehavior(behavior, environment))
@@ -71,6 +77,8 @@ public final class FaultyCoordinator {
       case SPLIT_PARTS -> new SplitParts(environment.random());
       case STRAND_RESERVATIONS -> new StrandReservations();
       case TAMPER_REQUESTS -> new TamperRequests(environment);
+      case INVALID_SIGNATURES -> new ByzantineBehavior() {};
+      case PARTIAL_MACS -> new PartialMacs(environment.random());
       case CORRUPT_FRAMES -> new DeliveryBehaviors.Corruption(environment);
     };
   }

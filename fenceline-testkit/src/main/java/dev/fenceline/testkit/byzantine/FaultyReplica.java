@@ -102,7 +102,12 @@ public final class FaultyReplica implements Endpoint {
         new ArrayList<>(
             List.of(router, archive.createRecorder(environment.keyring().getPrincipal())));
     behavior.behaviors().stream().sorted().map(this::createBehavior).forEach(behaviors::add);
-    Interceptor interceptor = new Interceptor(environment, behaviors);
+    Interceptor interceptor =
+        new Interceptor(
+            behavior.behaviors().contains(Behavior.INVALID_SIGNATURES)
+                ? environment.withKeyring(new InvalidSignatureKeyring(environment.keyring()))
+                : environment,
+            behaviors);
     interceptors.add(interceptor);
     return interceptor.createNode(intercepted -> new Replica(intercepted, log, store, observer));
   }
@@ -142,7 +147,9 @@ public final class FaultyReplica implements Endpoint {
       case OLD_REPORTS -> new ArchiveBehaviors.OldReports(environment, archive);
       case UNSOLICITED_CATCH_UP -> new UnsolicitedCatchUp(environment, archive);
       case CORRUPT -> new DeliveryBehaviors.Corruption(environment);
-      case TWINS, DELAY_REQUESTS, DELAY_DIRECT_REQUESTS -> new ByzantineBehavior() {};
+      case PARTIAL_MACS -> new PartialMacs(environment.random());
+      case TWINS, INVALID_SIGNATURES, DELAY_REQUESTS, DELAY_DIRECT_REQUESTS ->
+          new ByzantineBehavior() {};
     };
   }
 

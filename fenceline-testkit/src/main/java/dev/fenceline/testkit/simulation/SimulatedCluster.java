@@ -2,6 +2,7 @@ package dev.fenceline.testkit.simulation;
 
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.Evidence;
@@ -10,6 +11,7 @@ import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.testkit.byzantine.MessageArchive;
 import dev.fenceline.testkit.simulation.invariant.FrameLimitMonitor;
 import dev.fenceline.testkit.simulation.invariant.Monitor;
+import dev.fenceline.testkit.simulation.invariant.SignatureMonitor;
 import dev.fenceline.testkit.simulation.invariant.Violations;
 import dev.fenceline.testkit.simulation.world.EventQueue;
 import dev.fenceline.testkit.simulation.world.SignatureRegistry;
@@ -63,6 +65,11 @@ public final class SimulatedCluster {
     network.addFilter(monitor.getFrameObserver());
     network.addFilter(new FrameLimitMonitor(replica -> getReplica(replica).isLiar()));
     signatures = new SignatureRegistry(monitor::observeStatement);
+    network.addFilter(
+        new SignatureMonitor(
+            new CertificateVerifier(config, signatures.createKeyring(Principal.OPERATOR)),
+            monitor,
+            replica -> getReplica(replica).isLiar()));
     for (Principal principal : config.getPrincipals(Principal.Role.REPLICA)) {
       replicas.put(principal, new ReplicaNode(this, principal));
     }

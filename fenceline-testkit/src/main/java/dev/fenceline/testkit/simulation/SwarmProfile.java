@@ -75,6 +75,12 @@ public enum SwarmProfile {
     if (sampler.drawPercent(30)) {
       drawn.add(sampler.selectOne(Behavior.TWINS, Behavior.EQUIVOCATE, Behavior.HIDE_CERTIFICATES));
     }
+    if (sampler.drawPercent(15)) {
+      drawn.add(Behavior.INVALID_SIGNATURES);
+      if (sampler.drawPercent(50)) {
+        drawn.add(Behavior.PARTIAL_MACS);
+      }
+    }
     return drawn;
   }
 }

@@ -33,6 +33,8 @@ public final class Violations {
     CLIENT_OUTCOME,
     /** P6: no alarm with at most 2 faulty members. */
     FALSE_ALARM,
+    /** P5 and P6: an honest replica passes on only valid signatures. */
+    EXPORTED_SIGNATURE,
     /** After the faults end, every request finishes and the replicas converge. */
     PROGRESS,
     /** The code under test threw an exception. */

@@ -92,6 +92,10 @@ public final class VoteMonitor {
     receipts.values().forEach(this::checkReceipt);
   }
 
+  boolean isLiar(Principal replica) {
+    return liars.contains(replica);
+  }
+
   /**
    * Returns the highest certifiable sequence among the commit votes that {@code replica} has signed
    * by now.

@@ -3,13 +3,17 @@ package dev.fenceline.testkit.simulation.world;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.crypto.KeyAgreement;
 import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.crypto.MacKey;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -22,12 +26,23 @@ public final class SignatureRegistry {
 
   private record Entry(Statement statement, ByteString signature) {}
 
+  /** A pair's key is their two names, and only the keyring of one of them derives it. */
+  private record SimulatedKeyAgreement(ByteString getPublicKey) implements KeyAgreement {
+    @Override
+    public MacKey deriveKey(ByteString peerPublicKey) {
+      List<String> names = Arrays.asList(getPublicKey.toStringUtf8(), peerPublicKey.toStringUtf8());
+      names.sort(null);
+      return new MacKey(ByteString.copyFromUtf8(names.toString()));
+    }
+  }
+
   private static final int SIGNATURE_BYTES = 64;
 
   private final List<Entry> entries = new ArrayList<>();
   private final Map<Statement, ByteString> signatures = new HashMap<>();
   private final Map<Principal.Role, Long> verificationCounts = new HashMap<>();
   private final Consumer<Statement> listener;
+  private BiConsumer<Principal, Statement> verificationListener = (_, _) -> {};
 
   /** {@code listener} receives each statement when it is first signed. */
   public SignatureRegistry(Consumer<Statement> listener) {
@@ -39,12 +54,22 @@ public final class SignatureRegistry {
     return verificationCounts.getOrDefault(role, 0L);
   }
 
+  /** {@code newListener} receives each counted verification, and the principal that performs it. */
+  public void setVerificationListener(BiConsumer<Principal, Statement> newListener) {
+    verificationListener = newListener;
+  }
+
   public Keyring createKeyring(Principal principal) {
     BitSet verifiedIndexes = new BitSet();
     return new Keyring() {
       @Override
       public Principal getPrincipal() {
         return principal;
+      }
+
+      @Override
+      public KeyAgreement createKeyAgreement() {
+        return new SimulatedKeyAgreement(ByteString.copyFromUtf8(principal.toString()));
       }
 
       @Override
@@ -59,6 +84,7 @@ public final class SignatureRegistry {
         int index = isValid ? signature.asReadOnlyByteBuffer().getInt() : 0;
         if (isValid && !verifiedIndexes.get(index)) {
           verifiedIndexes.set(index);
+          verificationListener.accept(principal, entries.get(index).statement());
           verificationCounts.merge(principal.role(), 1L, Long::sum);
         }
         return isValid;

@@ -1,0 +1,138 @@
+package dev.fenceline.server.replica;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.crypto.KeyAgreement;
+import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.crypto.MacKey;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.AgreementKey;
+import dev.fenceline.protocol.wire.AgreementKeys;
+import dev.fenceline.protocol.wire.Frame;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives a MAC key for each replica of this group, and of the groups that share a terminal with
+ * it. Every connection between such replicas carries the signed public keys of its sender's group,
+ * so followers of two groups need no connection.
+ */
+final class KeyExchange {
+  /** A derivation takes milliseconds in a new process, so other events run between two. */
+  private static final long DERIVATION_INTERVAL_NANOS = 2_000_000;
+
+  private final Keyring keyring;
+  private final Scheduler scheduler;
+  private final Principal self;
+  private final BitSet neighborGroups;
+  private final @Nullable KeyAgreement agreement;
+  private final Set<Connection> connections = new LinkedHashSet<>();
+  private final AgreementKeys.Builder ownGroupKeys = AgreementKeys.newBuilder();
+  private final Set<Principal> announcedReplicas = new HashSet<>();
+  private final Map<Principal, MacKey> macKeys = new HashMap<>();
+  private int pendingDerivationCount;
+  private int broadcastKeyCount = 1;
+
+  KeyExchange(Environment environment) {
+    keyring = environment.keyring();
+    scheduler = environment.scheduler();
+    self = keyring.getPrincipal();
+    neighborGroups = environment.config().findNeighborGroups(self.group());
+    agreement = keyring.createKeyAgreement();
+  }
+
+  void start() {
+    if (agreement != null) {
+      ByteString publicKey = agreement.getPublicKey();
+      addKey(
+          self,
+          AgreementKey.newBuilder()
+              .setReplicaIndex(self.index())
+              .setPublicKey(publicKey)
+              .setSignature(keyring.sign(Keyring.Domain.AGREEMENT_KEY, publicKey))
+              .build());
+    }
+  }
+
+  @Nullable MacKey findKey(Principal replica) {
+    return macKeys.get(replica);
+  }
+
+  boolean sharesKeysWith(int group) {
+    return agreement != null && (group == self.group() || neighborGroups.get(group));
+  }
+
+  void onConnected(Connection connection) {
+    if (isKeyPeer(connection.getPeer())) {
+      connections.add(connection);
+      sendKeys(connection);
+    }
+  }
+
+  void onDisconnected(Connection connection) {
+    connections.remove(connection);
+  }
+
+  void onTick() {
+    if (broadcastKeyCount < ownGroupKeys.getKeysCount()) {
+      broadcastKeyCount = ownGroupKeys.getKeysCount();
+      List.copyOf(connections).forEach(this::sendKeys);
+    }
+  }
+
+  /**
+   * Keeps each replica's first valid key. Only a faulty one signs two, which makes its MACs wrong.
+   */
+  void onKeys(Principal sender, AgreementKeys keys) {
+    if (!isKeyPeer(sender)) {
+      return;
+    }
+    for (AgreementKey key : keys.getKeysList()) {
+      Principal owner = Principal.ofReplica(sender.group(), key.getReplicaIndex());
+      if (!announcedReplicas.contains(owner)) {
+        if (!keyring.verify(
+            owner, Keyring.Domain.AGREEMENT_KEY, key.getPublicKey(), key.getSignature())) {
+          return;
+        }
+        addKey(owner, key);
+      }
+    }
+  }
+
+  private boolean isKeyPeer(Principal peer) {
+    return peer.role() == Principal.Role.REPLICA
+        && !peer.equals(self)
+        && sharesKeysWith(peer.group());
+  }
+
+  private void addKey(Principal owner, AgreementKey key) {
+    announcedReplicas.add(owner);
+    if (owner.group() == self.group()) {
+      ownGroupKeys.addKeys(key);
+    }
+    scheduler.schedule(
+        ++pendingDerivationCount * DERIVATION_INTERVAL_NANOS,
+        () -> deriveKey(owner, key.getPublicKey()));
+  }
+
+  private void deriveKey(Principal owner, ByteString publicKey) {
+    pendingDerivationCount--;
+    MacKey key = Objects.requireNonNull(agreement).deriveKey(publicKey);
+    if (key != null) {
+      macKeys.put(owner, key);
+    }
+  }
+
+  private void sendKeys(Connection connection) {
+    connection.send(Frame.newBuilder().setAgreementKeys(ownGroupKeys).build());
+  }
+}

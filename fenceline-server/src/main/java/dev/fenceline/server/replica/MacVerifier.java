@@ -1,0 +1,84 @@
+package dev.fenceline.server.replica;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.crypto.MacKey;
+import dev.fenceline.protocol.crypto.SignedStatement;
+import dev.fenceline.protocol.wire.CertifiedResults;
+import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.SignedBatch;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks what the leader presents to this follower. It accepts a signer's MAC in place of its
+ * signature, and verifies the signature if the MAC is missing or wrong. What it accepts is
+ * authentic but may hold invalid signatures, so the caller must never propose, forward or export
+ * it.
+ */
+final class MacVerifier {
+  /** The keys that coordinators have sent on their open connections. */
+  interface SessionKeys {
+    @Nullable MacKey findKey(Principal sender, long sessionId);
+  }
+
+  private final CertificateVerifier verifier;
+  private final Principal self;
+  private final KeyExchange replicaKeys;
+  private final SessionKeys sessionKeys;
+
+  MacVerifier(CertificateVerifier verifier, KeyExchange replicaKeys, SessionKeys sessionKeys) {
+    this.verifier = verifier;
+    this.self = verifier.getKeyring().getPrincipal();
+    this.replicaKeys = replicaKeys;
+    this.sessionKeys = sessionKeys;
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} unless a proposed batch and its other groups' proofs
+   * are authentic.
+   */
+  void checkBatch(ParsedBatch batch) {
+    if (!hasValidMac(batch) && !batch.hasValidSignature(verifier.getKeyring())) {
+      throw new IllegalArgumentException("a batch lacks a valid signature of " + batch.sender());
+    }
+    for (ParsedBatch.ParsedRequest parsed : batch.requests()) {
+      if (parsed.getKind() == Request.KindCase.CERTIFIED_RESULTS) {
+        CertifiedResults results = parsed.request().getCertifiedResults();
+        if (!isAuthentic(results.getProof(), results.getAuthenticatorsList())) {
+          throw new IllegalArgumentException("certified_results has an invalid proof");
+        }
+      }
+    }
+  }
+
+  /** Returns whether 5 replicas have voted for the proof's last receipt. */
+  boolean isAuthentic(CommitProof proof, List<ByteString> authenticators) {
+    try {
+      verifier.authenticateProof(
+          proof,
+          (position, vote) ->
+              position < authenticators.size()
+                  && vote.hasValidMac(
+                      authenticators.get(position), self, replicaKeys.findKey(vote.signer())));
+      return true;
+    } catch (InvalidCertificateException exception) {
+      return false;
+    }
+  }
+
+  private boolean hasValidMac(ParsedBatch batch) {
+    SignedBatch signed = batch.signed();
+    return new SignedStatement(
+            batch.sender(), Keyring.Domain.BATCH, batch.digest(), signed.getSignature())
+        .hasValidMac(
+            signed.getAuthenticator(),
+            self,
+            sessionKeys.findKey(batch.sender(), signed.getSessionId()));
+  }
+}

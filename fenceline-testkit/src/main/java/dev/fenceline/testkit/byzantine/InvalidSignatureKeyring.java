@@ -1,0 +1,54 @@
+package dev.fenceline.testkit.byzantine;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.crypto.KeyAgreement;
+import dev.fenceline.protocol.crypto.Keyring;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Invalidates half of its commit votes and batch signatures, to which its node then adds valid
+ * MACs. It accepts such signatures from all signers, so faulty leaders propose them and put them in
+ * proofs.
+ */
+record InvalidSignatureKeyring(Keyring delegate) implements Keyring {
+  @Override
+  public Principal getPrincipal() {
+    return delegate.getPrincipal();
+  }
+
+  @Override
+  public Keyring withPublicKeys(Map<Principal, ByteString> publicKeys) {
+    return new InvalidSignatureKeyring(delegate.withPublicKeys(publicKeys));
+  }
+
+  @Override
+  public @Nullable KeyAgreement createKeyAgreement() {
+    return delegate.createKeyAgreement();
+  }
+
+  @Override
+  public ByteString sign(Domain domain, ByteString message) {
+    ByteString signature = delegate.sign(domain, message);
+    return hasMacs(domain) && message.hashCode() % 2 == 0 ? invertLastByte(signature) : signature;
+  }
+
+  @Override
+  public boolean verify(Principal signer, Domain domain, ByteString message, ByteString signature) {
+    return delegate.verify(signer, domain, message, signature)
+        || (hasMacs(domain)
+            && !signature.isEmpty()
+            && delegate.verify(signer, domain, message, invertLastByte(signature)));
+  }
+
+  private static boolean hasMacs(Domain domain) {
+    return domain == Domain.COMMIT || domain == Domain.BATCH;
+  }
+
+  private static ByteString invertLastByte(ByteString signature) {
+    byte[] bytes = signature.toByteArray();
+    bytes[bytes.length - 1] = (byte) ~bytes[bytes.length - 1];
+    return ByteString.copyFrom(bytes);
+  }
+}
