@@ -91,6 +91,17 @@ public interface Application {
     return List.of();
   }
 
+  /**
+   * Offers a follower the leader's unverified proof for an executed block. If it is authentic, the
+   * block can no longer be rolled back, and the application may answer reads from it.
+   *
+   * @return whether it is authentic and {@link #commitBlocks} may wait for up to one tick
+   */
+  default boolean acceptAuthenticProof(
+      long sequence, CommitProof proof, List<ByteString> authenticators) {
+    return false;
+  }
+
   /** Called when the replica enters an epoch, and when {@link Consensus#isActive} changes. */
   void onStatusChanged();
 

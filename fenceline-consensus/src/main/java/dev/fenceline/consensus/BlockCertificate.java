@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.PrepareCertificate;
 import dev.fenceline.protocol.wire.Receipt;
+import java.util.List;
 
 /** A prepare certificate or a commit proof, parsed but not necessarily verified. */
 sealed interface BlockCertificate {
@@ -20,8 +21,17 @@ sealed interface BlockCertificate {
   record Prepared(Rank rank, ByteString hash, PrepareCertificate message)
       implements BlockCertificate {}
 
-  /** Five commit votes. */
-  record Committed(Rank rank, ByteString hash, CommitProof message) implements BlockCertificate {}
+  /** Five commit votes, with their MACs if the leader has sent them. */
+  record Committed(Rank rank, ByteString hash, CommitProof message, List<ByteString> authenticators)
+      implements BlockCertificate {
+    Committed(Rank rank, ByteString hash, CommitProof message) {
+      this(rank, hash, message, List.of());
+    }
+
+    Committed withAuthenticators(List<ByteString> macs) {
+      return new Committed(rank, hash, message, macs);
+    }
+  }
 
   static Prepared parsePrepared(PrepareCertificate message) throws InvalidMessageException {
     checkSize(message);

@@ -5,6 +5,7 @@ import dev.fenceline.consensus.BlockCertificate.Prepared;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,11 +15,21 @@ import org.jspecify.annotations.Nullable;
 final class CertificateInbox {
   private static final int MAX_DEFERRED_COUNT = 64;
 
+  // Beyond these, a follower verifies each proof at once, which keeps its proposal window open.
+  private static final int MAX_AUTHENTIC_BLOCKS = 16;
+  private static final int MAX_AUTHENTIC_BYTES = 1 << 20;
+
   private final NodeContext context;
   private final Supplier<EpochState> currentEpoch;
 
   /** The leader's certificates for blocks that are not in the chain yet, or still executing. */
   private final Deque<BlockCertificate> deferredCertificates = new ArrayDeque<>();
+
+  /**
+   * The leader's newest proof that MACs have authenticated. Until its signatures are verified, it
+   * is in neither the chain nor the log, so nothing can export it.
+   */
+  private @Nullable Committed authenticProof;
 
   private long lastConflictSequence;
 
@@ -43,7 +54,11 @@ final class CertificateInbox {
     sender.claimAgeTicks = 0;
     if (proof != null) {
       checkConflict(proof);
-      offerCertificate(sender, proof);
+      offerCertificate(
+          sender,
+          sender.index == context.getLeaderIndex()
+              ? proof.withAuthenticators(message.getProofAuthenticatorsList())
+              : proof);
     }
     if (prepared != null) {
       offerCertificate(sender, prepared);
@@ -57,6 +72,18 @@ final class CertificateInbox {
       if (!applyCertificate(certificate)) {
         deferredCertificates.add(certificate);
       }
+    }
+  }
+
+  /**
+   * Commits the blocks that only MACs have covered. Throws if the leader has sent an invalid
+   * signature.
+   */
+  void verifyAuthenticProof() throws InvalidMessageException {
+    Committed proof = authenticProof;
+    authenticProof = null;
+    if (proof != null) {
+      applyCertificate(proof.withAuthenticators(List.of()));
     }
   }
 
@@ -77,7 +104,8 @@ final class CertificateInbox {
       return isMissingAtBase(certificate);
     }
     if (certificate instanceof Committed) {
-      return true;
+      return authenticProof == null
+          || certificate.rank().sequence() > authenticProof.rank().sequence();
     }
     EpochState epoch = currentEpoch.get();
     if (epoch.proposals.isAwaitingParent(certificate.hash())) {
@@ -129,6 +157,11 @@ final class CertificateInbox {
     if (block == null || isAwaitingExecution(certificate)) {
       return false;
     }
+    if (certificate instanceof Committed proof && acceptAuthenticProof(block, proof)) {
+      authenticProof = proof;
+      currentEpoch.get().monitor.onAuthenticProof(block.getSequence());
+      return true;
+    }
     context.signatures.verifyCertificate(certificate);
     if (!block.rank.equals(certificate.rank())) {
       throw new InvalidMessageException(
@@ -136,6 +169,19 @@ final class CertificateInbox {
     }
     context.chain.applyCertificate(block, certificate);
     return true;
+  }
+
+  private boolean acceptAuthenticProof(ChainBlock block, Committed proof) {
+    Chain chain = context.chain;
+    return context.isActive
+        && !proof.authenticators().isEmpty()
+        && chain.getCommitted().rank.epoch() == context.getEpoch()
+        && chain.getExecutedPath().contains(block)
+        && block.receipt.equals(proof.message().getReceipts(0))
+        && block.getSequence() - chain.getCommitted().getSequence() < MAX_AUTHENTIC_BLOCKS
+        && chain.getUncommittedByteCount() < MAX_AUTHENTIC_BYTES
+        && context.application.acceptAuthenticProof(
+            block.getSequence(), proof.message(), proof.authenticators());
   }
 
   private void checkConflict(Committed proof) throws InvalidMessageException {

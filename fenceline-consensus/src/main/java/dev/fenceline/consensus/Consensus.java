@@ -60,4 +60,7 @@ public interface Consensus {
 
   /** Returns what the replica waits for, as text for an operator; empty while it is active. */
   String getRecoveryCause();
+
+  /** Verifies and applies the proof of the last {@link Application#acceptAuthenticProof} now. */
+  void verifyAuthenticProof();
 }

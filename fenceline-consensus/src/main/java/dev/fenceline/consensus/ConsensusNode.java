@@ -111,6 +111,16 @@ public final class ConsensusNode implements Consensus {
   }
 
   @Override
+  public void verifyAuthenticProof() {
+    try {
+      inbox.verifyAuthenticProof();
+    } catch (InvalidMessageException exception) {
+      penalizePeer(context.getPeer(context.getLeaderIndex()), exception);
+    }
+    context.scheduleStep();
+  }
+
+  @Override
   public long getRequestTimeoutNanos() {
     long epochGap = getEpoch() - context.chain.getCommitted().rank.epoch();
     return context.timeouts.getCommitTimeoutNanos(epochGap);
@@ -317,6 +327,7 @@ public final class ConsensusNode implements Consensus {
     }
     context.scheduler.schedule(context.timeouts.getTickNanos(), this::runTick);
     context.timeouts.onTick(context.getNowNanos());
+    verifyAuthenticProof();
     long committedSequence = context.chain.getCommitted().getSequence();
     context.timeouts.recordCommittedBlocks(committedSequence - countedSequence);
     countedSequence = committedSequence;
@@ -351,6 +362,7 @@ public final class ConsensusNode implements Consensus {
   }
 
   private void enterEpoch(EpochProof proof, String cause) {
+    verifyAuthenticProof();
     context.application.onEnteringEpoch(proof.getEpoch(), cause);
     context.state.raiseEpoch(proof);
     context.chain.pruneForksBefore(proof.getEpoch() - FORK_LIFETIME_EPOCHS);

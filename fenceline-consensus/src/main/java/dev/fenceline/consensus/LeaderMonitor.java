@@ -14,9 +14,12 @@ final class LeaderMonitor {
   /** {@code seenNanos} is on the detector's clock, which advances in ticks. */
   private record SeenBlock(long sequence, long seenNanos, long seenMonotonicNanos) {}
 
+  private record SeenProof(long sequence, long seenMonotonicNanos) {}
+
   private final NodeContext context;
   private final long graceNanos;
   private final Deque<SeenBlock> uncommittedBlocks = new ArrayDeque<>();
+  private final Deque<SeenProof> authenticProofs = new ArrayDeque<>();
   private final DelayScore blockScore;
   private final DelayScore requestScore;
   private boolean isBlockDelaySustained;
@@ -38,6 +41,14 @@ final class LeaderMonitor {
       uncommittedBlocks.add(
           new SeenBlock(sequence, context.timeouts.getActiveNanos(), context.getNowNanos()));
     }
+  }
+
+  /**
+   * Stops no timer. Once the blocks commit, their latency excludes the time for which this replica
+   * delayed the verification.
+   */
+  void onAuthenticProof(long sequence) {
+    authenticProofs.add(new SeenProof(sequence, context.getNowNanos()));
   }
 
   /** Restarts the commit timers, because this replica, not the leader, was behind. */
@@ -99,12 +110,22 @@ final class LeaderMonitor {
         latencyNanos > context.timeouts.getSustainedDelayNanos(), context.getNowNanos());
   }
 
+  private long findProofNanos(long sequence) {
+    while (!authenticProofs.isEmpty() && authenticProofs.getFirst().sequence() < sequence) {
+      authenticProofs.removeFirst();
+    }
+    return authenticProofs.isEmpty()
+        ? context.getNowNanos()
+        : authenticProofs.getFirst().seenMonotonicNanos();
+  }
+
   private long getOldestBlockAgeNanos() {
     long committedSequence = context.chain.getCommitted().getSequence();
     while (!uncommittedBlocks.isEmpty()
         && uncommittedBlocks.getFirst().sequence() <= committedSequence) {
-      long seenNanos = uncommittedBlocks.removeFirst().seenMonotonicNanos();
-      isBlockDelaySustained = recordLatency(blockScore, context.getNowNanos() - seenNanos);
+      SeenBlock block = uncommittedBlocks.removeFirst();
+      isBlockDelaySustained =
+          recordLatency(blockScore, findProofNanos(block.sequence()) - block.seenMonotonicNanos());
     }
     return uncommittedBlocks.isEmpty()
         ? 0

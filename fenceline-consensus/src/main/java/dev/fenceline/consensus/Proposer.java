@@ -230,6 +230,8 @@ final class Proposer {
       message.clearCommitProof();
     } else if (sentCommittedSequence < context.chain.getCommitted().getSequence()) {
       sentCommittedSequence = context.chain.getCommitted().getSequence();
+      message.addAllProofAuthenticators(
+          context.application.listAuthenticators(sentCommittedSequence, message.getCommitProof()));
       nextProofNanos = context.getNowNanos() + proofIntervalNanos;
     }
     context.broadcast(message);

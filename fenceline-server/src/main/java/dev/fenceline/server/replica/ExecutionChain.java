@@ -80,6 +80,7 @@ final class ExecutionChain {
   private long startClockOffsetMs;
 
   private long committedSequence;
+  private long authenticSequence;
   private long storedSequence;
   private long committedDecisionCount;
   private long staleEpochCount;
@@ -142,6 +143,15 @@ final class ExecutionChain {
 
   long getCommittedSequence() {
     return committedSequence;
+  }
+
+  /** Returns the last block that is known to be committed, although its proof may be unverified. */
+  long getDecidedSequence() {
+    return Math.max(committedSequence, authenticSequence);
+  }
+
+  void markDecided(long sequence) {
+    authenticSequence = sequence;
   }
 
   long getExecutedSequence() {
@@ -271,6 +281,7 @@ final class ExecutionChain {
           "rollback to sequence=%d is below committedSequence=%d"
               .formatted(sequence, committedSequence));
     }
+    authenticSequence = 0;
     List<TentativeBlock> retained =
         tentativeBlocks.stream().limit(sequence - committedSequence).toList();
     tentativeBlocks.clear();
@@ -291,6 +302,7 @@ final class ExecutionChain {
     committedSinceCheckpoint.clear();
     recentBlocks.clear();
     recentBatches.clear();
+    authenticSequence = 0;
     engine = createEngine();
     committedSequence = engine.getLastReceipt().getSequence();
     storedSequence = committedSequence;

@@ -77,10 +77,7 @@ final class InputPreparer {
         Keyring.Domain.PREPARE,
         ConsensusEncoding.encodePrepareVote(self.group(), certificate.getBlock()),
         certificate.getSignaturesList());
-    CommitProof proof = message.getCommitProof();
-    if (proof.getReceiptsCount() == 1) {
-      verifyVotes(Keyring.Domain.COMMIT, proof.getReceipts(0), proof.getSignaturesList());
-    }
+
     if (!message.hasProposal()) {
       return;
     }

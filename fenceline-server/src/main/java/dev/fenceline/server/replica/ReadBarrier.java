@@ -122,7 +122,7 @@ final class ReadBarrier {
 
   void releaseCommitted() {
     while (!awaitingCommit.isEmpty()
-        && awaitingCommit.getFirst().requiredSequence <= chain.getCommittedSequence()) {
+        && awaitingCommit.getFirst().requiredSequence <= chain.getDecidedSequence()) {
       Waiter waiter = awaitingCommit.removeFirst();
       releaseQuota(waiter);
       if (waiter.refusal == null) {

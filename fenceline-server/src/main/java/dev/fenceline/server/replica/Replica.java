@@ -18,6 +18,7 @@ import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.FramePreparer;
+import dev.fenceline.protocol.runtime.InputFailures;
 import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.BlockVote;
 import dev.fenceline.protocol.wire.CommitProof;
@@ -249,6 +250,14 @@ public final class Replica implements Endpoint, FramePreparer {
   @Override
   public void onFrame(Connection connection, Frame frame) {
     dispatcher.dispatchFrame(connection, frame);
+    if (chain.getDecidedSequence() > chain.getCommittedSequence() && isProofAwaited()) {
+      InputFailures.runStateChange(consensus::verifyAuthenticProof);
+    }
+  }
+
+  /** Returns whether a reply, a request timer or a stream waits for the next verified proof. */
+  private boolean isProofAwaited() {
+    return !pool.isEmpty() || streamService.hasPolls() || resultForwarder.hasSubscribers();
   }
 
   /** A status query on a replica's own host connects with that replica's identity. */
@@ -469,6 +478,18 @@ public final class Replica implements Endpoint, FramePreparer {
     @Override
     public List<ByteString> listAuthenticators(long sequence, CommitProof proof) {
       return voteAuthenticators.listAuthenticators(sequence, proof, self.group());
+    }
+
+    @Override
+    public boolean acceptAuthenticProof(
+        long sequence, CommitProof proof, List<ByteString> authenticators) {
+      if (isProofAwaited() || !macVerifier.isAuthentic(proof, authenticators)) {
+        return false;
+      }
+      chain.markDecided(sequence);
+      readBarrier.releaseCommitted();
+      speculationService.sendReplies();
+      return true;
     }
 
     @Override

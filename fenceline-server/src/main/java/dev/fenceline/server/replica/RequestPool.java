@@ -88,6 +88,10 @@ final class RequestPool {
     return batchesByDigest.get(digest);
   }
 
+  boolean isEmpty() {
+    return batchesByDigest.isEmpty();
+  }
+
   boolean hasQueuedBatches() {
     return !queues.isEmpty();
   }

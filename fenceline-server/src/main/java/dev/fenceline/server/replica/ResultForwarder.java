@@ -67,6 +67,10 @@ final class ResultForwarder {
     }
   }
 
+  boolean hasSubscribers() {
+    return !subscriptions.isEmpty();
+  }
+
   void onTick(long nowNanos) {
     subscriptions.values().removeIf(entry -> nowNanos - entry.startNanos > SUBSCRIPTION_NANOS);
   }

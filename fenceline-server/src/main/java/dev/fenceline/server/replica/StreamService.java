@@ -75,6 +75,10 @@ final class StreamService {
     polls.remove(connection);
   }
 
+  boolean hasPolls() {
+    return !polls.isEmpty();
+  }
+
   void servePolls() {
     if (!polls.isEmpty()) {
       polls.entrySet().removeIf(poll -> tryServe(poll.getKey(), poll.getValue()));
