@@ -1,0 +1,152 @@
+package dev.fenceline.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.client.Branch;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.testkit.byzantine.Behavior;
+import dev.fenceline.testkit.byzantine.FaultyBehavior;
+import dev.fenceline.testkit.simulation.world.SignatureRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** MACs in place of signatures. Replica 0 leads each group, and group 0 is the home. */
+final class AuthenticatorScenarioTest {
+  private static final Duration TICK = Duration.ofMillis(50);
+
+  private record Verification(Principal verifier, SignatureRegistry.Statement statement) {}
+
+  private final List<Verification> verifications = new ArrayList<>();
+  private Scenario scenario;
+  private SimulatedCluster cluster;
+  private int decisionCount;
+
+  @Test
+  void verifiesOtherGroupsProofsOnlyAtLeaders() {
+    startCluster(ClusterPlan.createDefault(2));
+    commitLeases(5);
+    assertThat(listForeignProofVerifiers()).containsOnly(0);
+  }
+
+  @Test
+  void usesMacsAgainAfterRestartsAndALeaderChange() {
+    startCluster(ClusterPlan.createDefault(2));
+    for (ReplicaNode node : List.of(cluster.getReplica(0, 2), cluster.getReplica(1, 3))) {
+      node.kill();
+      node.start();
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+    scenario.changeLeader(0);
+    scenario.changeLeader(1);
+    commitLeases(1);
+    verifications.clear();
+    commitLeases(5);
+    assertThat(listForeignProofVerifiers()).containsOnly(1);
+  }
+
+  @Test
+  void verifiesSignaturesWhoseMacsAreWrong() {
+    startCluster(withLyingLeaders(Behavior.PARTIAL_MACS));
+    commitLeases(5);
+    assertThat(listForeignProofVerifiers()).contains(1, 2, 3, 4, 5, 6);
+    assertThat(List.of(cluster.getEpoch(0), cluster.getEpoch(1))).containsOnly(0L);
+  }
+
+  @Test
+  void verifiesOneOwnProofForEachTickWithoutDelayingReads() {
+    startCluster(ClusterPlan.createDefault(2));
+    long startNanos = cluster.getQueue().getNowNanos();
+    for (int count = 0; count < 50; count++) {
+      scenario.awaitCommit(scenario.startCommand(0));
+      CompletableFuture<?> read = cluster.getCoordinator(0).readResource(Scenario.getBerth(0));
+      cluster.runUntil(TICK.dividedBy(3), "the read completes", read::isDone);
+    }
+    long tickCount = 1 + (cluster.getQueue().getNowNanos() - startNanos) / TICK.toNanos();
+    assertThat(tickCount).isLessThan(25);
+    assertThat(verifications)
+        .filteredOn(
+            entry ->
+                entry.verifier.equals(Principal.ofReplica(0, 3))
+                    && entry.statement.domain() == Keyring.Domain.COMMIT)
+        .hasSizeBetween(1, (int) tickCount * Quorums.QUORUM);
+  }
+
+  @Test
+  void keepsLeaderWhoseProofsFollowersVerifyLate() {
+    startCluster(ClusterPlan.createDefault(2).withSetting(Setting.SLOW_LEADER_MARGIN_MS, 5));
+    scenario.commitCommands(0, 300, Duration.ofMillis(60));
+    assertThat(cluster.getEpoch(0)).isZero();
+  }
+
+  /** The monitor checks that no honest replica passes an invalid signature on. */
+  @Test
+  void deposesLeadersThatPutValidMacsOnInvalidSignatures() {
+    startCluster(withLyingLeaders(Behavior.INVALID_SIGNATURES));
+    commitLeases(20);
+    cluster.getConsumer().start();
+    scenario.awaitSettlement();
+    assertThat(List.of(cluster.getEpoch(0), cluster.getEpoch(1))).doesNotContain(0L);
+    assertThat(scenario.readHolders(1, 1)).hasSize(decisionCount);
+  }
+
+  private static ClusterPlan withLyingLeaders(Behavior behavior) {
+    return ClusterPlan.createDefault(2)
+        .withLiar(Principal.ofReplica(0, 0), FaultyBehavior.of(behavior))
+        .withLiar(Principal.ofReplica(1, 0), FaultyBehavior.of(behavior));
+  }
+
+  /** Stops the consumer, for whose stream a follower verifies every proof. */
+  private void startCluster(ClusterPlan plan) {
+    scenario = new Scenario(plan);
+    cluster = scenario.cluster;
+    cluster.getConsumer().kill();
+    cluster.runFor(Duration.ofSeconds(1));
+    commitLeases(1);
+    cluster
+        .getSignatures()
+        .setVerificationListener(
+            (verifier, statement) -> {
+              if (verifier.role() == Principal.Role.REPLICA) {
+                verifications.add(new Verification(verifier, statement));
+              }
+            });
+  }
+
+  private List<Integer> listForeignProofVerifiers() {
+    return verifications.stream()
+        .filter(
+            entry ->
+                entry.statement.domain() == Keyring.Domain.COMMIT
+                    && entry.statement.signer().group() != entry.verifier.group())
+        .map(entry -> entry.verifier.index())
+        .toList();
+  }
+
+  /** Commits leases of new windows in both groups, and waits until group 1 has applied them. */
+  private void commitLeases(int count) {
+    for (int index = 0; index < count; index++) {
+      long start = 10L * ++decisionCount;
+      String name = "lease-" + decisionCount;
+      scenario.awaitCommit(
+          scenario.startCommit(
+              0,
+              name,
+              Branch.of(
+                  new Effect.AcquireLease(Scenario.getBerth(0), start, start + 10, name),
+                  new Effect.AcquireLease(Scenario.getBerth(1), start, start + 10, name))));
+    }
+    cluster.runUntil(
+        Scenario.TIMEOUT,
+        "group 1 has no reservation",
+        () ->
+            cluster.listHonestReplicas(1).stream()
+                .allMatch(node -> node.getStatus().getReservationCount() == 0));
+  }
+}
