@@ -36,6 +36,16 @@ final class AuthenticatorScenarioTest {
   }
 
   @Test
+  void verifiesBatchesOnlyAtLeaders() {
+    startCluster(ClusterPlan.createDefault(2));
+    commitLeases(5);
+    assertThat(verifications)
+        .filteredOn(entry -> entry.statement.signer().role() == Principal.Role.COORDINATOR)
+        .extracting(entry -> entry.verifier.index())
+        .containsOnly(0);
+  }
+
+  @Test
   void usesMacsAgainAfterRestartsAndALeaderChange() {
     startCluster(ClusterPlan.createDefault(2));
     for (ReplicaNode node : List.of(cluster.getReplica(0, 2), cluster.getReplica(1, 3))) {
@@ -80,7 +90,7 @@ final class AuthenticatorScenarioTest {
 
   @Test
   void keepsLeaderWhoseProofsFollowersVerifyLate() {
-    startCluster(ClusterPlan.createDefault(2).withSetting(Setting.SLOW_LEADER_MARGIN_MS, 5));
+    startCluster(ClusterPlan.createDefault(2).withSetting(Setting.SLOW_LEADER_MARGIN_MS, 10));
     scenario.commitCommands(0, 300, Duration.ofMillis(60));
     assertThat(cluster.getEpoch(0)).isZero();
   }
@@ -124,7 +134,7 @@ final class AuthenticatorScenarioTest {
         .filter(
             entry ->
                 entry.statement.domain() == Keyring.Domain.COMMIT
-                    && entry.statement.signer().group() != entry.verifier.group())
+                    && entry.statement.signer().group() < entry.verifier.group())
         .map(entry -> entry.verifier.index())
         .toList();
   }

@@ -29,6 +29,7 @@ final class BatchSender {
   private static final int MIN_OVERLOAD_REQUESTS = 64;
 
   private final int group;
+  private final Principal self;
   private final Scheduler scheduler;
   private final BatchAuthenticator authenticator;
   private final GroupView view;
@@ -60,6 +61,7 @@ final class BatchSender {
       Router router,
       RequestTable requests) {
     this.group = group;
+    this.self = environment.keyring().getPrincipal();
     this.scheduler = environment.scheduler();
     this.authenticator = authenticator;
     this.view = view;
@@ -76,7 +78,8 @@ final class BatchSender {
   }
 
   SentBatch sendBatch(Batches.Signed signed, List<Submission> submissions, boolean isUrgent) {
-    var batch = new SentBatch(router, signed, submissions, isUrgent);
+    var batch =
+        new SentBatch(router, router.authenticateBatch(self, group, signed), submissions, isUrgent);
     FencelineException distrust = health.findDistrust();
     if (distrust != null) {
       batch.failSubmissions(distrust);

@@ -1,8 +1,13 @@
 package dev.fenceline.client.internal.group;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.batch.Batches;
+import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.crypto.MacKey;
 import dev.fenceline.protocol.crypto.RelayAuthenticator;
+import dev.fenceline.protocol.crypto.SignedStatement;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.RelayKey;
@@ -45,6 +50,24 @@ final class Relay {
 
   void discardKey(int replicaIndex) {
     authenticators[replicaIndex] = null;
+  }
+
+  /** Adds the MACs with which followers skip the verification of the batch's signature. */
+  Batches.Signed authenticateBatch(Principal sender, int group, Batches.Signed signed) {
+    var statement =
+        new SignedStatement(
+            sender, Keyring.Domain.BATCH, signed.digest(), signed.batch().getSignature());
+    return new Batches.Signed(
+        signed.batch().toBuilder()
+            .setSessionId(sessionId)
+            .setAuthenticator(statement.createAuthenticator(group, this::findKey))
+            .build(),
+        signed.digest());
+  }
+
+  private @Nullable MacKey findKey(int replicaIndex) {
+    RelayAuthenticator authenticator = authenticators[replicaIndex];
+    return authenticator == null ? null : authenticator.getKey();
   }
 
   Frame wrapRequest(int recipientMask, Frame frame) {

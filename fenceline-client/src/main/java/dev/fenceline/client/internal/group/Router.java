@@ -1,6 +1,8 @@
 package dev.fenceline.client.internal.group;
 
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.wire.Frame;
 import java.util.List;
@@ -75,6 +77,14 @@ public final class Router {
       }
     }
     return ALL_REPLICAS;
+  }
+
+  Batches.Signed authenticateBatch(Principal sender, int group, Batches.Signed signed) {
+    if (sender.role() != Principal.Role.COORDINATOR) {
+      return signed;
+    }
+    sendMissingKeys();
+    return relay.authenticateBatch(sender, group, signed);
   }
 
   private boolean isReliable(ReplicaHealth.Duty duty, int replicaIndex) {
