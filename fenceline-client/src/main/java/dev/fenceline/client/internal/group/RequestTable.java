@@ -72,6 +72,7 @@ public final class RequestTable {
     for (PendingRequest request : requestsById.values()) {
       if (request.route == failedRoute) {
         request.switchToDirectRoute();
+        request.retryAtNanos = ticker.getNowNanos() + request.timeoutNanos;
       }
     }
   }
