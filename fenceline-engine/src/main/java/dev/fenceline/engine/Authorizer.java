@@ -145,12 +145,6 @@ final class Authorizer {
     }
   }
 
-  void checkResourceGrant(Principal coordinator, Resource resource) throws RefusalException {
-    if (!grantedTerminalIndexes.getOrDefault(coordinator, NO_GRANTS).get(resource.terminalIndex)) {
-      throw createGrantRefusal(coordinator, resource.getName());
-    }
-  }
-
   void checkGrant(Principal sender, String zoneOrResource) throws RefusalException {
     if (!config.isGranted(sender, Names.getTerminal(zoneOrResource))) {
       throw createGrantRefusal(sender, zoneOrResource);

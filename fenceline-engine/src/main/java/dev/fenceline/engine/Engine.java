@@ -109,7 +109,7 @@ public final class Engine implements StateMachine {
   public @Nullable EffectFailure[] speculateParts(Principal coordinator, List<byte[]> parts)
       throws RefusalException {
     state.cache.evictAfterGrowth();
-    ResolvedPart[] resolved = state.resources.resolveTransientParts(coordinator, parts, true);
+    ResolvedPart[] resolved = state.resources.resolveTransientParts(coordinator, parts);
     @Nullable EffectFailure[] failures = new EffectFailure[resolved.length];
     for (int index = 0; index < resolved.length; index++) {
       Feasibility.Failure failure = Feasibility.findFailure(resolved[index]);
@@ -119,9 +119,8 @@ public final class Engine implements StateMachine {
   }
 
   @Override
-  public Barrier createLaunchBarrier(Principal coordinator, PartRecords launch)
-      throws RefusalException {
-    return LaunchBarrier.createBarrier(state, coordinator, launch);
+  public LaunchBarrier createLaunchBarrier(List<PartRecords> launches) {
+    return new HashedLaunchBarrier(state, launches);
   }
 
   @Override

@@ -18,6 +18,9 @@ final class Holds {
   @Nullable Holds previousInBucket;
   @Nullable Holds nextInBucket;
 
+  /** The index of this object in the last {@link HashedLaunchBarrier} that matched it. */
+  int matchIndex;
+
   private @Nullable Hold first;
   private @Nullable Hold last;
 

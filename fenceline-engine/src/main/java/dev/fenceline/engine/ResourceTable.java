@@ -85,15 +85,18 @@ final class ResourceTable {
   }
 
   /** Like {@link #resolvePart}, but the next call overwrites the effects of the result. */
-  ResolvedPart[] resolveTransientParts(
-      Principal coordinator, List<byte[]> parts, boolean searchesCalendars)
+  ResolvedPart[] resolveTransientParts(Principal coordinator, List<byte[]> parts)
       throws RefusalException {
     ResolvedPart[] resolved = bindParts(coordinator, parts, true);
-    if (searchesCalendars) {
-      resolver.findFreeWindows();
-      resolver.searchCalendars(false);
-    }
+    resolver.findFreeWindows();
+    resolver.searchCalendars(false);
     return resolved;
+  }
+
+  /** Returns the unsettled entries of a resource, if it has any. Such a resource is cached. */
+  @Nullable Contention findContention(String name) {
+    Resource resource = resources.get(name);
+    return resource == null ? null : resource.contention;
   }
 
   /** Binds the effects of a part that {@link #resolvePart} has accepted before. */

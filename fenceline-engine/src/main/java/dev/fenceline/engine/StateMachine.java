@@ -78,10 +78,21 @@ public interface StateMachine {
     /**
      * Returns {@link #NO_BLOCKER} if all are settled, and for a read also visible. Otherwise the
      * barrier holds at least until {@link #takeReleasedBlockers} returns the result.
-     *
-     * @throws RefusalException if it finds a launch to be invalid or unauthorized
      */
-    long findBlocker() throws RefusalException;
+    long findBlocker();
+  }
+
+  /** The common barrier of several launches. A hash collision can add a reservation to it. */
+  interface LaunchBarrier extends Barrier {
+    int MAX_LAUNCH_COUNT = Long.SIZE;
+
+    /**
+     * Returns a mask with bit n set if launch n must still wait.
+     *
+     * @param isExact whether to decode the parts of the blocked launches, which rules out
+     *     collisions
+     */
+    long findBlockedLaunches(boolean isExact);
   }
 
   /** A reservation that awaits its home group's verdict. */
@@ -103,8 +114,8 @@ public interface StateMachine {
   @Nullable EffectFailure[] speculateParts(Principal coordinator, List<byte[]> parts)
       throws RefusalException;
 
-  /** Returns the reservations that a launch must wait for. It need not validate the parts. */
-  Barrier createLaunchBarrier(Principal coordinator, PartRecords launch) throws RefusalException;
+  /** Returns the reservations that the launches must wait for. It does not validate their parts. */
+  LaunchBarrier createLaunchBarrier(List<PartRecords> launches);
 
   /** Returns the results of {@link Barrier#findBlocker} that were released since the last call. */
   long[] takeReleasedBlockers();

@@ -3,13 +3,12 @@ package dev.fenceline.engine;
 import static dev.fenceline.engine.StateMachine.Barrier.NO_BLOCKER;
 import static dev.fenceline.engine.TestCluster.postLine;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.engine.StateMachine.Barrier;
+import dev.fenceline.engine.StateMachine.LaunchBarrier;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.effect.Effect;
-import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ResourceQuery;
@@ -31,7 +30,7 @@ class BarrierTest {
   private final TestGroup participant = cluster.getGroup(1);
 
   @Test
-  void wakesALaunchOnceIfReservationsSettleInOrder() throws RefusalException {
+  void wakesALaunchOnceIfReservationsSettleInOrder() {
     Attempt older = reserveResources(List.of(ACCOUNT));
     Attempt newer = reserveResources(List.of(ACCOUNT));
     Barrier barrier = participant.createLaunchBarrier(postLine(ACCOUNT, 1));
@@ -45,7 +44,7 @@ class BarrierTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 100})
-  void waitsForAnOlderReservationThatSettlesLast(int resourceCount) throws RefusalException {
+  void waitsForAnOlderReservationThatSettlesLast(int resourceCount) {
     List<String> names =
         IntStream.range(0, resourceCount).mapToObj(index -> ACCOUNT + index).toList();
     Attempt older = reserveResources(List.of(names.getLast()));
@@ -57,18 +56,13 @@ class BarrierTest {
     assertThat(barrier.findBlocker()).isEqualTo(NO_BLOCKER);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 10})
-  void waitsOnlyForItsOwnResourceAmongHashCollisions(int collisionCount) throws RefusalException {
-    char hash = computeHash(ACCOUNT);
+  @Test
+  void waitsOnlyForItsOwnResourceAmongHashCollisions() {
     Attempt awaited = reserveResources(List.of(ACCOUNT));
-    reserveResources(
-        IntStream.iterate(0, index -> index + 1)
-            .mapToObj(index -> ACCOUNT + index)
-            .filter(name -> computeHash(name) == hash)
-            .limit(collisionCount)
-            .toList());
-    Barrier barrier = participant.createLaunchBarrier(postLine(ACCOUNT, 1));
+    reserveResources(listCollidingNames(1));
+    LaunchBarrier barrier = participant.createLaunchBarrier(postLine(ACCOUNT, 1));
+    assertThat(barrier.findBlockedLaunches(false)).isEqualTo(1);
+    assertThat(barrier.findBlockedLaunches(true)).isEqualTo(1);
     long blocker = barrier.findBlocker();
     cluster.cancelAttempt(awaited);
     assertThat(participant.engine.takeReleasedBlockers()).containsExactly(blocker);
@@ -76,7 +70,7 @@ class BarrierTest {
   }
 
   @Test
-  void loadsNoResourceForALaunchThatWaits() throws RefusalException {
+  void loadsNoResourceForALaunchThatWaits() {
     reserveResources(List.of(ACCOUNT));
     long cacheByteCount = participant.engine.getCacheByteCount();
     Barrier barrier =
@@ -85,17 +79,29 @@ class BarrierTest {
     assertThat(participant.engine.getCacheByteCount()).isEqualTo(cacheByteCount);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsOnlyTheLaunchesOnReservedResources(boolean isExact) {
+    Attempt first = reserveResources(List.of(ACCOUNT + 1));
+    reserveResources(List.of(ACCOUNT + 31));
+    LaunchBarrier barrier =
+        participant.engine.createLaunchBarrier(
+            IntStream.range(0, LaunchBarrier.MAX_LAUNCH_COUNT)
+                .mapToObj(index -> TestGroup.encodeLaunch(postLine(ACCOUNT + index % 32, 1)))
+                .toList());
+    reserveResources(List.of(ACCOUNT + 2));
+    assertThat(barrier.findBlockedLaunches(isExact)).isEqualTo(0x8000_0002_8000_0002L);
+    cluster.cancelAttempt(first);
+    assertThat(barrier.findBlockedLaunches(isExact)).isEqualTo(0x8000_0000_8000_0000L);
+  }
+
   @Test
-  void refusesToWaitForAResourceWithoutAGrant() {
+  void findsAReservationAtTheEndOfALongBucket() {
     reserveResources(List.of(ACCOUNT));
-    PartRecords launch = TestGroup.encodeLaunch(postLine(ACCOUNT, 1));
-    assertThatThrownBy(
-            () ->
-                participant
-                    .engine
-                    .createLaunchBarrier(Principal.ofCoordinator(2), launch)
-                    .findBlocker())
-        .hasMessageContaining("no grant");
+    Attempt colliding = reserveResources(listCollidingNames(10));
+    Barrier barrier = participant.createLaunchBarrier(postLine(ACCOUNT, 1));
+    cluster.cancelAttempt(colliding);
+    assertThat(barrier.findBlocker()).isNotEqualTo(NO_BLOCKER);
   }
 
   @ParameterizedTest
@@ -149,6 +155,15 @@ class BarrierTest {
 
   private static Effect[] createLines(List<String> names) {
     return names.stream().map(name -> postLine(name, 1)).toArray(Effect[]::new);
+  }
+
+  private static List<String> listCollidingNames(int count) {
+    char hash = computeHash(ACCOUNT);
+    return IntStream.iterate(0, index -> index + 1)
+        .mapToObj(index -> ACCOUNT + index)
+        .filter(name -> computeHash(name) == hash)
+        .limit(count)
+        .toList();
   }
 
   private static char computeHash(String name) {

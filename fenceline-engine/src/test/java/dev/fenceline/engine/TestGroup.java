@@ -10,7 +10,6 @@ import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
-import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.batch.ParsedBatch;
@@ -249,16 +248,12 @@ final class TestGroup {
     return new Engine(config, group, new CertificateVerifier(config, keyring), reader, 0);
   }
 
-  StateMachine.Barrier createLaunchBarrier(Effect... effects) throws RefusalException {
-    return engine.createLaunchBarrier(Principal.ofCoordinator(0), encodeLaunch(effects));
+  StateMachine.LaunchBarrier createLaunchBarrier(Effect... effects) {
+    return engine.createLaunchBarrier(List.of(encodeLaunch(effects)));
   }
 
   static boolean isCleared(StateMachine.Barrier barrier) {
-    try {
-      return barrier.findBlocker() == StateMachine.Barrier.NO_BLOCKER;
-    } catch (RefusalException exception) {
-      throw new AssertionError(exception);
-    }
+    return barrier.findBlocker() == StateMachine.Barrier.NO_BLOCKER;
   }
 
   static PartRecords encodeLaunch(Effect... effects) {

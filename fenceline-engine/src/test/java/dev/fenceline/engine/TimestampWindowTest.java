@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.engine.TestGroup.Reply;
 import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.wire.AdvanceClockRequest;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -31,7 +30,7 @@ class TimestampWindowTest {
   /** With a negative skew the participant's hybrid clock is ahead of its block time. */
   @ParameterizedTest
   @ValueSource(longs = {0, -3_600_000})
-  void ordersLaunchAfterCommitThatParticipantHasNotLearned(long skewMs) throws RefusalException {
+  void ordersLaunchAfterCommitThatParticipantHasNotLearned(long skewMs) {
     advanceClock(0);
     participant.clockSkewMs = skewMs;
     home.clockSkewMs = WINDOW_MS - 10;
@@ -65,7 +64,7 @@ class TimestampWindowTest {
   }
 
   @Test
-  void holdsLaunchBehindReservationWithoutWindow() throws RefusalException {
+  void holdsLaunchBehindReservationWithoutWindow() {
     cluster.reserveAttempt(1, createAttempt(0));
     advanceClock(3_600_000);
     assertThat(isCleared(createLaunchBarrier())).isFalse();
@@ -106,7 +105,7 @@ class TimestampWindowTest {
     return participant.engine.isClockAdvanceDue(cluster.timeMs + participant.clockSkewMs);
   }
 
-  private StateMachine.Barrier createLaunchBarrier() throws RefusalException {
+  private StateMachine.Barrier createLaunchBarrier() {
     return participant.createLaunchBarrier(postLine(ACCOUNT, 1));
   }
 }

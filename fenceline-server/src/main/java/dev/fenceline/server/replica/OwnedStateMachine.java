@@ -86,9 +86,21 @@ final class OwnedStateMachine implements StateMachine {
   }
 
   @Override
-  public Barrier createLaunchBarrier(Principal coordinator, PartRecords launch)
-      throws RefusalException {
-    return guardBarrier(getDelegate().createLaunchBarrier(coordinator, launch));
+  public LaunchBarrier createLaunchBarrier(List<PartRecords> launches) {
+    LaunchBarrier barrier = getDelegate().createLaunchBarrier(launches);
+    return new LaunchBarrier() {
+      @Override
+      public long findBlocker() {
+        checkOwnership();
+        return barrier.findBlocker();
+      }
+
+      @Override
+      public long findBlockedLaunches(boolean isExact) {
+        checkOwnership();
+        return barrier.findBlockedLaunches(isExact);
+      }
+    };
   }
 
   @Override

@@ -104,6 +104,17 @@ final class ReadBarrier {
     releaseCommitted();
   }
 
+  /**
+   * Adds a part of {@code source} that has passed its barrier, with {@code byteCount} of its bytes.
+   */
+  void addClearedWaiter(Waiter waiter, Waiter source, int byteCount) {
+    source.byteCount -= byteCount;
+    waiter.byteCount = byteCount;
+    waiter.arrivalNanos = source.arrivalNanos;
+    wokenWaiters.add(waiter);
+    scheduleSlice();
+  }
+
   /** Counts retained bytes against the capacity of the waiter's principal. */
   void chargeWaiter(Waiter waiter, int byteCount) {
     waiter.byteCount += byteCount;
@@ -177,7 +188,18 @@ final class ReadBarrier {
     dropWaiters(
         waiter ->
             nowNanos - waiter.arrivalNanos > timeoutNanos || !waiter.connection.isConnected());
-    waitersByBlocker.values().forEach(waiters -> waiters.forEach(Waiter::onDelayed));
+    if (!waitersByBlocker.isEmpty()) {
+      background.runWhenIdle(this::notifyDelayedWaiters);
+    }
+  }
+
+  private void notifyDelayedWaiters() {
+    List<Waiter> delayed = new ArrayList<>();
+    waitersByBlocker.values().forEach(delayed::addAll);
+    // A barrier may be called only once the output of a background execution is collected.
+    chain.awaitExecution();
+    delayed.forEach(Waiter::onDelayed);
+    onSliceFinished.run();
   }
 
   private void scheduleSlice() {

@@ -24,7 +24,6 @@ final class ReadService {
   private static final int MAX_DEFERRED_READS = 256;
 
   private final Consensus consensus;
-  private final ExecutionChain chain;
   private final RestoreStatus restoreStatus;
   private final BackgroundExecution background;
   private final ReadBarrier readBarrier;
@@ -32,13 +31,11 @@ final class ReadService {
 
   ReadService(
       Consensus consensus,
-      ExecutionChain chain,
       BackgroundExecution background,
       ReadBarrier readBarrier,
       RestoreStatus restoreStatus) {
     this.restoreStatus = restoreStatus;
     this.consensus = consensus;
-    this.chain = chain;
     this.background = background;
     this.readBarrier = readBarrier;
   }

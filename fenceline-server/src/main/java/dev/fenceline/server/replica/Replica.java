@@ -154,7 +154,7 @@ public final class Replica implements Endpoint, FramePreparer {
             resolver,
             resultForwarder,
             new ResultReceiver(consensus, foreignProofs, forkDetector, submitService),
-            new ReadService(consensus, chain, background, readBarrier, restoreStatus),
+            new ReadService(consensus, background, readBarrier, restoreStatus),
             relayService,
             streamService,
             statusService,

@@ -19,9 +19,6 @@ final class SliceQueue {
   /** Above this size of all jobs, the source that adds one runs its own at once. */
   static final int MAX_TOTAL_BYTES = 8 << 20;
 
-  /** A few large jobs are no sign of overload. */
-  private static final int FULL_JOB_COUNT = 512;
-
   /** The jobs that a stall has accumulated are no sign of overload if they drain in this time. */
   static final int DRAIN_TICK_COUNT = 5;
 
@@ -78,16 +75,14 @@ final class SliceQueue {
   }
 
   /**
-   * Returns the share of its limit that the source's jobs take, by size or by count if lower. It is
-   * 0 if the source's queue was empty within the last {@link #DRAIN_TICK_COUNT} ticks.
+   * Returns the share of its limit that the source's jobs take. It is 0 if the source's queue was
+   * empty within the last {@link #DRAIN_TICK_COUNT} ticks.
    */
   double getOccupancy(int source) {
     SourceQueue queue = queues.get(source);
     return queue == null || queue.tickCount < DRAIN_TICK_COUNT
         ? 0
-        : Math.min(
-            (double) queue.byteCount / MAX_SOURCE_BYTES,
-            (double) queue.jobs.size() / FULL_JOB_COUNT);
+        : (double) queue.byteCount / MAX_SOURCE_BYTES;
   }
 
   void clear() {

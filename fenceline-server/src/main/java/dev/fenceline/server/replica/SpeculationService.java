@@ -2,6 +2,7 @@ package dev.fenceline.server.replica;
 
 import dev.fenceline.consensus.Consensus;
 import dev.fenceline.engine.StateMachine;
+import dev.fenceline.engine.StateMachine.LaunchBarrier;
 import dev.fenceline.engine.provisional.ProvisionalStore;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
@@ -11,14 +12,12 @@ import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
-import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.Launch;
 import dev.fenceline.protocol.wire.LaunchAnswer;
 import dev.fenceline.protocol.wire.LaunchBatch;
 import dev.fenceline.protocol.wire.LaunchReply;
-import dev.fenceline.protocol.wire.PartHint;
 import dev.fenceline.protocol.wire.Refusal;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -26,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +40,8 @@ final class SpeculationService {
    */
   private static final long MAX_REPLY_DELAY_NANOS = 60_000_000;
 
-  private static final int BYTES_PER_LAUNCH = 256;
+  /** A launch that waits this long is decoded, in case only a hash collision blocks it. */
+  private static final long COLLISION_TIMEOUT_NANOS = 300_000_000;
 
   /** The answers to one batch of launches. */
   private static final class ReplyBuffer {
@@ -119,12 +120,20 @@ final class SpeculationService {
             environment.scheduler().getMonotonicNanos(),
             launches.size(),
             areHintsRequested(batch));
+    WaitingLaunches waiter = new WaitingLaunches(buffer);
     for (Launch launch : launches) {
+      if (waiter.isFull()) {
+        queue.addJob(coordinator.index(), waiter);
+        waiter = new WaitingLaunches(buffer);
+      }
       try {
-        admitLaunch(coordinator, launch, buffer);
+        waiter.addLaunch(admitLaunch(coordinator, launch, buffer.arrivalNanos));
       } catch (RefusalException exception) {
         refuseLaunch(buffer, launch.getLaunchId(), exception.getRefusal());
       }
+    }
+    if (!waiter.launches.isEmpty()) {
+      queue.addJob(coordinator.index(), waiter);
     }
     sendReplies();
   }
@@ -134,7 +143,7 @@ final class SpeculationService {
     provisional.enterEpoch(epoch);
     throttle.enterEpoch();
     queue.clear();
-    readBarrier.dropWaiters(WaitingLaunch.class::isInstance);
+    readBarrier.dropWaiters(WaitingLaunches.class::isInstance);
     filledBuffers.clear();
   }
 
@@ -179,8 +188,8 @@ final class SpeculationService {
         || Integer.bitCount(mask) > Quorums.GROUP_SIZE - Quorums.WEAK_QUORUM;
   }
 
-  /** Stores a launch at once, so that a proposal finds its parts, and queues its run. */
-  private void admitLaunch(Principal coordinator, Launch launch, ReplyBuffer buffer)
+  /** Stores a launch at once, so that a proposal finds its parts. */
+  private StoredLaunch admitLaunch(Principal coordinator, Launch launch, long nowNanos)
       throws RefusalException {
     if (coordinator.role() != Principal.Role.COORDINATOR) {
       throw new RefusalException(
@@ -199,13 +208,13 @@ final class SpeculationService {
         launch.getLaunchId(),
         parsed.countEffects(),
         queue.getOccupancy(coordinator.index()),
-        buffer.arrivalNanos);
-    WaitingLaunch waiter = new WaitingLaunch(launch.getLaunchId(), parsed, buffer);
+        nowNanos);
+    int[] rivalHoldCounts = {};
     if (parsed.getRecordCount() > 0) {
       provisional.checkQuota(coordinator.index());
-      waiter.rivalHoldCounts = provisional.storeLaunch(coordinator.index(), parsed);
+      rivalHoldCounts = provisional.storeLaunch(coordinator.index(), parsed);
     }
-    queue.addJob(coordinator.index(), waiter);
+    return new StoredLaunch(launch.getLaunchId(), parsed, rivalHoldCounts);
   }
 
   private void checkActive() throws RefusalException {
@@ -228,79 +237,125 @@ final class SpeculationService {
     buffer.answers.add(answer);
   }
 
-  private final class WaitingLaunch extends ReadBarrier.Waiter implements SliceQueue.Job {
-    private final long launchId;
-    private final PartRecords launch;
+  /**
+   * Launches of one batch that share a barrier. Their answers would wait for each other anyway, and
+   * running them together saves cache misses on their common resources.
+   */
+  private final class WaitingLaunches extends ReadBarrier.Waiter implements SliceQueue.Job {
+    /** An element is null once another waiter has its launch. */
+    private final List<@Nullable StoredLaunch> launches = new ArrayList<>();
+
     private final ReplyBuffer buffer;
-    private int[] rivalHoldCounts = {};
-
-    /** The result of each part; empty unless the client asked this replica for hints. */
-    private @Nullable EffectFailure[] failures = {};
-
+    private @Nullable LaunchBarrier launchBarrier;
+    private int launchByteCount;
     private boolean isReportedPending;
 
-    WaitingLaunch(long launchId, PartRecords launch, ReplyBuffer buffer) {
+    WaitingLaunches(ReplyBuffer buffer) {
       super(buffer.connection);
-      this.launchId = launchId;
-      this.launch = launch;
       this.buffer = buffer;
+    }
+
+    void addLaunch(StoredLaunch launch) {
+      launches.add(launch);
+      launchByteCount += launch.computeByteCount();
+    }
+
+    boolean isFull() {
+      return launches.size() == LaunchBarrier.MAX_LAUNCH_COUNT
+          || launchByteCount >= SliceQueue.SLICE_BYTES;
     }
 
     @Override
     public int getByteCount() {
-      return BYTES_PER_LAUNCH + launch.getBytes().length;
+      return launchByteCount;
     }
 
     @Override
     public void runJob() {
       try {
         checkActive();
-        readBarrier.addWaiter(this, getByteCount());
+        readBarrier.addWaiter(this, launchByteCount);
       } catch (RefusalException exception) {
         sendRefusal(exception.getRefusal());
       }
     }
 
     @Override
-    StateMachine.Barrier createBarrier(StateMachine engine) throws RefusalException {
-      return engine.createLaunchBarrier(connection.getPeer(), launch);
+    StateMachine.Barrier createBarrier(StateMachine engine) {
+      launches.removeIf(Objects::isNull);
+      List<PartRecords> records = new ArrayList<>(launches.size());
+      for (StoredLaunch launch : launches) {
+        records.add(Objects.requireNonNull(launch).records);
+      }
+      launchBarrier = engine.createLaunchBarrier(records);
+      return launchBarrier;
     }
 
     /** The parts run after the barrier, since their hints must see the planner's last commit. */
     @Override
-    void captureAnswer(StateMachine engine) throws RefusalException {
+    void captureAnswer(StateMachine engine) {
       if (buffer.areHintsRequested) {
-        failures = engine.speculateParts(connection.getPeer(), launch.listParts());
+        for (StoredLaunch launch : launches) {
+          if (launch != null) {
+            launch.runParts(engine, connection.getPeer());
+          }
+        }
       }
     }
 
     @Override
     void sendAnswer() {
-      LaunchAnswer.Builder answer = LaunchAnswer.newBuilder().setLaunchId(launchId);
-      for (int index = 0; index < failures.length; index++) {
-        PartHint.Builder hint = PartHint.newBuilder().setRivalHoldCount(rivalHoldCounts[index]);
-        EffectFailure failure = failures[index];
-        answer.addHints(failure == null ? hint : hint.setFailure(failure));
+      for (StoredLaunch launch : launches) {
+        if (launch != null) {
+          finishLaunch(launch, launch.getRefusal());
+        }
       }
-      buffer.unansweredCount--;
-      addAnswer(buffer, answer.build());
     }
 
     @Override
     void sendRefusal(Refusal cause) {
-      provisional.withdrawLaunch(connection.getPeer().index(), launch);
-      refuseLaunch(buffer, launchId, cause);
+      for (StoredLaunch launch : launches) {
+        if (launch != null) {
+          finishLaunch(launch, cause);
+        }
+      }
     }
 
+    /** Separates the launches that wait only for the others, and reports the rest as pending. */
     @Override
     void onDelayed() {
-      if (!isReportedPending
-          && environment.scheduler().getMonotonicNanos() - buffer.arrivalNanos
-              > MAX_REPLY_DELAY_NANOS) {
-        isReportedPending = true;
-        addAnswer(
-            buffer,
-            LaunchAnswer.newBuilder().setLaunchId(launchId).setIsBarrierPending(true).build());
+      long delayNanos = environment.scheduler().getMonotonicNanos() - buffer.arrivalNanos;
+      if (delayNanos <= MAX_REPLY_DELAY_NANOS) {
+        return;
+      }
+      long blockedMask =
+          Objects.requireNonNull(launchBarrier)
+              .findBlockedLaunches(delayNanos > COLLISION_TIMEOUT_NANOS);
+      WaitingLaunches cleared = new WaitingLaunches(buffer);
+      for (int index = 0; index < launches.size(); index++) {
+        StoredLaunch launch = launches.get(index);
+        if (launch != null && (blockedMask & 1L << index) == 0) {
+          cleared.addLaunch(launch);
+          launches.set(index, null);
+        } else if (launch != null && !isReportedPending) {
+          addAnswer(
+              buffer,
+              LaunchAnswer.newBuilder().setLaunchId(launch.id).setIsBarrierPending(true).build());
+        }
+      }
+      isReportedPending = true;
+      if (!cleared.launches.isEmpty()) {
+        readBarrier.addClearedWaiter(cleared, this, cleared.launchByteCount);
+      }
+    }
+
+    private void finishLaunch(StoredLaunch launch, @Nullable Refusal cause) {
+      if (cause == null) {
+        buffer.unansweredCount--;
+        addAnswer(buffer, launch.createAcknowledgement());
+      } else {
+        provisional.withdrawLaunch(connection.getPeer().index(), launch.records);
+        refuseLaunch(buffer, launch.id, cause);
       }
     }
   }

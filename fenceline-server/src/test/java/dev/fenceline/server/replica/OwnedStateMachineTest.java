@@ -7,8 +7,8 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.engine.StateMachine;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.Query;
 import java.lang.reflect.Array;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
@@ -27,7 +27,8 @@ final class OwnedStateMachineTest {
   private boolean isOnLoop = true;
   private final OwnedStateMachine engine =
       new OwnedStateMachine(
-          createStub(StateMachine.class, () -> (StateMachine.Barrier) () -> 42),
+          createStub(
+              StateMachine.class, () -> createStub(StateMachine.LaunchBarrier.class, () -> 42L)),
           createStub(Scheduler.class, () -> isOnLoop));
 
   /** Every method of the stub returns {@code result}. */
@@ -56,10 +57,14 @@ final class OwnedStateMachineTest {
 
   @Test
   void refusesAnEarlierBarrierUntilOwnershipIsReclaimed() throws RefusalException {
-    StateMachine.Barrier barrier =
-        engine.createLaunchBarrier(Principal.ofCoordinator(0), new PartRecords(ByteString.EMPTY));
+    StateMachine.LaunchBarrier barrier = engine.createLaunchBarrier(List.of());
+    StateMachine.Barrier read =
+        engine.createBarrier(Principal.OPERATOR, Query.getDefaultInstance());
     var _ = engine.transferOwnership(BLOCK);
     assertThatThrownBy(barrier::findBlocker).isInstanceOf(IllegalStateException.class);
+    assertThatThrownBy(() -> barrier.findBlockedLaunches(true))
+        .isInstanceOf(IllegalStateException.class);
+    assertThatThrownBy(read::findBlocker).isInstanceOf(IllegalStateException.class);
     engine.reclaimOwnership();
     assertThat(barrier.findBlocker()).isEqualTo(42);
   }
