@@ -11,8 +11,10 @@ import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.BlockData;
 import dev.fenceline.protocol.wire.BlockPayload;
+import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.RequestBatch;
 import dev.fenceline.protocol.wire.SignedBatch;
@@ -25,8 +27,9 @@ final class LeaderBehaviors {
   private LeaderBehaviors() {}
 
   /**
-   * Reverses the ranking of each attempt, or aborts its decision if it has one candidate. It
-   * proposes the altered batches as the leader, and forwards them as a follower.
+   * Reverses the ranking of each attempt, or aborts its decision if it has one candidate, and
+   * alters other groups' receipts. It proposes the altered batches as the leader, and forwards them
+   * as a follower.
    */
   static final class PickWinner implements ByzantineBehavior {
     private final Environment environment;
@@ -69,6 +72,15 @@ final class LeaderBehaviors {
     }
 
     private static Request alterRequest(Request request) {
+      if (request.getCertifiedResults().getProof().getReceiptsCount() == 1) {
+        Request.Builder altered = request.toBuilder();
+        CommitProof.Builder proof = altered.getCertifiedResultsBuilder().getProofBuilder();
+        Receipt receipt =
+            Forgeries.parseOrDefault(Receipt.getDefaultInstance(), proof.getReceipts(0));
+        proof.setReceipts(
+            0, receipt.toBuilder().setResultsRoot(receipt.getBlockHash()).build().toByteString());
+        return altered.build();
+      }
       if (!request.hasCommit()) {
         return request;
       }

@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A block that a faulty leader proposes in place of its replica's, and its prepare votes. */
-final class RivalBlock {
+public final class RivalBlock {
   final ByteString original;
   final ByteString bytes;
   private final Keyring keyring;
@@ -32,7 +32,7 @@ final class RivalBlock {
     votes.put(keyring.getPrincipal().index(), keyring.sign(Keyring.Domain.PREPARE, statement));
   }
 
-  static BlockId computeId(Block block, ByteString bytes) {
+  public static BlockId computeId(Block block, ByteString bytes) {
     return BlockId.newBuilder()
         .setEpoch(block.getEpoch())
         .setSequence(block.getSequence())

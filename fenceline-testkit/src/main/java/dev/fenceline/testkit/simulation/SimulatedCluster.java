@@ -2,7 +2,6 @@ package dev.fenceline.testkit.simulation;
 
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
-import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.Evidence;
@@ -66,10 +65,7 @@ public final class SimulatedCluster {
     network.addFilter(new FrameLimitMonitor(replica -> getReplica(replica).isLiar()));
     signatures = new SignatureRegistry(monitor::observeStatement);
     network.addFilter(
-        new SignatureMonitor(
-            new CertificateVerifier(config, signatures.createKeyring(Principal.OPERATOR)),
-            monitor,
-            replica -> getReplica(replica).isLiar()));
+        new SignatureMonitor(config, signatures, monitor, replica -> getReplica(replica).isLiar()));
     for (Principal principal : config.getPrincipals(Principal.Role.REPLICA)) {
       replicas.put(principal, new ReplicaNode(this, principal));
     }

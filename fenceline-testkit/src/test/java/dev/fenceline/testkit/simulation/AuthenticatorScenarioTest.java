@@ -2,12 +2,15 @@ package dev.fenceline.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.client.Branch;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.ConsensusMessage;
+import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.testkit.byzantine.Behavior;
 import dev.fenceline.testkit.byzantine.FaultyBehavior;
 import dev.fenceline.testkit.simulation.world.SignatureRegistry;
@@ -104,6 +107,43 @@ final class AuthenticatorScenarioTest {
     scenario.awaitSettlement();
     assertThat(List.of(cluster.getEpoch(0), cluster.getEpoch(1))).doesNotContain(0L);
     assertThat(scenario.readHolders(1, 1)).hasSize(decisionCount);
+  }
+
+  @Test
+  void answersNoReadFromABlockWhoseProofIsForged() {
+    startCluster(ClusterPlan.createDefault(2));
+    cluster.runFor(TICK.multipliedBy(2));
+    ReplicaNode leader = cluster.getLeader(0);
+    long sequence = leader.getStatus().getCommittedSequence() + 1;
+    List<Scenario.HeldFrame> held = new ArrayList<>();
+    scenario.holdFrames(
+        held,
+        (sender, _, frame) ->
+            sender.equals(leader.getPrincipal())
+                && frame.getConsensus().getConfirmsEpoch()
+                && leader.getStatus().getCommittedSequence() >= sequence);
+    scenario.awaitCommit(scenario.startCommand(0));
+    cluster.runUntil(TICK, "the leader sends the proof", () -> !held.isEmpty());
+    List<Long> sequencesAtReply = new ArrayList<>();
+    scenario.dropFrames(
+        (sender, _, frame) ->
+            frame.hasReadReply()
+                && !sequencesAtReply.add(
+                    cluster.getReplica(sender).getStatus().getCommittedSequence()));
+    CompletableFuture<?> read = cluster.getCoordinator(0).readResource(Scenario.getBerth(0));
+    cluster.runFor(TICK.dividedBy(5));
+
+    cluster.getMonitor().getVotes().addLiar(leader.getPrincipal());
+    ConsensusMessage.Builder forged =
+        held.getFirst().frame().getConsensus().toBuilder().clearConfirmsEpoch();
+    assertThat(forged.getProofAuthenticatorsList()).hasSize(Quorums.QUORUM);
+    forged.getCommitProofBuilder().getSignaturesBuilder(4).setSignature(ByteString.EMPTY);
+    scenario.sendFrame(
+        leader,
+        cluster.listReplicas(0).subList(1, Quorums.GROUP_SIZE),
+        Frame.newBuilder().setConsensus(forged).build());
+    scenario.awaitResult(read);
+    assertThat(sequencesAtReply).isNotEmpty().allMatch(committed -> committed >= sequence);
   }
 
   private static ClusterPlan withLyingLeaders(Behavior behavior) {

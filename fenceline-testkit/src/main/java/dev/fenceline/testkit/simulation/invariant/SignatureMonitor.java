@@ -2,46 +2,71 @@ package dev.fenceline.testkit.simulation.invariant;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.consensus.ConsensusEncoding;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.BlockPayload;
+import dev.fenceline.protocol.wire.BlockVote;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.ReplicaSignature;
 import dev.fenceline.protocol.wire.SignedBatch;
+import dev.fenceline.testkit.byzantine.RivalBlock;
+import dev.fenceline.testkit.simulation.world.SignatureRegistry;
 import dev.fenceline.testkit.simulation.world.SimulatedNetwork;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
  * Checks that an honest replica sends only valid signatures, in commit proofs and in the batches
  * that it proposes or forwards. The certified blocks of a page are exempt: no recipient checks
- * their requests.
+ * their requests. It also checks that an honest replica votes for no block with a batch or a
+ * receipt that its signer never signed.
  */
 public final class SignatureMonitor implements SimulatedNetwork.FrameFilter {
   private final CertificateVerifier verifier;
+  private final SignatureRegistry signatures;
   private final Monitor monitor;
+
+  /** What a prepare vote would sign for each proposed block with a forgery, by sequence. */
+  private final Map<Long, Set<ByteString>> forbiddenVotes = new HashMap<>();
+
   private final Predicate<Principal> isByzantineReplica;
   private Frame lastFrame = Frame.getDefaultInstance();
 
   public SignatureMonitor(
-      CertificateVerifier verifier, Monitor monitor, Predicate<Principal> isByzantineReplica) {
+      ClusterConfig config,
+      SignatureRegistry signatures,
+      Monitor monitor,
+      Predicate<Principal> isByzantineReplica) {
     this.isByzantineReplica = isByzantineReplica;
-    this.verifier = verifier;
+    this.signatures = signatures;
+    this.verifier = new CertificateVerifier(config, signatures.createKeyring(Principal.OPERATOR));
     this.monitor = monitor;
   }
 
   @Override
   @SuppressWarnings("ReferenceEquality")
   public boolean acceptFrame(Principal sender, Principal receiver, Frame frame) {
-    if (frame != lastFrame
-        && sender.role() == Principal.Role.REPLICA
-        && !monitor.getVotes().isLiar(sender)
-        && !isByzantineReplica.test(sender)) {
-      lastFrame = frame;
+    if (frame == lastFrame || sender.role() != Principal.Role.REPLICA) {
+      return true;
+    }
+    lastFrame = frame;
+    if (monitor.getVotes().isLiar(sender) || isByzantineReplica.test(sender)) {
+      recordProposal(sender.group(), frame.getConsensus().getProposal().getData().getBlock());
+    } else {
+      frame.getConsensus().getPrepareVotesList().forEach(vote -> checkPrepareVote(sender, vote));
       try {
         verifyFrame(sender.group(), frame);
       } catch (InvalidCertificateException | InvalidProtocolBufferException exception) {
@@ -54,6 +79,58 @@ public final class SignatureMonitor implements SimulatedNetwork.FrameFilter {
       }
     }
     return true;
+  }
+
+  private void recordProposal(int group, ByteString bytes) {
+    try {
+      Block block = Block.parseFrom(bytes);
+      for (SignedBatch signed : BlockPayload.parseFrom(block.getPayload()).getBatchesList()) {
+        if (isForged(ParsedBatch.parseCertifiedBatch(verifier.getConfig(), group, signed))) {
+          forbiddenVotes
+              .computeIfAbsent(block.getSequence(), _ -> new HashSet<>())
+              .add(ConsensusEncoding.encodePrepareVote(group, RivalBlock.computeId(block, bytes)));
+        }
+      }
+    } catch (InvalidProtocolBufferException | IllegalArgumentException _) {
+      // A malformed block gets no vote, whatever its signatures.
+    }
+  }
+
+  private boolean isForged(ParsedBatch batch) throws InvalidProtocolBufferException {
+    for (ParsedBatch.ParsedRequest parsed : batch.requests()) {
+      CommitProof proof = parsed.request().getCertifiedResults().getProof();
+      if (proof.getReceiptsCount() > 0) {
+        ByteString receipt = proof.getReceiptsList().getLast();
+        int group = Receipt.parseFrom(receipt).getGroup();
+        for (ReplicaSignature signature : proof.getSignaturesList()) {
+          if (!signatures.isSigned(
+              new SignatureRegistry.Statement(
+                  Principal.ofReplica(group, signature.getReplicaIndex()),
+                  Keyring.Domain.COMMIT,
+                  receipt))) {
+            return true;
+          }
+        }
+      }
+    }
+    return !batch.isSelfCertifying()
+        && !signatures.isSigned(
+            new SignatureRegistry.Statement(batch.sender(), Keyring.Domain.BATCH, batch.digest()));
+  }
+
+  private void checkPrepareVote(Principal voter, BlockVote vote) {
+    for (ByteString statement : forbiddenVotes.getOrDefault(vote.getSequence(), Set.of())) {
+      monitor
+          .getViolations()
+          .check(
+              !verifier
+                  .getKeyring()
+                  .verify(voter, Keyring.Domain.PREPARE, statement, vote.getSignature()),
+              Violations.Invariant.VOTE_DISCIPLINE,
+              "%s voted for a block with a forged request at sequence=%d",
+              voter,
+              vote.getSequence());
+    }
   }
 
   private void verifyFrame(int group, Frame frame)

@@ -59,6 +59,10 @@ public final class SignatureRegistry {
     verificationListener = newListener;
   }
 
+  public boolean isSigned(Statement statement) {
+    return signatures.containsKey(statement);
+  }
+
   public Keyring createKeyring(Principal principal) {
     BitSet verifiedIndexes = new BitSet();
     return new Keyring() {
