@@ -12,6 +12,7 @@ import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.EpochProof;
 import dev.fenceline.protocol.wire.EpochReport;
 import dev.fenceline.protocol.wire.ReplicaSignature;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Signs this replica's statements and verifies those of its group. */
@@ -109,7 +110,11 @@ final class Signatures {
 
   private void verifyQuorum(Domain domain, ByteString statement, List<ReplicaSignature> signatures)
       throws InvalidMessageException {
-    checkSigners(signatures.stream().map(ReplicaSignature::getReplicaIndex).toList());
+    List<Integer> indexes = new ArrayList<>(signatures.size());
+    for (ReplicaSignature signature : signatures) {
+      indexes.add(signature.getReplicaIndex());
+    }
+    checkSigners(indexes);
     for (ReplicaSignature signature : signatures) {
       verifySignature(signature.getReplicaIndex(), domain, statement, signature.getSignature());
     }

@@ -149,9 +149,13 @@ final class Commit implements ResidentRows.Source {
   }
 
   List<Long> listLeaseOrigins() {
-    return hasLeaseOrigins
-        ? part.listLeaseEffects().stream().map(effect -> effect.leaseOrigin).toList()
-        : List.of();
+    LongArrayList leaseOrigins = new LongArrayList(part.effects.size());
+    for (ResolvedEffect effect : part.effects) {
+      if (hasLeaseOrigins && effect.isLeaseEffect()) {
+        leaseOrigins.add(effect.leaseOrigin);
+      }
+    }
+    return leaseOrigins;
   }
 
   @Override

@@ -20,7 +20,7 @@ import java.util.Map;
  */
 final class CommitOrder {
   private static final Comparator<Commit> BY_TIMESTAMP =
-      Comparator.comparingLong(commit -> commit.timestamp);
+      (first, second) -> Long.compare(first.timestamp, second.timestamp);
 
   private final ResourceTable resources;
   private final DecisionIndex decisions;

@@ -5,6 +5,7 @@ import dev.fenceline.protocol.wire.LeaseRecord;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,7 +32,9 @@ final class VisibleState {
     return ResourceAnswer.newBuilder()
         .setVersion(resource.version)
         .setBalance(readBalance(resource))
-        .addAllLeases(leases.values().stream().limit(query.getLeaseLimit()).toList())
+        .addAllLeases(
+            new ArrayList<>(leases.values())
+                .subList(0, Math.min(leases.size(), query.getLeaseLimit())))
         .setHasMoreLeases(leases.size() > query.getLeaseLimit())
         .build();
   }
@@ -46,7 +49,9 @@ final class VisibleState {
     List<ResolvedEffect> effects = new ArrayList<>();
     Contention contention = resource.contention;
     if (contention != null && contention.queue.getLeaseEffectCount() > 0) {
-      for (var queued : contention.queue.listChains().stream().sorted().toList()) {
+      List<CommitQueue.QueuedChain> chains = new ArrayList<>(contention.queue.listChains());
+      Collections.sort(chains);
+      for (CommitQueue.QueuedChain queued : chains) {
         for (ResolvedEffect effect = queued.chain(); effect != null; effect = effect.next) {
           effects.add(effect);
         }

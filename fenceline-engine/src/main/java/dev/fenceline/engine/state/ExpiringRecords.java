@@ -6,13 +6,12 @@ import dev.fenceline.protocol.SharedCapacity;
 import dev.fenceline.protocol.wire.ExpiringRecord;
 import dev.fenceline.protocol.wire.ExpiringRecordsRow;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +32,10 @@ public final class ExpiringRecords {
   }
 
   private final Map<RowKey, Entry> entries = new HashMap<>();
-  private final PriorityQueue<Entry> expiryQueue =
-      new PriorityQueue<>(Comparator.comparingLong(Entry::expiryMs));
+
+  /** Expiries mostly ascend, so only the two ends of the tree are used, and they stay cached. */
+  private final Long2ObjectRBTreeMap<List<Entry>> entriesByExpiry = new Long2ObjectRBTreeMap<>();
+
   private final Int2IntOpenHashMap countsByOwner = new Int2IntOpenHashMap();
   private final SharedCapacity<Integer> bytesByOwner =
       new SharedCapacity<>(LIMIT_BYTES, RESERVE_BYTES);
@@ -71,11 +72,12 @@ public final class ExpiringRecords {
   }
 
   public void removeExpired(long nowMs) {
-    while (!expiryQueue.isEmpty() && expiryQueue.element().expiryMs() <= nowMs) {
-      Entry entry = expiryQueue.remove();
-      entries.remove(entry.key());
-      countsByOwner.addTo(entry.owner(), -1);
-      bytesByOwner.addUsage(entry.owner(), -entry.getByteCount());
+    while (!entriesByExpiry.isEmpty() && entriesByExpiry.firstLongKey() <= nowMs) {
+      for (Entry entry : entriesByExpiry.remove(entriesByExpiry.firstLongKey())) {
+        entries.remove(entry.key());
+        countsByOwner.addTo(entry.owner(), -1);
+        bytesByOwner.addUsage(entry.owner(), -entry.getByteCount());
+      }
     }
   }
 
@@ -112,7 +114,7 @@ public final class ExpiringRecords {
     if (entries.putIfAbsent(entry.key(), entry) != null) {
       return false;
     }
-    expiryQueue.add(entry);
+    entriesByExpiry.computeIfAbsent(entry.expiryMs(), _ -> new ArrayList<>(2)).add(entry);
     countsByOwner.addTo(entry.owner(), 1);
     bytesByOwner.addUsage(entry.owner(), entry.getByteCount());
     return true;

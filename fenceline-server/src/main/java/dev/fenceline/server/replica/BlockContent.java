@@ -11,6 +11,7 @@ import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.wire.BlockPayload;
 import dev.fenceline.protocol.wire.GroupConfig;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +46,11 @@ record BlockContent(
 
   @Override
   public List<ByteString> getAttachments() {
-    return parts.stream().map(UnsafeByteOperations::unsafeWrap).toList();
+    List<ByteString> attachments = new ArrayList<>(parts.size());
+    for (byte[] part : parts) {
+      attachments.add(UnsafeByteOperations.unsafeWrap(part));
+    }
+    return attachments;
   }
 
   /** Throws {@link IllegalArgumentException} if the payload is malformed. */

@@ -238,11 +238,12 @@ final class ExecutionChain {
 
   /** Commits the blocks up to {@code sequence} and returns them. */
   List<CommittedBlock> commitBlocks(long sequence, CommitProof proof) {
-    List<ByteString> receipts =
-        tentativeBlocks.stream()
-            .limit(Math.max(0, sequence - committedSequence))
-            .map(block -> block.output().results().getReceipt())
-            .toList();
+    List<ByteString> receipts = new ArrayList<>();
+    for (TentativeBlock block : tentativeBlocks) {
+      if (committedSequence + receipts.size() < sequence) {
+        receipts.add(block.output().results().getReceipt());
+      }
+    }
     List<CommittedBlock> committed = new ArrayList<>(receipts.size());
     for (int index = 0; index < receipts.size(); index++) {
       TentativeBlock tentative = tentativeBlocks.removeFirst();
