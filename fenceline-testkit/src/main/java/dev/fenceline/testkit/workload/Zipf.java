@@ -5,16 +5,15 @@ import java.util.SplittableRandom;
 
 /** A Zipf distribution with exponent 1.0 over indexes from 0, sampled with one table look-up. */
 final class Zipf {
-  private static final int MIN_TABLE_SIZE = 1 << 13;
+  private static final int TABLE_SIZE = 1 << 13;
 
-  /** Exceeds the harmonic sum of a million ranks, so that the last index has a table entry. */
-  private static final int TABLE_ENTRIES_PER_INDEX = 16;
+  /** This table entry stands for every index from it on, so that the table stays in the cache. */
+  private static final int TAIL_INDEX = 255;
 
-  private final int[] table;
+  private final byte[] table = new byte[TABLE_SIZE];
   private final double[] probabilities;
 
   Zipf(int size) {
-    table = new int[Math.max(MIN_TABLE_SIZE, TABLE_ENTRIES_PER_INDEX * size)];
     probabilities = new double[size];
     double total = 0;
     for (int rank = 1; rank <= size; rank++) {
@@ -23,10 +22,10 @@ final class Zipf {
     double cumulative = 0;
     for (int index = 0; index < size; index++) {
       probabilities[index] = 1 / (total * (index + 1));
-      int start = (int) (cumulative * table.length);
+      if (index <= TAIL_INDEX) {
+        Arrays.fill(table, (int) (cumulative * TABLE_SIZE), TABLE_SIZE, (byte) index);
+      }
       cumulative += probabilities[index];
-      int end = index == size - 1 ? table.length : (int) (cumulative * table.length);
-      Arrays.fill(table, start, end, index);
     }
   }
 
@@ -39,6 +38,13 @@ final class Zipf {
   }
 
   int sampleIndex(SplittableRandom random) {
-    return table[random.nextInt(table.length)];
+    int index = table[random.nextInt(TABLE_SIZE)] & 0xff;
+    if (index < TAIL_INDEX) {
+      return index;
+    }
+    // In the tail, a log-uniform rank has each probability within 0.2%.
+    double firstRank = TAIL_INDEX + 1;
+    double rank = firstRank * StrictMath.pow((getSize() + 1) / firstRank, random.nextDouble());
+    return Math.min((int) rank, getSize()) - 1;
   }
 }
