@@ -48,14 +48,17 @@ public final class Timing {
   /** Every batch goes to all replicas for this time, if the leader is fast only for probes. */
   public static final long BROADCAST_NANOS = toNanos(60_000);
 
-  /** A group's answer rate is averaged over this time, and a burst may queue that much work. */
-  public static final long BURST_NANOS = toNanos(750);
+  /** An overloaded group is given this much work, and is late at two thirds of this delay. */
+  public static final long TARGET_DELAY_NANOS = toNanos(160);
 
-  /** An overloaded group is given this much work, and is late at half of this delay. */
-  public static final long TARGET_DELAY_NANOS = toNanos(200);
-
-  /** A request of this age is about to expire, so its group's admission window shrinks. */
+  /** A request of this age is about to expire, so its group counts as congested. */
   public static final long STALL_NANOS = toNanos(1500);
+
+  /** A group that is late for this time without a break counts as congested. */
+  public static final long STANDING_QUEUE_NANOS = toNanos(10_000);
+
+  /** The admission window applies for this time after the last sign of congestion. */
+  public static final long CONGESTION_NANOS = toNanos(3000);
 
   /** The longest pause between attempts. It is well below {@code claim_lifetime_ms}. */
   public static final long MAX_BACKOFF_NANOS = toNanos(50);

@@ -5,33 +5,38 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The congestion controller: it limits a client's unanswered requests to one group, by refusing new
- * decisions and reads. There is no window until the group falls far behind or refuses launches. A
- * late group then gets a window that keeps it busy without retransmissions, and a timely one gets a
- * growing window, until that is no limit again. See journal/overload.md.
+ * decisions and reads. There is no limit until the group falls far behind or refuses launches. A
+ * short window then keeps it busy without retransmissions. See journal/client-admission.md.
  */
 public final class AdmissionWindow {
   private static final int UNLIMITED = Integer.MAX_VALUE;
 
-  /** With the answers of {@link Timing#BURST_NANOS}, it absorbs a burst or a leader change. */
+  /**
+   * With half of {@code recentAnswerCount}, it absorbs a burst, a leader change or a cold start.
+   */
   private static final int BURST_REQUEST_COUNT = 1024;
 
-  /** Each client of a late group adds this to its window, so that their shares converge. */
   private static final int BASE_WINDOW = 16;
 
-  /** While calls are refused, the window grows by one request for this many answers. */
-  private static final int ANSWERS_PER_INCREMENT = 8;
+  /** A window is concave in the answer rate, so the clients' shares of a group converge. */
+  private static final int SQUARE_ROOT_WEIGHT = 8;
 
-  /** A late group's window approaches its target with this multiple of {@code STALL_NANOS}. */
-  private static final int DECAY_MULTIPLE = 4;
+  /**
+   * These limit the calls in one tick. A launch causes a commit only after its think time, so
+   * filling an empty window at once would make the load oscillate with that period.
+   */
+  private static final int BASE_CALLS_PER_TICK = 8;
+
+  private static final double CALLS_PER_ANSWER = 0.7;
 
   /** The calls that may start before the next tick. It is negative once one has been refused. */
   private final AtomicInteger allowance = new AtomicInteger(UNLIMITED);
 
-  private double window = UNLIMITED;
+  /** A count that decays with the time constant {@link Timing#STALL_NANOS}. */
   private double recentAnswerCount;
-  private int grantedAllowance = UNLIMITED;
-  private int unansweredCount;
-  private int newAnswerCount;
+
+  private long remainingCongestionNanos;
+  private long lateDurationNanos;
   private long lastTickNanos;
 
   /** Counts a new decision or read against the window, if it has room. Any thread may call this. */
@@ -40,53 +45,46 @@ public final class AdmissionWindow {
   }
 
   void recordAnswers(int count) {
-    newAnswerCount += count;
+    recentAnswerCount += count;
   }
 
   /**
-   * Records a launch that the replicas refused as excess, and sets the window below its current
-   * use. A refusal in the client costs the group nothing, while 7 replicas parse a refused launch.
+   * Records a launch that the replicas refused as excess, which offsets a decision's two answers. A
+   * refusal in the client costs the group nothing, while 7 replicas parse a refused launch.
    */
   public void recordRefusal() {
-    int remainingCount = Math.max(0, allowance.getAndSet(-1));
-    int usedWindow = unansweredCount + grantedAllowance - remainingCount;
-    grantedAllowance -= remainingCount;
-    window = Math.max(1, Math.min(window, usedWindow) - 1);
+    recentAnswerCount = Math.max(0, recentAnswerCount - 2);
+    remainingCongestionNanos = Timing.CONGESTION_NANOS;
+    allowance.accumulateAndGet(BASE_CALLS_PER_TICK, Math::min);
   }
 
-  /** Renews the allowance, and returns whether there is a window, which needs further ticks. */
-  boolean updateWindow(long nowNanos, int newUnansweredCount, long oldestAgeNanos) {
-    double elapsedNanos = Math.max(0, nowNanos - lastTickNanos);
-    recentAnswerCount =
-        recentAnswerCount * Math.max(0, 1 - elapsedNanos / Timing.BURST_NANOS) + newAnswerCount;
+  /** Renews the allowance, and returns whether there is a limit, which needs further ticks. */
+  boolean updateWindow(long nowNanos, int unansweredCount, long oldestAgeNanos) {
+    long elapsedNanos = Math.max(0, nowNanos - lastTickNanos);
     lastTickNanos = nowNanos;
-    unansweredCount = newUnansweredCount;
+    recentAnswerCount *= Math.max(0, 1 - (double) elapsedNanos / Timing.STALL_NANOS);
 
-    double burstLimit = BURST_REQUEST_COUNT + recentAnswerCount;
-    double targetWindow =
-        BASE_WINDOW + recentAnswerCount * Timing.TARGET_DELAY_NANOS / Timing.BURST_NANOS;
-    boolean isLate = oldestAgeNanos > Timing.TARGET_DELAY_NANOS / 2;
-    boolean hasRefusedCall = allowance.get() < 0;
-    if (unansweredCount > burstLimit
-        || oldestAgeNanos > Timing.STALL_NANOS
-        || (isLate && hasRefusedCall)) {
-      window = targetWindow;
-    } else if (isLate) {
-      // A stall's backlog drains before this decay binds, but a standing queue does not.
-      double excess = Math.min(window, burstLimit) - targetWindow;
-      window =
-          targetWindow
-              + excess * Math.max(0, 1 - elapsedNanos / Timing.STALL_NANOS / DECAY_MULTIPLE);
-    } else {
-      window +=
-          hasRefusedCall
-              ? (double) newAnswerCount / ANSWERS_PER_INCREMENT
-              : newAnswerCount + BASE_WINDOW;
-      window = window > burstLimit ? UNLIMITED : window;
-    }
-    newAnswerCount = 0;
-    grantedAllowance = Math.max(0, (int) window - unansweredCount);
-    allowance.set(grantedAllowance);
-    return window < UNLIMITED;
+    boolean isLate = oldestAgeNanos > Timing.TARGET_DELAY_NANOS * 2 / 3;
+    lateDurationNanos = isLate ? lateDurationNanos + Timing.TICK_NANOS : 0;
+    boolean isCongested =
+        unansweredCount > BURST_REQUEST_COUNT + recentAnswerCount / 2
+            || oldestAgeNanos > Timing.STALL_NANOS
+            || lateDurationNanos > Timing.STANDING_QUEUE_NANOS
+            || (isLate && allowance.get() < 0);
+    remainingCongestionNanos =
+        isCongested
+            ? Timing.CONGESTION_NANOS
+            : Math.max(0, remainingCongestionNanos - Timing.TICK_NANOS);
+    allowance.set(remainingCongestionNanos == 0 ? UNLIMITED : computeAllowance(unansweredCount));
+    return remainingCongestionNanos > 0;
+  }
+
+  private int computeAllowance(int unansweredCount) {
+    double answersPerNano = recentAnswerCount / Timing.STALL_NANOS;
+    double targetCount = answersPerNano * Timing.TARGET_DELAY_NANOS;
+    double window = BASE_WINDOW + targetCount + SQUARE_ROOT_WEIGHT * Math.sqrt(targetCount);
+    double maxCallCount =
+        BASE_CALLS_PER_TICK + CALLS_PER_ANSWER * answersPerNano * Timing.TICK_NANOS;
+    return (int) Math.max(0, Math.min(window - unansweredCount, maxCallCount));
   }
 }

@@ -241,7 +241,7 @@ final class SpeculationTest extends ScriptedTestBase {
   @Test
   void removesTheLimitSoonAfterTheLastRefusal() {
     refuseOneLaunch();
-    cluster.scheduler.advance(2000);
+    cluster.scheduler.advance(3100);
     assertThat(cluster.scheduler.isIdle()).isTrue();
     launchDecisions("next-", 2000);
     assertThat(countLaunches()).isEqualTo(2000);

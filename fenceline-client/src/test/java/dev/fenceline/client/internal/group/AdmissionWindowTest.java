@@ -6,27 +6,40 @@ import dev.fenceline.client.internal.call.Timing;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Clients of a first-in, first-out server that answers {@link #CAPACITY} requests in a tick. */
+/**
+ * Clients of a first-in, first-out server. Each decision is a launch, and a commit 0.5 to 1.5 s
+ * later.
+ */
 final class AdmissionWindowTest {
+  /** In decisions for each tick. */
   private static final int CAPACITY = 100;
+
+  private static final int LAUNCH_COST = 1;
+  private static final int COMMIT_COST = 3;
   private static final int TICKS_PER_SECOND = 50;
 
+  private record QueuedRequest(Client client, int cost) {}
+
   private static final class Client {
+    final int[] commitCountsByTick = new int[2 * TICKS_PER_SECOND];
     final AdmissionWindow window = new AdmissionWindow();
     final ArrayDeque<Long> sendTimesNanos = new ArrayDeque<>();
-    int answeredCount;
+    int commitCount;
     int refusedCount;
   }
 
   private final List<Client> clients = List.of(new Client(), new Client());
   private final Client first = clients.get(0);
   private final Client second = clients.get(1);
-  private final ArrayDeque<Client> serverQueue = new ArrayDeque<>();
+  private final ArrayDeque<QueuedRequest> serverQueue = new ArrayDeque<>();
+  private final Random random = new Random(1);
   private long nowNanos;
+  private long maxAgeNanos;
 
   @Test
   void refusesNothingInAThreefoldBurst() {
@@ -45,11 +58,11 @@ final class AdmissionWindowTest {
   }
 
   @Test
-  void stopsRefusingWithinASecondAfterAnOutage() {
+  void stopsRefusingWithinTwoSecondsAfterAnOutage() {
     runTicks(200, CAPACITY, 50);
     runTicks(5 * TICKS_PER_SECOND, 0, 50);
     assertThat(first.refusedCount).isPositive();
-    runTicks(TICKS_PER_SECOND, CAPACITY, 50);
+    runTicks(2 * TICKS_PER_SECOND, CAPACITY, 50);
     runTicks(200, CAPACITY, 50);
     assertThat(first.refusedCount).isZero();
   }
@@ -57,65 +70,82 @@ final class AdmissionWindowTest {
   @ParameterizedTest
   @CsvSource({"70, 140", "100, 900"})
   void keepsGoodputAndSharesItInOverload(int firstLoad, int secondLoad) {
-    runTicks(20 * TICKS_PER_SECOND, CAPACITY, firstLoad, secondLoad);
+    runTicks(60 * TICKS_PER_SECOND, CAPACITY, firstLoad, secondLoad);
     runTicks(500, CAPACITY, firstLoad, secondLoad);
-    assertThat(first.answeredCount + second.answeredCount).isGreaterThan(490 * CAPACITY);
-    assertThat((double) first.answeredCount / second.answeredCount).isBetween(0.8, 1.25);
-    assertThat(serverQueue).hasSizeLessThan(15 * CAPACITY);
+    assertThat(first.commitCount + second.commitCount).isGreaterThan(450 * CAPACITY);
+    assertThat((double) first.commitCount / second.commitCount).isBetween(0.8, 1.25);
+    assertThat(maxAgeNanos).isLessThan(Timing.toNanos(500));
   }
 
   @Test
   void followsTheLaunchLimitOfAFastGroup() {
     int acceptedCount = 0;
     int excessCount = 0;
-    for (int tick = 0; tick < 500; tick++) {
-      offerRequests(first, 10 * CAPACITY);
-      int sentCount = first.sendTimesNanos.size();
-      first.sendTimesNanos.clear();
+    for (int tick = 0; tick < 5000; tick++) {
+      int sentCount = admitDecisions(first, 10 * CAPACITY);
       acceptedCount += Math.min(sentCount, CAPACITY);
-      first.window.recordAnswers(Math.min(sentCount, CAPACITY));
+      first.window.recordAnswers(2 * Math.min(sentCount, CAPACITY));
       for (; sentCount > CAPACITY; sentCount--, excessCount++) {
         first.window.recordRefusal();
       }
       nowNanos += Timing.TICK_NANOS;
       first.window.updateWindow(nowNanos, 0, 0);
     }
-    assertThat(acceptedCount).isGreaterThan(450 * CAPACITY);
-    assertThat(excessCount).isLessThan(acceptedCount / 5);
+    assertThat(acceptedCount).isGreaterThan(4500 * CAPACITY);
+    assertThat(excessCount).isLessThan(acceptedCount / 4);
   }
 
   /** Resets the counts. Each client then offers its element of {@code loads} in each tick. */
   private void runTicks(int tickCount, int capacity, int... loads) {
+    maxAgeNanos = 0;
     for (Client client : clients) {
-      client.answeredCount = 0;
+      client.commitCount = 0;
       client.refusedCount = 0;
     }
     for (int tick = 0; tick < tickCount; tick++) {
       for (int index = 0; index < loads.length; index++) {
-        offerRequests(clients.get(index), loads[index]);
+        Client client = clients.get(index);
+        int[] commitCounts = client.commitCountsByTick;
+        int slot = (int) (nowNanos / Timing.TICK_NANOS % commitCounts.length);
+        sendRequests(client, commitCounts[slot], COMMIT_COST);
+        commitCounts[slot] = 0;
+        int launchCount = admitDecisions(client, loads[index]);
+        sendRequests(client, launchCount, LAUNCH_COST);
+        random
+            .ints(launchCount, TICKS_PER_SECOND / 2, 3 * TICKS_PER_SECOND / 2)
+            .forEach(delay -> commitCounts[(slot + delay) % commitCounts.length]++);
       }
-      for (int count = 0; count < capacity && !serverQueue.isEmpty(); count++) {
-        Client client = serverQueue.remove();
+      for (int work = capacity * (LAUNCH_COST + COMMIT_COST);
+          work > 0 && !serverQueue.isEmpty(); ) {
+        QueuedRequest request = serverQueue.remove();
+        Client client = request.client();
+        work -= request.cost();
         client.sendTimesNanos.remove();
-        client.answeredCount++;
+        client.commitCount += request.cost() == COMMIT_COST ? 1 : 0;
         client.window.recordAnswers(1);
       }
       nowNanos += Timing.TICK_NANOS;
       for (Client client : clients) {
         long oldestNanos = Objects.requireNonNullElse(client.sendTimesNanos.peek(), nowNanos);
+        maxAgeNanos = Math.max(maxAgeNanos, nowNanos - oldestNanos);
         client.window.updateWindow(nowNanos, client.sendTimesNanos.size(), nowNanos - oldestNanos);
       }
     }
   }
 
-  private void offerRequests(Client client, int requestCount) {
+  private static int admitDecisions(Client client, int offeredCount) {
+    int admittedCount = 0;
+    for (int count = 0; count < offeredCount; count++) {
+      admittedCount += client.window.tryAdmit() ? 1 : 0;
+    }
+    client.refusedCount += offeredCount - admittedCount;
+    return admittedCount;
+  }
+
+  private void sendRequests(Client client, int requestCount, int cost) {
     for (int count = 0; count < requestCount; count++) {
-      if (client.window.tryAdmit()) {
-        client.sendTimesNanos.add(nowNanos);
-        serverQueue.add(client);
-      } else {
-        client.refusedCount++;
-      }
+      client.sendTimesNanos.add(nowNanos);
+      serverQueue.add(new QueuedRequest(client, cost));
     }
   }
 }
