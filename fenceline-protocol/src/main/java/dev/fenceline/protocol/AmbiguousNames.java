@@ -13,12 +13,15 @@ public final class AmbiguousNames {
   private static final String SPACES =
       "\\x{a0}\\x{1680}\\x{2000}-\\x{200a}\\x{2028}\\x{2029}\\x{202f}\\x{205f}\\x{3000}";
 
-  /** Unicode's Default_Ignorable_Code_Point, the blank Braille pattern and the specials. */
+  /**
+   * Unicode's Default_Ignorable_Code_Point, the blank Braille pattern, the null notehead and the
+   * specials.
+   */
   private static final String INVISIBLES =
       "\\x{ad}\\x{34f}\\x{61c}\\x{115f}\\x{1160}\\x{17b4}\\x{17b5}\\x{180b}-\\x{180f}"
           + "\\x{200b}-\\x{200f}\\x{202a}-\\x{202e}\\x{2060}-\\x{206f}\\x{2800}\\x{3164}"
           + "\\x{fe00}-\\x{fe0f}\\x{feff}\\x{ffa0}\\x{fff0}-\\x{fffc}\\x{fffe}\\x{ffff}"
-          + "\\x{1bca0}-\\x{1bca3}\\x{1d173}-\\x{1d17a}\\x{e0000}-\\x{e0fff}";
+          + "\\x{1bca0}-\\x{1bca3}\\x{1d159}\\x{1d173}-\\x{1d17a}\\x{e0000}-\\x{e0fff}";
 
   private static final String VIRAMAS =
       "\\x{94d}\\x{9cd}\\x{a4d}\\x{acd}\\x{b4d}\\x{bcd}\\x{c4d}\\x{ccd}\\x{d4d}\\x{dca}";

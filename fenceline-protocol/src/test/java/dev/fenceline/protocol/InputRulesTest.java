@@ -29,6 +29,7 @@ class InputRulesTest {
     "\u062f\u200c\u0647, U+200C at index 1 is an invisible character",
     "\u0647\u200c, U+200C at index 1 is an invisible character",
     "a\ufeff, U+FEFF at index 1 is an invisible character",
+    "a\ud834\udd59, U+1D159 at index 1 is an invisible character",
     "a\udb40\udc41, U+E0041 at index 1 is an invisible character",
     "fee-\ufffd, U+FFFD at index 4 is the replacement for undecodable bytes",
     "\ufb01nance, U+FB01 at index 0 is a typographic form of ASCII text",
