@@ -213,10 +213,14 @@ final class Queries {
     if (merged == null) {
       return AppliedEffectsAnswer.getDefaultInstance();
     }
+    boolean hasUnappliedWrite = false;
     // The part may have effects on terminals other than the decision's home.
     for (EffectCursor cursor = new EffectCursor(merged.getPart().toByteArray());
         cursor.advance(); ) {
       state.authorizer.checkReader(reader, cursor.getResource());
+      hasUnappliedWrite |=
+          merged.getVersions(cursor.getIndex()) == 0
+              && cursor.getOperation() != EffectCursor.EXPECT_VERSION;
     }
     boolean isCompensationMissing =
         state.lastReceipt.getRestoresCount() > 0
@@ -224,6 +228,7 @@ final class Queries {
                 .getIsPartMissing();
     return AppliedEffectsAnswer.newBuilder()
         .addApplied(merged)
+        .setIsRemainderMissing(row.getIsPartMissing() && hasUnappliedWrite)
         .setIsCompensationMissing(isCompensationMissing)
         .build();
   }

@@ -15,6 +15,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.restore.Rebase;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.AppliedEffectsAnswer;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.CandidateStatus;
@@ -261,6 +262,49 @@ class RestoreTest {
     restore.runStep(restore.createStep().setResumeAfterTimestamp(lostTimestamp));
     assertThat(cluster.commitEffects(postLine(ACCOUNT, 1)).getCommitTimestamp())
         .isGreaterThan(lostTimestamp);
+  }
+
+  @Test
+  void marksAPartWhoseRemainderIsNotImported() {
+    Attempt blocker = cluster.createAttempt(postLine(REMOTE_ACCOUNT, 1));
+    cluster.reserveAttempt(1, blocker);
+    cluster.commitRemotely(acquireLease(REMOTE_BERTH, 0, 10), postLine(REMOTE_ACCOUNT, 2));
+    TestRestore restore = new TestRestore(cluster, 1, 0);
+    restore.acceptRestore();
+    restore.reinstateResults(1);
+    Applied partial = restore.lostResults.getFirst();
+    restore.runStep(restore.createStep().setMarkMissingPart(partial.getDecision()));
+    restore.resumeGroup();
+
+    Request.Builder read = Request.newBuilder();
+    read.getReadBuilder().getQueryBuilder().setAppliedEffects(partial.getDecision());
+    AppliedEffectsAnswer answer =
+        restore
+            .group
+            .submitRequest(Principal.OPERATOR, read.build())
+            .result()
+            .getRead()
+            .getAnswer()
+            .getAppliedEffects();
+    assertThat(answer.getApplied(0).getVersionsList()).containsExactly(1L, 0L);
+    assertThat(answer.getIsRemainderMissing()).isTrue();
+  }
+
+  @Test
+  void redirectsAnImplicitDateToAnImportedOutcome() {
+    Attempt lost = cluster.createAttempt(postLine(ACCOUNT, 1));
+    long date = lost.getDecision().getDate();
+    cluster.commitAttempt(lost);
+    new TestRestore(cluster, 0, 0).importEverything();
+
+    cluster.timeMs += 60_000;
+    Attempt retry =
+        cluster.createAttempt(
+            lost.getDecision().toBuilder().setDate(date + 60).build(),
+            List.of(List.of(postLine(ACCOUNT, 1))));
+    Reply reply = cluster.commitAttempt(retry.toBuilder().setIsDateImplicit(true).build());
+    assertThat(reply.result().getVerdict().getRelease().getDecidedDate()).isEqualTo(date);
+    assertThat(cluster.getGroup(0).readResource(ACCOUNT).getBalance()).isEqualTo(1);
   }
 
   @Test

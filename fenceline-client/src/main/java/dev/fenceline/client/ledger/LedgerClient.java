@@ -7,6 +7,7 @@ import dev.fenceline.client.ClusterOperations;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.delivery.DeliveredEffect;
+import dev.fenceline.client.internal.query.AppliedParts;
 import dev.fenceline.client.stream.AppliedCursor;
 import dev.fenceline.protocol.Fragments;
 import dev.fenceline.protocol.Principal;
@@ -137,7 +138,7 @@ public final class LedgerClient implements AutoCloseable {
         .runQuery(group, Query.newBuilder().setAppliedEffects(decision).build())
         .thenCompose(
             result ->
-                result.answer().getAppliedEffects().getAppliedList().stream()
+                AppliedParts.getCompleteResults(group, result.answer().getAppliedEffects()).stream()
                         .anyMatch(applied -> hasCommand(applied, resource, commitTimestamp))
                     ? sendRequest(group, LedgerRequest.newBuilder().setCommand(query))
                         .thenApply(LedgerReply::getCommand)

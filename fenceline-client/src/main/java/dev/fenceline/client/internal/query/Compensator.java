@@ -64,7 +64,7 @@ public final class Compensator {
                                 .orElseGet(() -> commitReversals(id, reversals))));
   }
 
-  /** A part that a restore has lost has left nothing to reverse. */
+  /** A part that a restore has lost entirely has left nothing to reverse. */
   private CompletableFuture<Optional<Reversal>> readSurvivingReversal(DecisionId id, int group) {
     return queries
         .readAppliedAnswer(id, group)
@@ -83,7 +83,8 @@ public final class Compensator {
                     "the compensation has committed, but a restore has lost its effects in group="
                         + group);
               }
-              return surviving.map(answer -> createReversal(group, answer.getAppliedList()));
+              return surviving.map(
+                  answer -> createReversal(group, AppliedParts.getCompleteResults(group, answer)));
             });
   }
 

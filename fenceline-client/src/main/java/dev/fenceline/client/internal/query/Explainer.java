@@ -14,6 +14,7 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.EffectFailure;
+import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ReplicaState;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.WaitingReservation;
@@ -74,8 +75,8 @@ public final class Explainer {
         reasons.add(
             "The outcome is recorded under the date " + Instant.ofEpochSecond(recordedDate) + ".");
       }
-      return CompletableFuture.completedFuture(
-          new Explanation(id, outcome, false, List.copyOf(reasons)));
+      return describeParts(outcome.get(), reasons)
+          .thenApply(unused -> new Explanation(id, outcome, false, List.copyOf(reasons)));
     }
     return describeWaits(id, reasons)
         .thenApply(
@@ -124,6 +125,39 @@ public final class Explainer {
                     index, failure.getReason(), failure.getEffectIndex(), failure.getGroup()));
       }
     }
+  }
+
+  /** Adds a reason for each part of the winner that its group does not confirm. */
+  private CompletableFuture<Void> describeParts(Outcome.Certified outcome, List<String> reasons) {
+    List<CompletableFuture<Optional<String>>> descriptions =
+        Outcomes.parseOutcome(outcome).getBranch().getPartsList().stream()
+            .map(part -> describePart(outcome.decision(), part.getGroup()))
+            .toList();
+    return CompletableFuture.allOf(descriptions.toArray(CompletableFuture<?>[]::new))
+        .thenRun(
+            () -> descriptions.forEach(description -> description.join().ifPresent(reasons::add)));
+  }
+
+  private CompletableFuture<Optional<String>> describePart(DecisionId id, int group) {
+    Query query = Query.newBuilder().setAppliedEffects(id.toKey()).build();
+    // A read that the client refuses to start must not make the known outcome unknown.
+    return CompletableFuture.completedFuture(query)
+        .thenCompose(read -> operations.runQuery(group, read, Duration.ofNanos(Timing.STALL_NANOS)))
+        .thenApply(
+            result -> AppliedParts.getCompleteResults(group, result.answer().getAppliedEffects()))
+        .handle(
+            (unused, failure) ->
+                Optional.ofNullable(failure).map(thrown -> describePartFailure(group, thrown)));
+  }
+
+  private static String describePartFailure(int group, Throwable failure) {
+    Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+    return cause instanceof FencelineException exception
+            && exception.getCode() == FencelineException.Code.EFFECTS_LOST
+        ? "A restore of group %d has lost effects of the branch, and they will never be applied."
+            .formatted(group)
+        : "Whether group %d has applied its effects is unknown: %s"
+            .formatted(group, cause.getMessage());
   }
 
   private CompletableFuture<Void> describeWaits(DecisionId id, List<String> reasons) {

@@ -89,9 +89,16 @@ public final class Operations implements ClusterOperations {
 
   @Override
   public CompletableFuture<QueryResult> runQuery(int group, Query query) {
+    return dispatcher.startCall(createRead(group, query));
+  }
+
+  CompletableFuture<QueryResult> runQuery(int group, Query query, Duration timeout) {
+    return dispatcher.startCall(createRead(group, query), timeout);
+  }
+
+  private QuorumRead createRead(int group, Query query) {
     checkGroup(group);
-    return dispatcher.startCall(
-        new QuorumRead(environment, sessions, unmatchedAnswerBytes, group, query));
+    return new QuorumRead(environment, sessions, unmatchedAnswerBytes, group, query);
   }
 
   @Override

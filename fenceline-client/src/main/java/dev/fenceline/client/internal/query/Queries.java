@@ -151,7 +151,8 @@ public final class Queries {
 
   /** Completes once {@code group} has applied its part of a committed decision. */
   public CompletableFuture<List<Applied>> readAppliedEffects(DecisionId id, int group) {
-    return readAppliedAnswer(id, group).thenApply(AppliedEffectsAnswer::getAppliedList);
+    return readAppliedAnswer(id, group)
+        .thenApply(answer -> AppliedParts.getCompleteResults(group, answer));
   }
 
   CompletableFuture<AppliedEffectsAnswer> readAppliedAnswer(DecisionId id, int group) {

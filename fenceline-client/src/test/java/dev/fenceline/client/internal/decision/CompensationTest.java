@@ -113,6 +113,19 @@ final class CompensationTest extends ScriptedTestBase {
   }
 
   @Test
+  void reversesNothingOfAPartWhoseRemainderIsLost() {
+    var compensation = startCompensation();
+    home.answerReads(
+        Answer.newBuilder()
+            .setAppliedEffects(
+                AppliedEffectsAnswer.newBuilder()
+                    .addApplied(createApplied(ACQUIRE))
+                    .setIsRemainderMissing(true)),
+        ALL);
+    assertThat(getFailureCode(compensation)).isEqualTo(FencelineException.Code.EFFECTS_LOST);
+  }
+
+  @Test
   void failsIfAGroupHasNoRecordOfItsPart() {
     var compensation = startCompensation();
     home.answerReads(

@@ -7,8 +7,10 @@ import dev.fenceline.client.Explanation;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.OutcomeAnswer;
+import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Refusal;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -43,6 +45,39 @@ final class ExplanationTest extends ScriptedTestBase {
 
     client.launch(ID, List.of(ScriptedCluster.createBranch("berth", 0)));
     assertThat(explainUndecided().reasons().get(0)).isEqualTo("The decision has no outcome yet.");
+  }
+
+  @Test
+  void namesAGroupThatHasLostAllOrSomeEffects() {
+    Answer.Builder lost =
+        Answer.newBuilder().setRefusal(Refusal.newBuilder().setCode(ErrorCode.EFFECTS_LOST));
+    Answer.Builder partial = Answer.newBuilder();
+    partial.getAppliedEffectsBuilder().setIsRemainderMissing(true);
+    for (Answer.Builder answer : List.of(lost, partial)) {
+      startCluster();
+      var explanation = startCommittedExplanation();
+      home.answerReads(answer, 0, 1, 2, 3, 4, 5, 6);
+      assertThat(getResult(explanation).reasons().get(1))
+          .startsWith("A restore of group 0 has lost effects");
+    }
+  }
+
+  @Test
+  void keepsTheOutcomeIfAGroupDoesNotConfirmItsEffects() {
+    var explanation = startCommittedExplanation();
+    cluster.scheduler.advance(2_000);
+    assertThat(getResult(explanation).outcome()).isPresent();
+    assertThat(getResult(explanation).reasons().get(1))
+        .startsWith("Whether group 0 has applied its effects is unknown");
+  }
+
+  private CompletableFuture<Explanation> startCommittedExplanation() {
+    var explanation = client.explainDecision(ID);
+    Answer.Builder answer = Answer.newBuilder();
+    answer.getOutcomeBuilder().getOutcomeBuilder().setKind(OutcomeKind.COMMITTED);
+    home.answerReads(answer, 0, 1, 2, 3, 4, 5, 6);
+    home.answerBatch(lookup -> ScriptedCluster.createCommitted(lookup, 0));
+    return explanation;
   }
 
   private Explanation explainUndecided() {
