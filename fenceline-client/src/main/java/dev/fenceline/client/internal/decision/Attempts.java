@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans a client's attempts, from what it has learned of its earlier ones. */
 final class Attempts {
+  final AttemptLimiter limiter;
+
   private final Environment environment;
   private final GroupSessions sessions;
   private final ClientOptions.FallbackPolicy fallbackPolicy;
@@ -24,6 +26,7 @@ final class Attempts {
       ClientOptions.FallbackPolicy fallbackPolicy) {
     this.environment = environment;
     this.sessions = sessions;
+    this.limiter = new AttemptLimiter(environment.scheduler());
     this.fallbackPolicy = fallbackPolicy;
     this.recentLeases =
         new RecentLeases(

@@ -48,6 +48,9 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
   private @Nullable Release lastRelease;
   private Scheduler.@Nullable Timer backoffTimer;
 
+  /** For a first attempt with several groups. It covers retries, up to a rival or a fallback. */
+  private AttemptLimiter.@Nullable Permit permit;
+
   /** Set once the home group has named another date for the implicit one. No attempt follows. */
   private @Nullable DecisionKey decidedKey;
 
@@ -102,11 +105,15 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
     if (attempt != null) {
       attempt.detach();
     }
+    releasePermit();
     decision.removeCommit(this);
   }
 
   @Override
   protected String describeWait() {
+    if (isAwaitingPermit()) {
+      return "this client's earlier attempts in the same groups";
+    }
     String wait =
         attempt != null
             ? "the " + attempt.describeWait()
@@ -119,7 +126,11 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
   }
 
   void startAttemptIfReady() {
-    if (isFinished() || attempt != null || backoffTimer != null || decidedKey != null) {
+    if (isFinished()
+        || attempt != null
+        || backoffTimer != null
+        || decidedKey != null
+        || isAwaitingPermit()) {
       return;
     }
     CandidateSelector selection =
@@ -131,7 +142,7 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
       awaitLaunch(selection.getMissingLaunch());
     } else if (probeStalledGroups(selection)) {
       startAttemptIfReady();
-    } else {
+    } else if (tryAcquirePermit(selection)) {
       areStalledGroupsProbed = false;
       int lastIndex = firstOpenIndex + selection.getCandidates().size() - 1;
       boolean isReleaseCheck = needsReleaseCheck(lastIndex);
@@ -172,7 +183,10 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
       return;
     }
     switch (release.getReason()) {
-      case CANDIDATES_EXHAUSTED -> backoffNanos = 0;
+      case CANDIDATES_EXHAUSTED -> {
+        releasePermit();
+        backoffNanos = 0;
+      }
       case TIMESTAMP_WINDOW_EXCEEDED -> decision.exceededWindowCount++;
       case DECIDED_ON_OTHER_DATE -> {
         DecisionId decided = decision.id.withDate(release.getDecidedDate());
@@ -182,6 +196,7 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
         return;
       }
       case CONTENDED -> {
+        releasePermit();
         ageProof = ageProof == null ? certificate : ageProof;
         isBlockedAtHome |= ended.isBlockedOnlyAtHome();
       }
@@ -271,6 +286,24 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
       failures.removeIf(failure -> failure.branchId().equals(lastId));
     }
     return false;
+  }
+
+  private boolean tryAcquirePermit(CandidateSelector selection) {
+    if (permit == null && attemptCount == 0 && selection.getGroups().cardinality() > 1) {
+      permit = attempts.limiter.requestPermit(selection, this::startAttemptIfReady);
+    }
+    return !isAwaitingPermit();
+  }
+
+  private boolean isAwaitingPermit() {
+    return permit != null && !permit.isGranted();
+  }
+
+  private void releasePermit() {
+    if (permit != null) {
+      permit.releaseShare();
+      permit = null;
+    }
   }
 
   private AttemptRun takeAttempt() {
