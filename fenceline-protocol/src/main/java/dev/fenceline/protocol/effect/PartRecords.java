@@ -19,7 +19,8 @@ import java.util.Objects;
  *
  * <p>A record is its length (4 bytes), its effect count (4), the branch id (32), the low 2 bytes of
  * each effect's resource hash, and the part. Numbers are little-endian. The hashes are unverified:
- * they only estimate the holds on a resource, which any launch can raise.
+ * they only estimate the holds on a resource, which any launch can raise, and select the
+ * reservations that the launch itself waits for.
  */
 public final class PartRecords {
   public static final int EFFECT_COUNT_OFFSET = 4;

@@ -40,8 +40,11 @@ final class SpeculationService {
    */
   private static final long MAX_REPLY_DELAY_NANOS = 60_000_000;
 
-  /** A launch that waits this long is decoded, in case only a hash collision blocks it. */
-  private static final long COLLISION_TIMEOUT_NANOS = 300_000_000;
+  /**
+   * A launch that waits this long is decoded, in case only a hash collision blocks it. It exceeds
+   * the usual wait in an overloaded group, whose load the decoding would raise.
+   */
+  private static final long COLLISION_TIMEOUT_NANOS = 1_000_000_000;
 
   /** The answers to one batch of launches. */
   private static final class ReplyBuffer {

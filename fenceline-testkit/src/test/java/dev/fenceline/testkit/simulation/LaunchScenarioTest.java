@@ -58,7 +58,7 @@ final class LaunchScenarioTest {
     awaitAcknowledgements(1);
     assertThat(listAnsweredIds(false)).containsExactly(2L);
     assertThat(listAnsweredIds(true)).containsExactly(0L, 1L);
-    cluster.runFor(Duration.ofSeconds(1));
+    cluster.runFor(Duration.ofSeconds(2));
     assertThat(listAnsweredIds(false)).containsExactly(2L, 1L);
     assertThat(listAnsweredIds(true)).containsExactly(0L, 1L);
   }
