@@ -4,16 +4,19 @@
  * Each group is one state machine, which fence.pml justifies. Two attempts of the decision race.
  * Every request and certificate that has ever existed can be delivered to its group at any time,
  * any number of times, or never; that covers coordinators that crash, retry and race. The groups'
- * clocks are unrelated, so an attempt expires in each of them at any time.
+ * clocks are unrelated, so an attempt expires in each of them at any time. A leader can put any
+ * subset of the existing votes or verdicts in a block.
  *
  * The properties:
  *   one winner   at most one attempt commits, even after the home has pruned the decision
  *   exactly once a participant applies an attempt at most once, and only if it committed
  *   atomicity    no participant releases a reservation of the attempt that commits
- *   completion   from every state, Resolve and Finalize alone settle every reservation, and the
+ *   completion   from every state, Resolve and its verdict alone settle every reservation, and the
  *                winner is then applied in every participant
+ *   early retry  an attempt whose votes imply a release never commits, although its Commit is signed
  *
- * Broken variants: RELEASE_ON_TIMEOUT, RESERVE_AFTER_EXPIRY, UNRECORDED_RELEASE, EARLY_PRUNING.
+ * Broken variants: RELEASE_ON_TIMEOUT, RESERVE_AFTER_EXPIRY, UNRECORDED_RELEASE, EARLY_PRUNING,
+ * ABSENCE_RELEASES, IGNORE_IMPLIED_RELEASE.
  */
 
 #ifndef ATTEMPT_COUNT
@@ -29,6 +32,7 @@ typedef Participation {
   byte applied_count;
   /* Certificates, which can be replayed forever. */
   bool has_reserved_vote;
+  bool has_blocked_vote;
   bool has_finalize_acknowledgement
 }
 
@@ -48,6 +52,7 @@ byte a, p;
 #define ATTEMPT attempts[a]
 #define PART attempts[a].participants[p]
 #define IN_BOTH(field) (ATTEMPT.participants[0].field && ATTEMPT.participants[1].field)
+#define IN_EITHER(field) (ATTEMPT.participants[0].field || ATTEMPT.participants[1].field)
 
 inline execute_reserve() {
   if
@@ -58,7 +63,7 @@ inline execute_reserve() {
 #endif
      if
      :: PART.state = RESERVED; PART.has_reserved_vote = true
-     :: PART.state = SETTLED /* INFEASIBLE or BLOCKED */
+     :: PART.state = SETTLED; PART.has_blocked_vote = true /* INFEASIBLE or BLOCKED */
      fi
   :: else
   fi
@@ -71,16 +76,25 @@ inline record_release() {
   ATTEMPT.has_release_certificate = true
 }
 
+inline record_commit() {
+  ATTEMPT.verdict = COMMIT;
+  ATTEMPT.has_commit_certificate = true;
+  has_outcome = true;
+  commit_count++;
+  assert(commit_count == 1); /* one winner */
+  assert(!IN_EITHER(has_blocked_vote)) /* early retry */
+}
+
 inline execute_commit() {
   if
   :: ATTEMPT.verdict == 0 && !is_past_retention ->
      if
      :: IN_BOTH(has_reserved_vote) && !has_outcome ->
-        ATTEMPT.verdict = COMMIT;
-        ATTEMPT.has_commit_certificate = true;
-        has_outcome = true;
-        commit_count++;
-        assert(commit_count == 1) /* one winner */
+        record_commit()
+#ifdef IGNORE_IMPLIED_RELEASE
+     /* The blocked candidate fails at home, and a lower rank needs no participant. */
+     :: IN_EITHER(has_blocked_vote) && !has_outcome -> record_commit()
+#endif
      :: record_release() /* a declined vote, a stale epoch, the expiry, or an infeasible home part */
      fi
   :: else
@@ -151,6 +165,9 @@ active proctype cluster() {
        :: true -> execute_reserve()
        :: true -> execute_commit()
        :: true -> execute_resolve()
+#ifdef ABSENCE_RELEASES
+       :: attempts[(a + 1) % ATTEMPT_COUNT].has_release_certificate -> execute_finalize(false)
+#endif
        :: ATTEMPT.has_commit_certificate -> execute_finalize(true)
        :: ATTEMPT.has_release_certificate -> execute_finalize(false)
        :: PART.has_expired = true

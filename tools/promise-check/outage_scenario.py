@@ -10,10 +10,9 @@ from local_cluster import GATEWAY_NAMES, LocalCluster
 from recording_client import Gateway, JsonLinesLog, get_time_us
 from reference_model import Json, find_group
 
-# The verdict stays in the gateway's memory for long enough to pause the gateway.
-OUTAGE_SETTINGS = {"finalize_linger_ms": 1000}
-# With these, 2 of the 5 answers to a launch or a read skip the barrier.
-OUTAGE_BEHAVIORS = "claim_effects,stale_reads,forge_relayed"
+# With these, 2 of the 5 answers to a launch or a read skip the barrier. As leaders, they also
+# withhold each verdict for long enough to pause the home group.
+OUTAGE_BEHAVIORS = "claim_effects,stale_reads,forge_relayed,withhold_forwarded"
 # How far the home group's clocks lead every earlier timestamp, for each round.
 CLOCK_LEADS_SECONDS = [0, 0, 1, 1, 30, 30, 3600, 3600]
 ACCOUNT_COUNT = 4

@@ -3,6 +3,7 @@ package dev.fenceline.engine;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.batch.ImpliedRelease;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
@@ -36,19 +37,38 @@ final class AttemptEvaluation {
 
   /** Throws if a certificate of the request is invalid. */
   AttemptEvaluation(
-      GroupState state, MessageWriter writer, ParsedBatch.ParsedRequest request, RowKey decisionId)
+      GroupState state,
+      MessageWriter writer,
+      ParsedBatch.ParsedRequest request,
+      RowKey decisionId,
+      Map<Integer, Vote> forwardedVotes)
       throws RefusalException {
     this.state = state;
     this.writer = writer;
     this.attempt = Objects.requireNonNull(request.attempt());
     this.decisionId = decisionId;
     this.votes =
-        request.getVotes().isEmpty() ? Map.of() : verifyVotes(state, request.getVotes(), attempt);
+        request.getVotes().isEmpty()
+            ? forwardedVotes
+            : verifyVotes(state, request.getVotes(), attempt);
+    forwardedVotes.forEach((_, vote) -> state.clock.observeTimestamp(vote.getProposedTimestamp()));
     this.age = state.claims.determineAge(attempt, decisionId, request.getAgeProof());
   }
 
   /** Returns an outcome or a release. Throws, with nothing committed, if the attempt is invalid. */
   Judgement judgeAttempt(byte[][] parts) throws RefusalException {
+    if (!votes.isEmpty() && attempt.attempt().getAreVotesForwarded()) {
+      ImpliedRelease implied =
+          ImpliedRelease.findRelease(
+              List.copyOf(votes.values()), parts.length, attempt.attempt().getIsLast());
+      if (implied != null) {
+        Release release = implied.release();
+        return createRelease(
+            release.getReason() == ReleaseReason.CONTENDED
+                ? release.toBuilder().setTimestamp(issueAge()).build()
+                : release);
+      }
+    }
     for (int index = 0; index < parts.length; index++) {
       EffectFailure failure = findRemoteFailure(index);
       if (failure != null) {
@@ -90,7 +110,7 @@ final class AttemptEvaluation {
     }
     Release release = findRemoteRelease(index, isBlockedHere);
     if (release != null && release.getReason() == ReleaseReason.CONTENDED) {
-      long provenAge = age == Claims.NO_AGE ? state.clock.issueTimestamp() : age;
+      long provenAge = issueAge();
       if (part != null && (isBlockedHere || age != Claims.NO_AGE)) {
         state.claims.putClaim(attempt.attempt(), decisionId, part, provenAge);
       }
@@ -109,6 +129,10 @@ final class AttemptEvaluation {
               .build());
     }
     return commitCandidate(index, part);
+  }
+
+  private long issueAge() {
+    return age == Claims.NO_AGE ? state.clock.issueTimestamp() : age;
   }
 
   private @Nullable EffectFailure findRemoteFailure(int index) {

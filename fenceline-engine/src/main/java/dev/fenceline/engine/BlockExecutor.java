@@ -118,6 +118,7 @@ final class BlockExecutor {
         appendApplied(results);
       }
     }
+    foreignResults.finishBlock();
     state.resources.prepareParts(List.of());
     appendApplied(results);
     if (!reads.isEmpty()) {
@@ -214,7 +215,12 @@ final class BlockExecutor {
     state.restores.checkRequest(parsed.getKind());
     return switch (parsed.getKind()) {
       case COMMIT ->
-          home.commitAttempt(sender, parsed, Objects.requireNonNull(pending.decisionId), parts);
+          home.commitAttempt(
+              sender,
+              parsed,
+              Objects.requireNonNull(pending.decisionId),
+              parts,
+              foreignResults.findVotes(parsed));
       case RESERVE ->
           participant.reserveAttempt(
               sender, request.getReserve(), Objects.requireNonNull(attempt), parts);

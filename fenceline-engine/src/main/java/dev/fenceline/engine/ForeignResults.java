@@ -1,20 +1,33 @@
 package dev.fenceline.engine;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.RulesVersion;
+import dev.fenceline.protocol.batch.ParsedAttempt;
+import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.wire.CertifiedResults;
 import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.IncludedResult;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.TimestampProof;
+import dev.fenceline.protocol.wire.Vote;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Applies what other groups have certified. */
 final class ForeignResults {
   private final GroupState state;
   private final ParticipantRequests participant;
+
+  /** The votes in the current block, by attempt id and group. */
+  private final Map<ByteString, Map<Integer, Vote>> votesByAttempt = new HashMap<>();
 
   ForeignResults(GroupState state, ParticipantRequests participant) {
     this.state = state;
@@ -33,9 +46,44 @@ final class ForeignResults {
         refusal = exception;
       }
     }
+    for (IncludedResult included : results.getVotesList()) {
+      try {
+        Vote vote = state.authorizer.verifyResult(receipt, included).getVote();
+        votesByAttempt
+            .computeIfAbsent(vote.getAttemptId(), _ -> new TreeMap<>())
+            .putIfAbsent(receipt.getGroup(), vote);
+      } catch (RefusalException exception) {
+        refusal = exception;
+      }
+    }
     if (refusal != null) {
       throw refusal;
     }
+  }
+
+  /**
+   * Returns by group the votes that the request takes from its block, or null if one is missing.
+   */
+  @Nullable Map<Integer, Vote> findVotes(ParsedBatch.ParsedRequest request) {
+    if (!request.usesForwardedVotes()) {
+      return Map.of();
+    }
+    ParsedAttempt attempt = Objects.requireNonNull(request.attempt());
+    Map<Integer, Vote> blockVotes = votesByAttempt.getOrDefault(attempt.id(), Map.of());
+    Map<Integer, Vote> votes = new TreeMap<>();
+    // A vote of a group that was not asked must not count, or a leader could choose to include it.
+    for (GroupFence fence : attempt.listVotingFences()) {
+      Vote vote = blockVotes.get(fence.getGroup());
+      if (vote == null) {
+        return null;
+      }
+      votes.put(fence.getGroup(), vote);
+    }
+    return votes;
+  }
+
+  void finishBlock() {
+    votesByAttempt.clear();
   }
 
   /**

@@ -20,6 +20,8 @@ import dev.fenceline.protocol.wire.Release;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
+import dev.fenceline.protocol.wire.Vote;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +34,16 @@ final class HomeRequests {
     this.state = state;
   }
 
-  /** {@code parts} has this group's part of each candidate, if the attempt passes the fence. */
+  /**
+   * {@code parts} has this group's part of each candidate, if the attempt passes the fence. {@code
+   * forwardedVotes} is null if the block lacks a vote that the request takes from it.
+   */
   ByteString commitAttempt(
-      Principal sender, ParsedBatch.ParsedRequest request, RowKey decisionId, byte[][] parts)
+      Principal sender,
+      ParsedBatch.ParsedRequest request,
+      RowKey decisionId,
+      byte[][] parts,
+      @Nullable Map<Integer, Vote> forwardedVotes)
       throws RefusalException {
     ParsedAttempt attempt = Objects.requireNonNull(request.attempt());
     state.authorizer.checkHomeGroup(attempt.homeGroup());
@@ -51,6 +60,12 @@ final class HomeRequests {
     if (fence.getEpoch() != state.epoch) {
       state.staleEpochCount++;
       judgement = Judgement.fromRelease(Results.createStaleEpochRelease(fence, state.epoch));
+    } else if (forwardedVotes == null) {
+      // A leader can cause this, so it must not end the attempt.
+      return Results.encodeVerdict(
+          Verdict.newBuilder()
+              .setDecision(attempt.attempt().getDecision())
+              .setAttemptId(attempt.id()));
     } else if (!state.budget.hasRoom(sender)) {
       judgement = Judgement.fromRelease(state.budget.createRelease(sender));
     } else {
@@ -62,7 +77,8 @@ final class HomeRequests {
         judgement =
             redirection != null
                 ? Judgement.fromRelease(redirection)
-                : new AttemptEvaluation(state, writer, request, decisionId).judgeAttempt(parts);
+                : new AttemptEvaluation(state, writer, request, decisionId, forwardedVotes)
+                    .judgeAttempt(parts);
       } catch (RefusalException exception) {
         judgement = Judgement.fromRelease(Results.createInvalidRelease(exception));
       }

@@ -19,6 +19,7 @@ import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.PartReference;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -239,6 +240,13 @@ public final class ParsedAttempt {
   public long computeTimestampLimit(long proposedTimestamp) {
     int windowMs = attempt.getTimestampWindowMs();
     return windowMs == 0 ? Long.MAX_VALUE : proposedTimestamp + windowMs * 1000L;
+  }
+
+  /** Lists the participants that the coordinator asks for a vote. */
+  public List<GroupFence> listVotingFences() {
+    List<GroupFence> fences = new ArrayList<>(attempt.getFencesList());
+    fences.removeIf(fence -> fence.getGroup() == homeGroup || fence.getIsVoteSkipped());
+    return fences;
   }
 
   public @Nullable GroupFence findFence(int group) {

@@ -19,7 +19,8 @@ final class PendingBatch {
   /** The principals whose queues hold it now: {@link #source}, and followers that time it. */
   final List<Principal> queuedSources = new ArrayList<>(1);
 
-  final long arrivalNanos;
+  /** When it arrived, or when its wait for votes ended. */
+  long arrivalNanos;
 
   /** The parts that arrived with the batch, by digest. */
   final Map<ByteString, byte[]> suppliedParts;
@@ -39,6 +40,11 @@ final class PendingBatch {
   /** Whether it waits for a block that another batch starts. */
   boolean isLingering;
 
+  /** Whether it awaits forwarded votes, outside every queue. */
+  boolean isHeld;
+
+  boolean isUrgent;
+  boolean isTimedByFollower;
   boolean isForwarded;
 
   /** Whether so little was forwarded before it that its latency shows the leader's own delay. */
@@ -65,7 +71,7 @@ final class PendingBatch {
       if (request.hasReserve()
           || request.hasRead()
           || request.hasAbort()
-          || (request.hasCommit() && request.getCommit().getVotesCount() == 0)) {
+          || (request.hasCommit() && parsed.getVotes().isEmpty() && !parsed.usesForwardedVotes())) {
         return true;
       }
     }

@@ -153,7 +153,14 @@ public final class Replica implements Endpoint, FramePreparer {
             submitService,
             resolver,
             resultForwarder,
-            new ResultReceiver(consensus, foreignProofs, forkDetector, submitService),
+            new ResultReceiver(
+                environment.scheduler(),
+                consensus,
+                verifier,
+                foreignProofs,
+                forkDetector,
+                submitService,
+                pool),
             new ReadService(consensus, background, readBarrier, restoreStatus),
             relayService,
             streamService,
@@ -284,6 +291,7 @@ public final class Replica implements Endpoint, FramePreparer {
     resultForwarder.onTick(now);
     readBarrier.onTick(now);
     speculationService.onTick(now);
+    pool.queueExpiredBatches(now);
     submitService.dispatchBatches();
     background.runWhenIdle(this::submitConfigVote);
     if (consensus.isLeader() && restoreStatus.needsBlock()) {

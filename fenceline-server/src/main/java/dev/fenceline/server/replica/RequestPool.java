@@ -12,8 +12,10 @@ import dev.fenceline.protocol.batch.RequiredParts;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.BlockPayload;
+import dev.fenceline.protocol.wire.CertifiedResults;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupConfig;
+import dev.fenceline.protocol.wire.IncludedResult;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -68,6 +70,7 @@ final class RequestPool {
 
   private final int group;
   private final ProvisionalStore provisional;
+  private final ForwardedVotes votes;
   private final Map<ByteString, PendingBatch> batchesByDigest = new LinkedHashMap<>();
 
   /** Non-empty queues, in the order in which they are served. */
@@ -81,6 +84,7 @@ final class RequestPool {
     this.sharedBytes =
         new SharedCapacity<>(config.getSetting(Setting.REQUEST_POOL_BYTES), RESERVE_BYTES);
     this.group = group;
+    this.votes = new ForwardedVotes(config, group, sharedBytes);
     this.provisional = provisional;
   }
 
@@ -110,11 +114,6 @@ final class RequestPool {
 
   void endLinger() {
     batchesByDigest.values().forEach(pending -> pending.isLingering = false);
-  }
-
-  /** Records that a queued batch asks for an early block. */
-  void markUrgent() {
-    hasUrgentBatch = true;
   }
 
   boolean hasUrgentBatch() {
@@ -178,6 +177,44 @@ final class RequestPool {
     batchesByDigest.put(pending.batch.digest(), pending);
     pending.queuedSources.clear();
     enqueueBatch(pending, pending.source);
+    hasUrgentBatch |= pending.isUrgent;
+  }
+
+  /** Like {@link #addBatch}, but holds a batch until the votes that it needs have arrived. */
+  void addBatchAfterVotes(PendingBatch pending) {
+    if (votes.awaitVotes(pending, epoch)) {
+      batchesByDigest.put(pending.batch.digest(), pending);
+      pending.isHeld = true;
+      sharedBytes.addUsage(pending.source, pending.byteCount);
+    } else {
+      addBatch(pending);
+    }
+  }
+
+  /** Stores a verified vote, and queues the batch whose last missing vote it is. */
+  void addVote(
+      Principal sender,
+      ByteString attemptId,
+      CertifiedResults header,
+      IncludedResult included,
+      long nowNanos) {
+    PendingBatch pending = votes.addVote(sender, attemptId, header, included, nowNanos);
+    if (pending != null && !votes.awaitVotes(pending, epoch)) {
+      queueHeldBatch(pending, nowNanos);
+    }
+  }
+
+  void queueExpiredBatches(long nowNanos) {
+    votes.removeExpired(nowNanos).forEach(pending -> queueHeldBatch(pending, nowNanos));
+  }
+
+  /** Queues the batch if it is held, whichever votes it has. */
+  void queueHeldBatch(PendingBatch pending, long nowNanos) {
+    if (pending.isHeld) {
+      dequeueBatch(pending);
+      pending.arrivalNanos = nowNanos;
+      addBatch(pending);
+    }
   }
 
   /**
@@ -237,6 +274,7 @@ final class RequestPool {
   void clear() {
     batchesByDigest.clear();
     queues.clear();
+    votes.clear();
     sharedBytes.clear();
   }
 
@@ -248,6 +286,7 @@ final class RequestPool {
     for (PendingBatch pending : retained) {
       try {
         pending.isForwarded = false;
+        pending.isHeld = false;
         attachParts(pending);
         addBatch(pending);
       } catch (RefusalException exception) {
@@ -298,6 +337,12 @@ final class RequestPool {
       byteCount += pending.blockByteCount;
       batchByteCount += pending.batch.signed().getSerializedSize();
       requestCount += pending.batch.requests().size();
+      ParsedBatch voteBatch = votes.createVoteBatch(pending.batch, epoch);
+      if (voteBatch != null) {
+        byteCount += BATCH_OVERHEAD_BYTES + voteBatch.signed().getSerializedSize();
+        batchByteCount += voteBatch.signed().getSerializedSize();
+        requestCount += voteBatch.requests().size();
+      }
       if (byteCount > Limits.MAX_BLOCK_BYTES
           || batchByteCount > BlockValidator.MAX_BATCH_BYTES_PER_BLOCK
           || requestCount > BlockValidator.MAX_REQUESTS_PER_BLOCK) {
@@ -308,6 +353,10 @@ final class RequestPool {
       // Verdicts go first, so that the reservations which they end block no request of the block.
       batches.add(pending.batch.isSelfCertifying() ? 0 : batches.size(), pending.batch);
       parts.addAll(pending.parts);
+      if (voteBatch != null) {
+        batches.addFirst(voteBatch);
+        votes.removeVotes(pending.batch, epoch);
+      }
     }
     batches.forEach(batch -> payload.addBatches(batch.signed()));
     return new BlockContent(
@@ -335,6 +384,11 @@ final class RequestPool {
   }
 
   private void dequeueBatch(PendingBatch pending) {
+    if (pending.isHeld) {
+      pending.isHeld = false;
+      sharedBytes.addUsage(pending.source, -pending.byteCount);
+      votes.stopWaiting(pending, epoch);
+    }
     for (Principal source : pending.queuedSources) {
       SourceQueue queue = Objects.requireNonNull(queues.get(source));
       queue.batches.remove(pending);

@@ -29,9 +29,10 @@ record ResultRoute(
         if (attempt != null
             && attempt.attempt().getFencesCount() > 1
             && batch.sender().role() == Principal.Role.COORDINATOR
-            && !isVote) {
+            && (!isVote || attempt.attempt().getAreVotesForwarded())) {
           IntArrayList leaders = new IntArrayList();
-          for (GroupFence fence : attempt.attempt().getFencesList()) {
+          for (GroupFence fence :
+              isVote ? List.of(attempt.getHomeFence()) : attempt.listVotingFences()) {
             if (fence.getGroup() != group) {
               leaders.add(
                   Principal.ofReplica(fence.getGroup(), Quorums.getLeaderIndex(fence.getEpoch()))

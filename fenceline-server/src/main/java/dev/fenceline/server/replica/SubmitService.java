@@ -12,6 +12,7 @@ import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.CertifiedResults;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Frame;
@@ -19,11 +20,13 @@ import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Submit;
 import dev.fenceline.protocol.wire.SubmitReply;
+import dev.fenceline.protocol.wire.Vote;
 import dev.fenceline.server.storage.StateStore;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -103,7 +106,10 @@ final class SubmitService {
       if (pending == null) {
         pending = admitBatch(connection.getPeer(), batch, submit, isForwarded);
       } else if (isForwarded && consensus.isLeader()) {
+        pool.queueHeldBatch(pending, environment.scheduler().getMonotonicNanos());
         pool.addSource(pending, connection.getPeer());
+        scheduleDispatch();
+        pending.isTimedByFollower = true;
       }
       if (!isForwarded
           && pending.batch.sender().equals(connection.getPeer())
@@ -176,7 +182,11 @@ final class SubmitService {
     for (CommittedBlock.BatchRange range : block.batches()) {
       PendingBatch pending = pool.removeBatch(range.digest());
       if (pending != null) {
-        pending.waiters.forEach(connection -> sendReply(connection, block, range));
+        if (!consensus.isLeader()
+            || pending.isTimedByFollower
+            || isReplyNeeded(pending.batch, block, range)) {
+          pending.waiters.forEach(connection -> sendReply(connection, block, range));
+        }
         forwarder.onBatchCommitted(pending);
         long nowNanos = environment.scheduler().getMonotonicNanos();
         int slot = (int) (latencySampleCount++ % LATENCY_SAMPLE_COUNT);
@@ -256,9 +266,11 @@ final class SubmitService {
     } catch (IllegalArgumentException exception) {
       throw new RefusalException(exception);
     }
-    pool.addBatch(pending);
-    if (submit.getIsUrgent()) {
-      pool.markUrgent();
+    pending.isUrgent = submit.getIsUrgent();
+    if (consensus.isLeader() && !isForwarded) {
+      pool.addBatchAfterVotes(pending);
+    } else {
+      pool.addBatch(pending);
     }
     scheduleDispatch();
     return pending;
@@ -276,11 +288,33 @@ final class SubmitService {
     return parts;
   }
 
-  private void scheduleDispatch() {
+  void scheduleDispatch() {
     if (!isDispatchScheduled) {
       isDispatchScheduled = true;
       environment.scheduler().execute(this::dispatchBatches);
     }
+  }
+
+  /**
+   * A coordinator needs no forwarded vote that admits its best candidate, and would spend 5
+   * signature checks on it. If it sends the batch again, it gets the reply.
+   */
+  private static boolean isReplyNeeded(
+      ParsedBatch batch, CommittedBlock block, CommittedBlock.BatchRange range) {
+    for (int index = 0; index < range.count(); index++) {
+      ParsedBatch.ParsedRequest request = batch.requests().get(index);
+      if (request.getKind() != Request.KindCase.RESERVE
+          || !Objects.requireNonNull(request.attempt()).attempt().getAreVotesForwarded()) {
+        return true;
+      }
+      Vote vote = block.parseResult(range.firstIndex() + index).getVote();
+      CandidateStatus status =
+          vote.getCandidatesCount() == 0 ? null : vote.getCandidates(0).getStatus();
+      if (status != CandidateStatus.RESERVED && status != CandidateStatus.NOT_INVOLVED) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean sendReply(

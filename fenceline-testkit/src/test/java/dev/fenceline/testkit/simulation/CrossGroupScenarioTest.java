@@ -156,6 +156,7 @@ final class CrossGroupScenarioTest {
   @Test
   void releasesStrandedReservationOnTimeAfterBackwardClockJump() {
     interceptRequest(0, Request::hasCommit);
+    cluster.runUntil(Scenario.TIMEOUT, "the attempt is reserved", () -> getReservationCount() == 1);
     cluster.listNodes().forEach(node -> node.getHost().moveClock(-HOUR_MS));
     cluster.runFor(Duration.ofMillis(Setting.ATTEMPT_LIFETIME_MS.getDefaultValue() / 2));
     assertThat(getReservationCount()).isEqualTo(1);

@@ -40,7 +40,7 @@ import java.util.function.UnaryOperator;
 final class LatencyStudy {
   private static final int GROUP_COUNT = 3;
   private static final int RATE = Integer.getInteger("rate", 500);
-  private static final int SECONDS = 16;
+  private static final int SECONDS = Integer.getInteger("seconds", 16);
   private static final long WARMUP_NANOS = 4_000_000_000L;
 
   private static final Map<String, UnaryOperator<ClientOptions>> VARIANTS =
@@ -181,6 +181,7 @@ final class LatencyStudy {
       return;
     }
     long startNanos = cluster.getQueue().getNowNanos();
+    choiceNanosByName.put(plan.name(), startNanos);
     decision
         .commit()
         .whenComplete(

@@ -22,7 +22,7 @@ final class OutageScenarioTest {
   @Test
   void commitsDisjointLeaseBesideReservationInDoubt() {
     cluster.listReplicas(0).forEach(node -> node.getHost().moveClock(200));
-    scenario.dropFrames((_, _, frame) -> frame.hasCertifiedResults());
+    scenario.dropFrames((_, _, frame) -> frame.getCertifiedResults().getVerdictsCount() > 0);
     Outcome.Committed first =
         scenario.awaitCommit(scenario.startCommit(0, "first", Scenario.createLease("a", 0, 1)));
     cluster.listReplicas(0).forEach(Node::kill);

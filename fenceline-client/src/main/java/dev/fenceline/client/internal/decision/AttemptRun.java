@@ -5,7 +5,10 @@ import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.client.internal.group.GroupSession;
 import dev.fenceline.client.internal.group.GroupSessions;
+import dev.fenceline.client.internal.group.ReplicaHealth;
 import dev.fenceline.client.internal.group.Submission;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.batch.ImpliedRelease;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
@@ -29,12 +32,17 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt: Reserve in the participants, and Commit in the home group. Once its owner detaches,
- * it goes on only to end its reservations.
+ * One attempt: Reserve in the participants, and Commit in the home group. If the participants
+ * forward their votes, all requests leave together. Otherwise, or if the home answers that it lacks
+ * a vote, a Commit follows the votes and carries them. Once its owner detaches, the attempt goes on
+ * only to end its reservations.
  */
 final class AttemptRun {
 
   private static final int SLOW_ROUND_PERCENT = 140;
+
+  /** An attempt takes 2 rounds, unless a leader delays its forwarded votes. */
+  private static final int MAX_FORWARDED_ROUNDS = 3;
 
   /** The receiver of an attempt's end. */
   interface Owner {
@@ -58,13 +66,20 @@ final class AttemptRun {
   private final List<Submission> reserves = new ArrayList<>(2);
   private final VoteTally votes = new VoteTally();
   private final boolean isLast;
+
+  /** Whether votes that imply a release end the attempt without the home group's verdict. */
+  private final boolean isHomeOptional;
+
+  private final boolean areVotesForwarded;
   private final ByteString bytes;
   private final ByteString id;
   private final @Nullable Certificate ageProof;
+  private final long homeEpoch;
   private final long startNanos;
   private final long expiryNanos;
   private @Nullable Owner owner;
-  private boolean maySkipHome;
+  private boolean isCommitSigned;
+
   private boolean isUrgent;
   private @Nullable Submission homeRequest;
 
@@ -81,14 +96,17 @@ final class AttemptRun {
       CandidateSelector selection,
       long callId,
       boolean isLast,
+      boolean isHomeOptional,
       @Nullable Certificate ageProof) {
     this.scheduler = environment.scheduler();
     this.sessions = sessions;
     this.timestampWindow = timestampWindow;
     this.decision = liveDecision.key;
     this.home = sessions.getSession(liveDecision.homeGroup);
+    this.homeEpoch = home.view.getEpoch();
     this.candidates = selection.getCandidates();
     this.isLast = isLast;
+    this.isHomeOptional = isHomeOptional;
     this.ageProof = ageProof;
     long lifetimeMs =
         Timing.computeLifetimeMs(environment.config(), liveDecision.expiredAttemptCount);
@@ -111,6 +129,7 @@ final class AttemptRun {
           GroupFence.newBuilder()
               .setGroup(group)
               .setEpoch(session.view.getEpoch())
+              .setIsVoteSkipped(group != home.group && !selection.needsVote(group))
               .addAllLeaseOrigins(liveDecision.leaseOrigins.getOrDefault(group, List.of()))
               .setExpiryMs(session.view.getGroupClockMs() + lifetimeMs));
       if (selection.needsVote(group)) {
@@ -121,27 +140,30 @@ final class AttemptRun {
       attempt.setTimestampWindowMs(
           timestampWindow.computeWindowMs(liveDecision.exceededWindowCount));
     }
-    this.bytes = attempt.build().toByteString();
+    this.areVotesForwarded =
+        isHomeOptional
+            && ageProof == null
+            && !participants.isEmpty()
+            && participants.stream().allMatch(home::canCollectVotes);
+    this.bytes = attempt.setAreVotesForwarded(areVotesForwarded).build().toByteString();
     this.id = Digests.computeDigest(Digests.Domain.ATTEMPT, bytes);
   }
 
   /**
-   * With {@code isHomeOptional}, votes that imply a release end the attempt without a Commit. With
-   * {@code isLate}, the call needs more than the usual rounds, and its requests are urgent.
+   * With {@code isLate}, the call needs more than the usual rounds, and its requests are urgent.
    */
-  void start(Owner newOwner, boolean isHomeOptional, boolean isLate) {
+  void start(Owner newOwner, boolean isLate) {
     isUrgent = isLate;
     owner = newOwner;
-    maySkipHome = isHomeOptional;
-    if (participants.isEmpty()) {
+    participants.forEach(this::sendReserve);
+    if (participants.isEmpty() || areVotesForwarded) {
       sendCommit();
     }
-    participants.forEach(this::sendReserve);
   }
 
   /** Releases the attempt if a participant has not voted by the expiry. */
   void checkExpiry(long nowNanos) {
-    if (homeRequest == null && nowNanos - expiryNanos >= 0) {
+    if (isAwaitingVotes() && nowNanos - expiryNanos >= 0) {
       cancel(
           Release.newBuilder()
               .setReason(ReleaseReason.EXPIRED)
@@ -153,16 +175,15 @@ final class AttemptRun {
   /** Detaches the owner, and ends the reservations in the background. */
   void detach() {
     owner = null;
-    if (homeRequest == null) {
+    if (homeRequest == null || isAwaitingVotes()) {
       cancel(Release.newBuilder().setReason(ReleaseReason.CANCELLED).build());
     }
-    Submission request = Objects.requireNonNull(homeRequest);
     if (participants.isEmpty()) {
-      request.cancel();
+      cancelHomeRequest();
     } else {
       // After the expiry, the participants resolve their reservations themselves.
       long remainingNanos = Math.max(0, expiryNanos - scheduler.getMonotonicNanos());
-      scheduler.schedule(remainingNanos + Timing.MAX_TIMEOUT_NANOS, request::cancel);
+      scheduler.schedule(remainingNanos + Timing.MAX_TIMEOUT_NANOS, this::cancelHomeRequest);
     }
   }
 
@@ -177,11 +198,25 @@ final class AttemptRun {
 
   /** For a {@code CONTENDED} attempt, returns whether the votes alone do not explain that. */
   boolean isBlockedOnlyAtHome() {
-    return votes.findImpliedRelease(candidates.size(), isLast) == null;
+    return hasAllVotes() && votes.findImpliedRelease(candidates.size(), isLast) == null;
   }
 
   boolean isNamedBy(DecisionOutcome outcome) {
     return outcome.getAttemptId().equals(id);
+  }
+
+  private boolean hasAllVotes() {
+    return votes.certificates.size() == participants.size();
+  }
+
+  private boolean isAwaitingVotes() {
+    return reserves.stream().anyMatch(Submission::isPending);
+  }
+
+  private void cancelHomeRequest() {
+    if (homeRequest != null) {
+      homeRequest.cancel();
+    }
   }
 
   private void sendReserve(GroupSession participant) {
@@ -206,25 +241,31 @@ final class AttemptRun {
       return;
     }
     votes.addVote(result.getVote(), certificate);
-    if (votes.certificates.size() < participants.size()) {
+    if (!hasAllVotes()) {
       return;
     }
-    VoteTally.ImpliedRelease implied =
-        maySkipHome ? votes.findImpliedRelease(candidates.size(), isLast) : null;
+
+    ImpliedRelease implied =
+        isHomeOptional ? votes.findImpliedRelease(candidates.size(), isLast) : null;
     if (implied == null) {
       isUrgent |=
           votes.isBestCandidateInfeasible()
               || scheduler.getMonotonicNanos() - startNanos
                   > home.health.getLatencyNanos() * SLOW_ROUND_PERCENT / 100;
-      sendCommit();
+      if (homeRequest == null) {
+        sendCommit();
+      }
       return;
     }
-    // No Commit of this attempt is signed, so it cannot commit. Only reservations need a verdict.
+    // Either no Commit is signed, or the home applies the same rule. Only reservations need a
+    // verdict.
     Owner releasedOwner = Objects.requireNonNull(owner);
     if (votes.hasReservation()) {
       detach();
+    } else {
+      cancelHomeRequest();
     }
-    releasedOwner.onReleased(implied.release(), implied.certificate());
+    releasedOwner.onReleased(implied.release(), votes.certificates.get(implied.voteIndex()));
   }
 
   private void onReserveRefused(FencelineException failure, boolean isCertified) {
@@ -247,10 +288,21 @@ final class AttemptRun {
     if (ageProof != null) {
       request.setAgeProof(ageProof);
     }
-    sendToHome(
-        Request.newBuilder().setCommit(request),
-        listParts(home.group),
-        (failure, isCertified) -> cancel(failure));
+    isCommitSigned = true;
+    boolean mayLackVotes = !hasAllVotes();
+    Submission commit =
+        new Submission(
+            Request.newBuilder().setCommit(request),
+            listParts(home.group),
+            mayLackVotes ? this::namesAttempt : this::isVerdict,
+            mayLackVotes ? this::onForwardedVerdict : this::onVerdict,
+            (failure, isCertified) -> cancel(failure));
+    if (mayLackVotes) {
+      BitSet awaitedGroups = new BitSet();
+      participants.forEach(participant -> awaitedGroups.set(participant.group));
+      commit.setAwaitedGroups(awaitedGroups);
+    }
+    sendToHome(commit);
   }
 
   /** A refused request is still signed and could be replayed, so only a release ends the doubt. */
@@ -262,34 +314,69 @@ final class AttemptRun {
   private void cancel(Release cause) {
     cancellation = cause;
     reserves.forEach(Submission::cancel);
-    boolean isCommitSent = homeRequest != null;
     sendToHome(
-        Request.newBuilder().setResolve(ResolveRequest.newBuilder().setAttempt(bytes)),
-        List.of(),
-        (failure, isCertified) -> {
-          if (owner != null) {
-            // A certified refusal of Resolve is about the decision itself, so it covers a replay.
-            owner.onFailed(refusal == null ? failure : refusal, isCommitSent && !isCertified);
-          }
-        });
+        new Submission(
+            Request.newBuilder().setResolve(ResolveRequest.newBuilder().setAttempt(bytes)),
+            List.of(),
+            this::isVerdict,
+            this::onVerdict,
+            (failure, isCertified) -> {
+              if (owner != null) {
+                // A certified refusal of Resolve is about the decision itself, so it covers a
+                // replay.
+                owner.onFailed(refusal == null ? failure : refusal, isCommitSigned && !isCertified);
+              }
+            }));
   }
 
-  private void sendToHome(
-      Request.Builder request,
-      List<EncodedBranch.Part> parts,
-      Submission.FailureHandler onFailure) {
-    homeRequest = new Submission(request, parts, this::isVerdict, this::onVerdict, onFailure);
-    home.submitter.submitRequest(homeRequest, isUrgent);
+  private void sendToHome(Submission request) {
+    cancelHomeRequest();
+    homeRequest = request;
+    home.submitter.submitRequest(request, isUrgent);
+  }
+
+  private boolean namesAttempt(Result result) {
+    return result.getVerdict().getDecision().equals(decision)
+        && result.getVerdict().getAttemptId().equals(id);
   }
 
   private boolean isVerdict(Result result) {
-    Verdict verdict = result.getVerdict();
-    return verdict.getDecision().equals(decision)
-        && verdict.getAttemptId().equals(id)
-        && (verdict.hasOutcome() || verdict.hasRelease());
+    return namesAttempt(result)
+        && (result.getVerdict().hasOutcome() || result.getVerdict().hasRelease());
+  }
+
+  /** Receives the reply to the Commit that carries no votes. It may be undecided. */
+  private void onForwardedVerdict(Result result, Certificate certificate) {
+    if (!isVerdict(result)
+        || scheduler.getMonotonicNanos() - startNanos
+            > MAX_FORWARDED_ROUNDS * home.health.getLatencyNanos() + Timing.HEDGE_DELAY_NANOS) {
+      home.health.suspectReplicas(
+          ReplicaHealth.Duty.COLLECT_VOTES, 1 << Quorums.getLeaderIndex(homeEpoch));
+    }
+    if (isVerdict(result)) {
+      onVerdict(result, certificate);
+      return;
+    }
+    homeRequest = null;
+    if (owner == null) {
+      detach();
+    } else if (hasAllVotes()) {
+      sendCommit();
+    }
+  }
+
+  /** Participants do not reply with a forwarded vote, so the attempt's outcome stands for it. */
+  private void finishReserves(Verdict verdict) {
+    for (int index = 0; index < reserves.size(); index++) {
+      if (reserves.get(index).isPending() && isNamedBy(verdict.getOutcome())) {
+        participants.get(index).requests.recordAnswers(1, scheduler.getMonotonicNanos());
+      }
+      reserves.get(index).cancel();
+    }
   }
 
   private void onVerdict(Result result, Certificate certificate) {
+    finishReserves(result.getVerdict());
     Verdict verdict = result.getVerdict();
     if (!participants.isEmpty()) {
       timestampWindow.recordAttempt(scheduler.getMonotonicNanos() - startNanos);

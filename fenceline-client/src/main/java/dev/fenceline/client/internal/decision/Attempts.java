@@ -50,6 +50,7 @@ final class Attempts {
       CandidateSelector selection,
       long callId,
       boolean isLast,
+      boolean isHomeOptional,
       @Nullable Certificate ageProof) {
     return new AttemptRun(
         environment,
@@ -59,6 +60,7 @@ final class Attempts {
         selection,
         callId,
         isLast,
+        isHomeOptional,
         ageProof);
   }
 

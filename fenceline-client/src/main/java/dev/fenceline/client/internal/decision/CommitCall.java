@@ -150,12 +150,18 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
       boolean isLate = attemptCount > 0 || missingLaunch != null || selection.hasExtraRound();
       missingLaunch = null;
       attemptCount++;
-      attempt =
-          attempts.createAttempt(
-              decision, selection, callId, isLast && isRejectionAllowed, ageProof);
+
       // Only the home group knows whether this decision has itself released the missing lease.
       boolean needsHome = isReleaseCheck || isBlockedAtHome;
-      attempt.start(this, !needsHome && attemptCount % HOME_VISIT_INTERVAL != 0, isLate);
+      attempt =
+          attempts.createAttempt(
+              decision,
+              selection,
+              callId,
+              isLast && isRejectionAllowed,
+              !needsHome && attemptCount % HOME_VISIT_INTERVAL != 0,
+              ageProof);
+      attempt.start(this, isLate);
     }
   }
 

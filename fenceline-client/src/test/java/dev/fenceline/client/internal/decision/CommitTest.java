@@ -121,6 +121,7 @@ final class CommitTest extends ScriptedTestBase {
   @Test
   void retriesABlockedBranchWithItsAgeProofInsteadOfALowerRank() {
     var outcome = startCommit(createBranch("a", 1), createBranch("b", 0));
+    assertThat(getAttempt(home.takeBatch()).attempt().getAreVotesForwarded()).isTrue();
     ParsedBatch first = remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.BLOCKED));
     cluster.scheduler.advance(20);
     ParsedBatch retry = remote.takeBatch();
@@ -136,6 +137,7 @@ final class CommitTest extends ScriptedTestBase {
   void releasesTheReservationsOfAnAttemptThatAnotherParticipantBlocks() {
     var outcome = startCommit(createBranch("a", 1, 2));
     cluster.groups.get(2).acknowledge(QUORUM);
+    home.answerUndecided();
     remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.RESERVED));
     cluster.groups.get(2).answerBatch(attempt -> createVote(attempt, CandidateStatus.BLOCKED));
     cluster.scheduler.advance(10);
@@ -150,6 +152,7 @@ final class CommitTest extends ScriptedTestBase {
   @Test
   void asksTheHomeGroupWhileAParticipantKeepsBlocking() {
     var outcome = startCommit(createBranch("a", 0, 1));
+    home.answerUndecided();
     for (int attemptNumber = 1; attemptNumber <= 6; attemptNumber++) {
       remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.BLOCKED));
       cluster.scheduler.advance(10);
@@ -164,6 +167,7 @@ final class CommitTest extends ScriptedTestBase {
   void reportsATimeoutAsUnknownAndReleasesTheReservations() {
     var outcome = client.commit(ID, List.of(createBranch("a", 1, 2)), Duration.ofMillis(100));
     cluster.groups.forEach(group -> group.acknowledge(QUORUM));
+    assertThat(listKinds(home.takeBatch())).containsExactly(COMMIT);
     remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.RESERVED));
     cluster.scheduler.advance(120);
     assertThat(((Outcome.Unknown) getResult(outcome)).reason()).contains("vote from group=2");

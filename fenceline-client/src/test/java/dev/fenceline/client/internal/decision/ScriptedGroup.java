@@ -159,9 +159,13 @@ final class ScriptedGroup {
     return batches.get(0);
   }
 
-  /**
-   * Answers the leader's batch: Finalize with an acknowledgement, and attempts by {@code script}.
-   */
+  /** Answers a Commit that awaits forwarded votes, so that the client must carry them. */
+  void answerUndecided() {
+    answerBatch(
+        attempt -> Result.newBuilder().setVerdict(ScriptedCluster.startVerdict(attempt)).build());
+  }
+
+  /** Answers the leader's batch: attempts by {@code script}, and others with an acknowledgement. */
   ParsedBatch answerBatch(Function<ParsedAttempt, Result> script) {
     ParsedBatch batch = takeBatch();
     List<Result> results = new ArrayList<>();

@@ -224,6 +224,7 @@ public final class CommittedState {
     Decided known = decisions.get(decision);
     if (verdict.hasRelease() && releasedAttempts.add(verdict.getAttemptId())) {
       releaseCounts.merge(verdict.getRelease().getReason(), 1, Integer::sum);
+      checkNoVoteWasOmitted(verdict);
     } else if (verdict.hasOutcome() && known != null) {
       violations.check(
           known.outcome().equals(verdict.getOutcome()),
@@ -235,6 +236,40 @@ public final class CommittedState {
     } else if (verdict.hasOutcome()) {
       recordOutcome(receipt, decision, verdict.getOutcome());
     }
+  }
+
+  private void checkNoVoteWasOmitted(Verdict verdict) {
+    ParsedAttempt attempt = requests.findAttempt(verdict.getAttemptId());
+    if (attempt != null
+        && attempt.attempt().getAreVotesForwarded()
+        && !requests.hasCarriedVotes(attempt.id())) {
+      for (GroupFence fence : attempt.listVotingFences()) {
+        violations.check(
+            !verdict
+                .getRelease()
+                .getMessage()
+                .endsWith("lacks the vote of group=" + fence.getGroup()),
+            Invariant.CHOICE,
+            "a leader ended an attempt of %s by omitting a vote",
+            verdict.getDecision());
+      }
+    }
+  }
+
+  /** A client takes an attempt as released once the votes block its first candidate. */
+  private void checkNoReleaseWasImplied(ParsedAttempt attempt) {
+    List<CandidateStatus> statuses =
+        attempt.listVotingFences().stream()
+            .map(fence -> votes.get(new VoteKey(attempt.id(), fence.getGroup())))
+            .filter(Objects::nonNull)
+            .map(vote -> vote.getCandidates(0).getStatus())
+            .toList();
+    violations.check(
+        statuses.contains(CandidateStatus.INFEASIBLE)
+            || !statuses.contains(CandidateStatus.BLOCKED),
+        Invariant.ATOMICITY,
+        "an attempt whose votes imply a release decided %s",
+        attempt.attempt().getDecision());
   }
 
   private void recordOutcome(Receipt receipt, DecisionKey decision, DecisionOutcome outcome) {
@@ -262,6 +297,9 @@ public final class CommittedState {
         Invariant.ATOMICITY,
         "a released attempt decided %s",
         decision);
+    if (attempt.attempt().getAreVotesForwarded() && !requests.hasCarriedVotes(attempt.id())) {
+      checkNoReleaseWasImplied(attempt);
+    }
     List<Effect> effects =
         outcome.getKind() == OutcomeKind.COMMITTED ? checkWinner(attempt, outcome) : List.of();
     decisions.put(
