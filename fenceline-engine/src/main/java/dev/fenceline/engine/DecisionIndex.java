@@ -29,6 +29,9 @@ final class DecisionIndex {
           .build()
           .toByteArray();
 
+  /** A part can be applied in one block for each of its resources, and each block can be large. */
+  private static final int MAX_BLOCKS_PER_READ = 2;
+
   private final WriteBuffer rows;
   private final DecisionFilter filter;
   private final DecisionDates dates;
@@ -109,10 +112,25 @@ final class DecisionIndex {
     putRow(decisionId, writer.putBytes(DecisionRow.OUTCOME_FIELD_NUMBER, outcome).takeMessage());
   }
 
-  /** Keeps the commit's latest result if its block can be pruned while the decision is retained. */
+  /**
+   * Keeps the commit's latest result if its block can be pruned while the decision is retained. Of
+   * a result after the first {@link #MAX_BLOCKS_PER_READ}, it keeps what the first result lacks.
+   */
   void copyAppliedIfNeeded(Commit commit, byte[] result) {
     long date = KeySpace.getNumber(commit.decisionId.getBytes());
-    if (commit.hasLeaseOrigins && retention.isFutureDate(date)) {
+    if (!commit.hasLeaseOrigins) {
+      return;
+    }
+    if (commit.appliedLocations.size() >= MAX_BLOCKS_PER_READ && !retention.isPruned(date)) {
+      Applied applied = KeySpace.parseRow(Result.parser(), result).getApplied();
+      Applied.Builder copy =
+          Applied.newBuilder()
+              .addAllVersions(applied.getVersionsList())
+              .addAllReleasedLeaseEnds(applied.getReleasedLeaseEndsList());
+      rows.putRow(
+          createCopyKey(date, commit.lastLocation),
+          Result.newBuilder().setApplied(copy).build().toByteArray());
+    } else if (retention.isFutureDate(date)) {
       rows.putRow(createCopyKey(date, commit.lastLocation), result);
     }
   }

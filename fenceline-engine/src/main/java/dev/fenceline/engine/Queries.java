@@ -25,6 +25,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Validates and answers queries. */
 final class Queries {
@@ -201,10 +202,7 @@ final class Queries {
     }
     Applied merged = null;
     for (long location : row.getAppliedLocationsList()) {
-      Applied applied =
-          Outbox.getSequence(location) > state.retention.getPrunedSequence()
-              ? readOutbox(location)
-              : state.decisions.findAppliedCopy(decision.getDate(), location);
+      Applied applied = findApplied(decision.getDate(), location);
       if (applied == null) {
         throw createPrunedRefusal(decision);
       }
@@ -233,7 +231,13 @@ final class Queries {
         .build();
   }
 
-  private Applied readOutbox(long location) {
+  /** Prefers a copy to the result's whole block. Returns null if the result is pruned. */
+  private @Nullable Applied findApplied(long date, long location) {
+    state.budget.addCost(BlockBudget.EFFECT_COST);
+    Applied copy = state.decisions.findAppliedCopy(date, location);
+    if (copy != null || Outbox.getSequence(location) <= state.retention.getPrunedSequence()) {
+      return copy;
+    }
     Outbox.LocatedResult result = state.outbox.readApplied(location);
     state.budget.addCost(result.blockByteCount());
     return result.applied();

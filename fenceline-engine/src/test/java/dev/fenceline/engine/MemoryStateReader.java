@@ -9,14 +9,19 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /** A sorted map of rows that checkpoints are written to. */
 final class MemoryStateReader implements StateReader, Checkpoint.Writer {
-  private final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+  private final NavigableMap<byte[], byte[]> rows =
+      new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
+
+  int outboxReadCount;
 
   @Override
   public byte[] get(byte[] key) {
+    outboxReadCount += key[0] == OUTBOX_SPACE ? 1 : 0;
     return rows.get(key);
   }
 

@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -83,6 +84,33 @@ class ReadTest {
     Applied merged = participant.readAnswer(appliedQuery).getAppliedEffects().getApplied(0);
     assertThat(merged.getVersionsList()).containsExactly(2L, 2L, 2L, 2L);
     assertThat(merged.getReleasedLeaseEndsList()).containsExactly(10L, 7L);
+  }
+
+  @Test
+  void readsFewBlocksForAPartThatWasAppliedInMany() {
+    List<Attempt> blockers = new ArrayList<>();
+    Effect[] releases = new Effect[20];
+    for (int index = 0; index < releases.length; index++) {
+      cluster.commitRemotely(acquireLease(BERTH + index, 0, index + 1));
+      blockers.add(cluster.createAttempt(postLine(BERTH + index, 1)));
+      cluster.reserveAttempt(1, blockers.getLast());
+      releases[index] = releaseLease(BERTH + index, 0);
+    }
+    Attempt attempt = cluster.createAttempt(releases);
+    cluster.finalizeVerdict(1, cluster.commitAttempt(attempt, cluster.reserveAttempt(1, attempt)));
+    blockers.reversed().forEach(cluster::cancelAttempt);
+
+    participant.store.outboxReadCount = 0;
+    Applied merged =
+        participant
+            .readAnswer(Query.newBuilder().setAppliedEffects(attempt.getDecision()))
+            .getAppliedEffects()
+            .getApplied(0);
+    assertThat(PartCodec.decodePart(merged.getPart().toByteArray())).containsExactly(releases);
+    assertThat(merged.getVersionsList()).hasSize(releases.length).containsOnly(2L);
+    assertThat(merged.getReleasedLeaseEndsList())
+        .isEqualTo(LongStream.rangeClosed(1, releases.length).boxed().toList());
+    assertThat(participant.store.outboxReadCount).isEqualTo(2);
   }
 
   @Test

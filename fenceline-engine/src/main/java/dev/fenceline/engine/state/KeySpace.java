@@ -36,7 +36,10 @@ public enum KeySpace {
   CONFIG(12),
   /** One row, with number 0. */
   RESTORE(15),
-  /** By date and result location. The value is a serialized Applied result. */
+  /**
+   * By date and result location. The value is a serialized Applied result. From a commit's third
+   * result on, it has only the versions and the released lease ends.
+   */
   APPLIED_COPY(20);
 
   private final byte prefix;
