@@ -9,12 +9,17 @@ import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.RowCache;
 import dev.fenceline.protocol.Limits;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -52,15 +57,45 @@ class CalendarTest {
         pending = new PendingFlush(new Checkpoint(step), List.copyOf(leasesByEnd.values()));
         cache.flushChanges(pending.checkpoint());
       } else if (step % 2000 == 700) {
-        Objects.requireNonNull(pending).checkpoint().writeTo(store);
-        cache.onCheckpointStored(pending.checkpoint().getSequence());
-        assertThat(listLeases(new Calendar(NAME, store, new RowCache(0), occupancy)))
-            .isEqualTo(pending.leases());
+        cache.onCheckpointStored(storeFlush(Objects.requireNonNull(pending)));
       }
     }
     assertThat(listLeases(calendar)).isEqualTo(List.copyOf(leasesByEnd.values()));
     assertThat(unoccupiedCount).isGreaterThan(10_000);
     assertThat(knownFreeCount).isGreaterThan(10_000);
+  }
+
+  /** Pages change, spill and return while another thread writes up to three earlier flushes. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 100_000, Long.MAX_VALUE})
+  void storesEachFlushUnchangedFromAnotherThread(long cacheBytes) throws Exception {
+    RowCache cache = new RowCache(cacheBytes);
+    Calendar calendar = Calendar.createEmpty(NAME, store, cache, occupancy);
+    Queue<Future<Long>> flushes = new ArrayDeque<>();
+    try (ExecutorService checkpointThread = Executors.newSingleThreadExecutor()) {
+      for (int step = 0; step < 60_000; step++) {
+        long start = random.nextLong(400_000);
+        if (step == 0 || random.nextInt(100) >= (step / 15_000 % 2 == 0 ? 10 : 80)) {
+          acquireIfFree(calendar, start, start + random.nextInt(1, 20));
+        } else {
+          releaseNextLease(calendar, start);
+        }
+        cache.evictEntries();
+        if (step % 300 == 0) {
+          PendingFlush flush =
+              new PendingFlush(new Checkpoint(step), List.copyOf(leasesByEnd.values()));
+          cache.flushChanges(flush.checkpoint());
+          flushes.add(checkpointThread.submit(() -> storeFlush(flush)));
+        }
+        while (!flushes.isEmpty() && (flushes.size() > 3 || flushes.element().isDone())) {
+          cache.onCheckpointStored(flushes.remove().get());
+        }
+      }
+      for (Future<Long> flush : flushes) {
+        cache.onCheckpointStored(flush.get());
+      }
+    }
+    assertThat(listLeases(calendar)).isEqualTo(List.copyOf(leasesByEnd.values()));
   }
 
   @ParameterizedTest
@@ -74,6 +109,14 @@ class CalendarTest {
     acquireIfFree(calendar, Long.MIN_VALUE, Long.MAX_VALUE);
     assertThat(listLeases(calendar)).isEqualTo(List.copyOf(leasesByEnd.values()));
     assertThat(unoccupiedCount).isGreaterThan(100);
+  }
+
+  /** Writes a flush, checks the stored leases, and returns its sequence. */
+  private long storeFlush(PendingFlush flush) {
+    flush.checkpoint().writeTo(store);
+    assertThat(listLeases(new Calendar(NAME, store, new RowCache(0), occupancy)))
+        .isEqualTo(flush.leases());
+    return flush.checkpoint().getSequence();
   }
 
   private void acquireIfFree(Calendar calendar, long start, long end) {

@@ -13,6 +13,7 @@ import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HoldIndexTest {
   private static final String BERTH = "T01/z1/berth";
@@ -24,6 +25,36 @@ class HoldIndexTest {
     CRC32 checksum = new CRC32();
     new HoldWorkload(seed).runAttempts(1000).forEach(vote -> checksum.update(vote.toByteArray()));
     assertThat(checksum.getValue()).isEqualTo(expectedChecksum);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"insertion", "cancellation", "replacement"})
+  void splitsAKnownRunAtALeaseThatNoHoldReleases(String change) {
+    TestCluster cluster = new TestCluster();
+    int leaseCount = 2 * Holds.MAX_SCANNED_EFFECTS;
+    long middle = leaseCount;
+    for (long start = 0; start < 2 * middle; start += 2) {
+      cluster.commitRemotely(acquireLease(BERTH, start, start + 1));
+      if (start != middle) {
+        cluster.reserveAttempt(1, cluster.createAttempt(releaseLease(BERTH, start)));
+      }
+    }
+    Attempt replacement =
+        cluster.createAttempt(releaseLease(BERTH, middle), acquireLease(BERTH, middle, middle + 1));
+    TestGroup.Reply vote = cluster.reserveAttempt(1, replacement);
+    Effect acquire = acquireLease(BERTH, 0, 2 * middle);
+    Attempt blocked = cluster.createAttempt(acquire);
+    assertThat(cluster.reserveAttempt(1, blocked).listStatuses())
+        .containsExactly(CandidateStatus.BLOCKED);
+    cluster.finalizeVerdict(1, cluster.abortDecision(blocked.getDecision()));
+
+    switch (change) {
+      case "insertion" -> cluster.commitRemotely(acquireLease(BERTH, middle + 3, middle + 4));
+      case "cancellation" -> cluster.cancelAttempt(replacement);
+      default -> cluster.finalizeVerdict(1, cluster.commitAttempt(replacement, vote));
+    }
+    assertThat(cluster.reserveAttempt(1, cluster.createAttempt(acquire)).listStatuses())
+        .containsExactly(CandidateStatus.INFEASIBLE);
   }
 
   @Test

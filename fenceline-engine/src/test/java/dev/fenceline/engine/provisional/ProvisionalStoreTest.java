@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.RequiredParts;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -15,6 +16,7 @@ import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.wire.HotResource;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -113,6 +115,42 @@ class ProvisionalStoreTest {
     assertThat(store.listHotResources(5))
         .extracting(HotResource::getResource)
         .containsExactly(BERTH);
+  }
+
+  @Test
+  void admitsEachCoordinatorToItsShareOfTheReserveWhileTheStoreIsFull() {
+    int coordinatorCount = 4;
+    Map<Principal, ClusterConfig.Member> members = new HashMap<>();
+    for (int index = 0; index < coordinatorCount; index++) {
+      members.put(
+          Principal.ofCoordinator(index),
+          new ClusterConfig.Member(ByteString.EMPTY, "localhost", 0, 0, Set.of(), List.of()));
+    }
+    long totalBytes = 16 << 20;
+    long shareBytes = totalBytes / 16 / coordinatorCount;
+    var settings = Map.of(Setting.PROVISIONAL_TOTAL_BYTES, totalBytes);
+    var sharedStore =
+        new ProvisionalStore(
+            new ClusterConfig(ByteString.EMPTY, "", 1, members, Map.of(), settings), 0, 7);
+    assertThat(fillUntilRefused(sharedStore, 0)).isBetween(totalBytes, totalBytes * 17 / 16);
+    for (int coordinator = 1; coordinator < coordinatorCount; coordinator++) {
+      assertThat(fillUntilRefused(sharedStore, coordinator)).isBetween(shareBytes, 2 * shareBytes);
+    }
+  }
+
+  /** Returns the bytes by which {@code target} has grown. */
+  private static long fillUntilRefused(ProvisionalStore target, int coordinator) {
+    long initialByteCount = target.getByteCount();
+    assertThatThrownBy(
+            () -> {
+              for (int branch = 0; branch < 1_000_000; branch++) {
+                target.checkQuota(coordinator);
+                target.storeLaunch(coordinator, createLaunch(branch));
+              }
+            })
+        .isInstanceOf(RefusalException.class)
+        .hasMessageContaining("provisional_total_bytes");
+    return target.getByteCount() - initialByteCount;
   }
 
   @Test

@@ -78,6 +78,17 @@ class InputParserTest {
   }
 
   @Test
+  void limitsTheBytesOfAllBatchesTogether() {
+    List<Request> requests = Collections.nCopies(10, RequestPoolTest.createLargeRequest());
+    int fittingCount =
+        (1 << 20) / Batches.signBatch(keyring, 0, requests).batch().getSerializedSize();
+    assertThat(parser.parsePayload(createPayload(fittingCount, requests), false).batches())
+        .hasSize(fittingCount);
+
+    expectOnlyCertified(createPayload(fittingCount + 1, requests), "batches exceed 1048576 bytes");
+  }
+
+  @Test
   void rejectsAnUnknownField() {
     ByteString payload = createPayload(1, List.of(Request.getDefaultInstance()));
 

@@ -12,6 +12,7 @@ import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.AbortRequest;
+import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Request;
 import java.util.Collections;
 import java.util.Map;
@@ -41,13 +42,42 @@ class RequestPoolTest {
     assertThat(tryAddBatch(Principal.ofCoordinator(0))).isTrue();
   }
 
+  @Test
+  void leavesBatchesBeyondTheBlocksByteLimitForTheNextBlock() {
+    for (int coordinator = 0; coordinator < 5; coordinator++) {
+      assertThat(tryAddBatch(Principal.ofCoordinator(coordinator), createLargeRequest())).isTrue();
+    }
+    assertThat(pool.takeContent(null, 0).batches().listBatches()).hasSize(3);
+    assertThat(pool.takeContent(null, 0).batches().listBatches()).hasSize(2);
+  }
+
+  /** Returns a request of about 3 kB that any member may sign. */
+  static Request createLargeRequest() {
+    Request.Builder request = Request.newBuilder();
+    ByteString receipt =
+        Receipt.newBuilder()
+            .setClusterId(ByteString.copyFrom(new byte[1000]))
+            .build()
+            .toByteString();
+    request
+        .getFinalizeBuilder()
+        .getVerdictBuilder()
+        .getProofBuilder()
+        .addAllReceipts(Collections.nCopies(3, receipt));
+    return request.build();
+  }
+
   private boolean tryAddBatch(Principal source) {
-    Request abort = Request.newBuilder().setAbort(AbortRequest.getDefaultInstance()).build();
+    return tryAddBatch(
+        source, Request.newBuilder().setAbort(AbortRequest.getDefaultInstance()).build());
+  }
+
+  private boolean tryAddBatch(Principal source, Request request) {
     Batches.Signed signed =
         Batches.signBatch(
             new DigestKeyring(Principal.ofCoordinator(0)),
             0,
-            Collections.nCopies(100, abort),
+            Collections.nCopies(100, request),
             nonce++);
     PendingBatch pending =
         new PendingBatch(ParsedBatch.parseBatch(config, 0, signed.batch()), source, 0, Map.of());

@@ -6,8 +6,12 @@ import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.server.storage.DataDirectory;
 import dev.fenceline.server.storage.StorageFixture;
+import dev.fenceline.server.storage.backup.BackupManifest;
+import dev.fenceline.server.storage.backup.Backups;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,7 +31,7 @@ class StagedBatchesTest {
    */
   @ParameterizedTest
   @CsvSource({"40, false, 40", "70, true, 0"})
-  void keepsALargeCheckpointAtomicAcrossACrash(
+  void keepsALargeCheckpointAtomicAcrossACrashAndInABackup(
       int rowCount, boolean isInterrupted, int expectedRowCount) throws IOException {
     Checkpoint checkpoint = new Checkpoint(7);
     checkpoint.addChange(
@@ -36,15 +40,25 @@ class StagedBatchesTest {
             writer.put(createKey(index), new byte[ROW_BYTES]);
           }
         });
-    try (DataDirectory data = StorageFixture.formatDirectory(path)) {
+    try (DataDirectory data = StorageFixture.formatDirectory(path.resolve("source"));
+        DataDirectory restored = StorageFixture.formatDirectory(path.resolve("restored"))) {
+      fixture.openLog(data).close();
       fixture.openStore(data, Long.MAX_VALUE).close();
       writeAndCrash(data, checkpoint, isInterrupted);
-      try (RocksStateStore store = fixture.openStore(data, Long.MAX_VALUE)) {
-        assertThat(
-                IntStream.range(0, rowCount).filter(index -> store.get(createKey(index)) != null))
-            .hasSize(expectedRowCount);
-        assertThat(store.getDurableSequence()).isEqualTo(isInterrupted ? 0 : 7);
-        assertThat(store.get(StateReader.createSequenceKey(StagedBatches.KEY_SPACE, 0))).isNull();
+      // An online backup sees the same files as a restart does: those of the last flush.
+      Path backup = path.resolve("backup");
+      BackupManifest manifest =
+          Backups.createBackup(
+              data.getPath(), StorageFixture.CLUSTER_ID, StorageFixture.REPLICA, backup);
+      Backups.restoreBackup(backup, manifest, restored, OptionalLong.empty());
+      for (DataDirectory copy : List.of(data, restored)) {
+        try (RocksStateStore store = fixture.openStore(copy, Long.MAX_VALUE)) {
+          assertThat(
+                  IntStream.range(0, rowCount).filter(index -> store.get(createKey(index)) != null))
+              .hasSize(expectedRowCount);
+          assertThat(store.getDurableSequence()).isEqualTo(isInterrupted ? 0 : 7);
+          assertThat(store.get(StateReader.createSequenceKey(StagedBatches.KEY_SPACE, 0))).isNull();
+        }
       }
     }
   }
