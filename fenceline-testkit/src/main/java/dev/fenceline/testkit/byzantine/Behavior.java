@@ -50,6 +50,8 @@ public enum Behavior {
 
   /** Puts valid MACs on invalid signatures, and passes on those of other faulty signers. */
   INVALID_SIGNATURES,
+  /** Only passes on the invalid signatures of others, so it stays leader for longer. */
+  ACCEPT_INVALID_SIGNATURES,
   /** Sends MACs that are valid for only some replicas. */
   PARTIAL_MACS,
   /** Sends nothing. */
@@ -79,6 +81,7 @@ public enum Behavior {
   public boolean isIrrevocable() {
     return switch (this) {
       case EQUIVOCATE,
+          ACCEPT_INVALID_SIGNATURES,
           INVALID_SIGNATURES,
           HIDE_CERTIFICATES,
           FORGE_CERTIFICATES,

@@ -53,7 +53,8 @@ public final class FaultyCoordinator {
     interceptor =
         new Interceptor(
             behaviors.contains(Behavior.INVALID_SIGNATURES)
-                ? environment.withKeyring(new InvalidSignatureKeyring(environment.keyring()))
+                ? environment.withKeyring(
+                    new InvalidSignatureKeyring(environment.keyring(), /* isInvalidSigner= */ true))
                 : environment,
             behaviors.stream()
                 .sorted()

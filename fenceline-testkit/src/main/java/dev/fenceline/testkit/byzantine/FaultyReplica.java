@@ -3,6 +3,7 @@ package dev.fenceline.testkit.byzantine;
 import dev.fenceline.consensus.WriteAheadLog;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
@@ -102,14 +103,16 @@ public final class FaultyReplica implements Endpoint {
         new ArrayList<>(
             List.of(router, archive.createRecorder(environment.keyring().getPrincipal())));
     behavior.behaviors().stream().sorted().map(this::createBehavior).forEach(behaviors::add);
-    Interceptor interceptor =
-        new Interceptor(
-            behavior.behaviors().contains(Behavior.INVALID_SIGNATURES)
-                ? environment.withKeyring(new InvalidSignatureKeyring(environment.keyring()))
-                : environment,
-            behaviors);
+    Interceptor interceptor = new Interceptor(environment.withKeyring(createKeyring()), behaviors);
     interceptors.add(interceptor);
     return interceptor.createNode(intercepted -> new Replica(intercepted, log, store, observer));
+  }
+
+  private Keyring createKeyring() {
+    boolean isInvalidSigner = behavior.behaviors().contains(Behavior.INVALID_SIGNATURES);
+    return isInvalidSigner || behavior.behaviors().contains(Behavior.ACCEPT_INVALID_SIGNATURES)
+        ? new InvalidSignatureKeyring(environment.keyring(), isInvalidSigner)
+        : environment.keyring();
   }
 
   private ByzantineBehavior createBehavior(Behavior kind) {
@@ -148,7 +151,11 @@ public final class FaultyReplica implements Endpoint {
       case UNSOLICITED_CATCH_UP -> new UnsolicitedCatchUp(environment, archive);
       case CORRUPT -> new DeliveryBehaviors.Corruption(environment);
       case PARTIAL_MACS -> new PartialMacs(environment.random());
-      case TWINS, INVALID_SIGNATURES, DELAY_REQUESTS, DELAY_DIRECT_REQUESTS ->
+      case TWINS,
+          ACCEPT_INVALID_SIGNATURES,
+          INVALID_SIGNATURES,
+          DELAY_REQUESTS,
+          DELAY_DIRECT_REQUESTS ->
           new ByzantineBehavior() {};
     };
   }

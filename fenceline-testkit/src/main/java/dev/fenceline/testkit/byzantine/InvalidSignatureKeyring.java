@@ -8,11 +8,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Invalidates half of its commit votes and batch signatures, to which its node then adds valid
- * MACs. It accepts such signatures from all signers, so faulty leaders propose them and put them in
- * proofs.
+ * With {@code isInvalidSigner}, invalidates half of its commit votes and batch signatures, to which
+ * its node then adds valid MACs. It accepts such signatures from all signers, so faulty leaders
+ * propose them and put them in proofs.
  */
-record InvalidSignatureKeyring(Keyring delegate) implements Keyring {
+record InvalidSignatureKeyring(Keyring delegate, boolean isInvalidSigner) implements Keyring {
   @Override
   public Principal getPrincipal() {
     return delegate.getPrincipal();
@@ -20,7 +20,7 @@ record InvalidSignatureKeyring(Keyring delegate) implements Keyring {
 
   @Override
   public Keyring withPublicKeys(Map<Principal, ByteString> publicKeys) {
-    return new InvalidSignatureKeyring(delegate.withPublicKeys(publicKeys));
+    return new InvalidSignatureKeyring(delegate.withPublicKeys(publicKeys), isInvalidSigner);
   }
 
   @Override
@@ -31,7 +31,9 @@ record InvalidSignatureKeyring(Keyring delegate) implements Keyring {
   @Override
   public ByteString sign(Domain domain, ByteString message) {
     ByteString signature = delegate.sign(domain, message);
-    return hasMacs(domain) && message.hashCode() % 2 == 0 ? invertLastByte(signature) : signature;
+    return isInvalidSigner && hasMacs(domain) && message.hashCode() % 2 == 0
+        ? invertLastByte(signature)
+        : signature;
   }
 
   @Override

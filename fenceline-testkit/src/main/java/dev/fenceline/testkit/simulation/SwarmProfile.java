@@ -76,7 +76,7 @@ public enum SwarmProfile {
       drawn.add(sampler.selectOne(Behavior.TWINS, Behavior.EQUIVOCATE, Behavior.HIDE_CERTIFICATES));
     }
     if (sampler.drawPercent(15)) {
-      drawn.add(Behavior.INVALID_SIGNATURES);
+      drawn.add(sampler.selectOne(Behavior.INVALID_SIGNATURES, Behavior.ACCEPT_INVALID_SIGNATURES));
       if (sampler.drawPercent(50)) {
         drawn.add(Behavior.PARTIAL_MACS);
       }

@@ -13,10 +13,13 @@ import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.testkit.byzantine.Behavior;
 import dev.fenceline.testkit.byzantine.FaultyBehavior;
+import dev.fenceline.testkit.byzantine.FaultyCoordinator;
 import dev.fenceline.testkit.simulation.world.SignatureRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -93,7 +96,7 @@ final class AuthenticatorScenarioTest {
 
   @Test
   void keepsLeaderWhoseProofsFollowersVerifyLate() {
-    startCluster(ClusterPlan.createDefault(2).withSetting(Setting.SLOW_LEADER_MARGIN_MS, 10));
+    startCluster(ClusterPlan.createDefault(2).withSetting(Setting.LEADER_TIMEOUT_MS, 2_100));
     scenario.commitCommands(0, 300, Duration.ofMillis(60));
     assertThat(cluster.getEpoch(0)).isZero();
   }
@@ -144,6 +147,49 @@ final class AuthenticatorScenarioTest {
         Frame.newBuilder().setConsensus(forged).build());
     scenario.awaitResult(read);
     assertThat(sequencesAtReply).isNotEmpty().allMatch(committed -> committed >= sequence);
+  }
+
+  @Test
+  void fetchesCertifiedBlocksWhoseBatchSignaturesItRejected() {
+    ClusterPlan plan = withLyingLeaders(Behavior.ACCEPT_INVALID_SIGNATURES);
+    scenario =
+        new Scenario(
+            new ClusterPlan(
+                plan.groupCount(),
+                2,
+                plan.settings(),
+                plan.network(),
+                plan.maxSyncNanos(),
+                plan.liars(),
+                Set.of(FaultyCoordinator.Behavior.INVALID_SIGNATURES)));
+    cluster = scenario.cluster;
+
+    ReplicaNode keyless = cluster.getReplica(0, 6);
+    scenario.dropFrames(
+        (_, receiver, frame) -> frame.hasRelayKey() && receiver.equals(keyless.getPrincipal()));
+    // An honest follower refuses such a batch if it gets it directly.
+    scenario.dropFrames(
+        (sender, receiver, frame) ->
+            frame.hasSubmit() && sender.equals(Principal.ofCoordinator(1)) && receiver.index() > 0);
+    Set<Principal> accusers = new HashSet<>();
+    cluster
+        .getNetwork()
+        .addFilter(
+            (sender, _, frame) -> {
+              if (!frame.getConsensus().getSuspectSignature().isEmpty() && sender.isReplicaOf(0)) {
+                accusers.add(sender);
+              }
+              return true;
+            });
+
+    scenario.commitCommands(1, 20, Duration.ZERO);
+    scenario.awaitSettlement();
+    assertThat(accusers).containsExactly(keyless.getPrincipal());
+
+    cluster.listReplicas(0).forEach(Node::cutPower);
+    cluster.listReplicas(0).forEach(Node::start);
+    scenario.commitCommands(0, 1, Duration.ZERO);
+    scenario.awaitSettlement();
   }
 
   private static ClusterPlan withLyingLeaders(Behavior behavior) {
