@@ -28,11 +28,6 @@ record BlockContent(
   interface Batches {
     List<ParsedBatch> listBatches();
 
-    /** Returns whether {@link #listBatches} would return without parsing. */
-    default boolean isParsed() {
-      return true;
-    }
-
     default void releaseBatches() {}
   }
 

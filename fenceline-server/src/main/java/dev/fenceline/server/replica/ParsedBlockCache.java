@@ -49,11 +49,6 @@ public final class ParsedBlockCache {
     }
 
     @Override
-    public boolean isParsed() {
-      return batchesByHandle.containsKey(this);
-    }
-
-    @Override
     public void releaseBatches() {
       if (batchesByHandle.remove(this) != null) {
         payloadByteCount -= payload.size();

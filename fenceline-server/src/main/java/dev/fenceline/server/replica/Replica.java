@@ -245,7 +245,9 @@ public final class Replica implements Endpoint, FramePreparer {
 
   @Override
   public boolean isPrepared(Frame.@Nullable KindCase kind) {
-    return kind == Frame.KindCase.CONSENSUS || kind == Frame.KindCase.SUBMIT;
+    return kind == Frame.KindCase.CONSENSUS
+        || kind == Frame.KindCase.SUBMIT
+        || kind == Frame.KindCase.CERTIFIED_RESULTS;
   }
 
   @Override
@@ -326,14 +328,6 @@ public final class Replica implements Endpoint, FramePreparer {
     }
   }
 
-  private void schedulePreverification(BlockContent content) {
-    if (environment.config().groupCount() > 1) {
-      environment
-          .scheduler()
-          .schedule(AFTER_VOTE_NANOS, () -> InputPreparer.preverifyProofs(verifier, content));
-    }
-  }
-
   private void synchronizeEpoch() {
     if (epoch != consensus.getEpoch()) {
       epoch = consensus.getEpoch();
@@ -408,7 +402,7 @@ public final class Replica implements Endpoint, FramePreparer {
       BlockContent content =
           pool.takeContent(configService.getBlockConfig(), restoreStatus.getRestartEpoch());
       submitService.endLinger();
-      schedulePreverification(content);
+
       return content;
     }
 
@@ -416,11 +410,7 @@ public final class Replica implements Endpoint, FramePreparer {
     public Validation validateBlock(
         Block block, @Nullable List<ByteString> attachments, boolean isTrusted) {
       configService.synchronizeConfig();
-      Validation validation = validator.validateBlock(block, attachments, isTrusted);
-      if (!isTrusted && validation instanceof Validation.Valid valid) {
-        schedulePreverification((BlockContent) valid.content());
-      }
-      return validation;
+      return validator.validateBlock(block, attachments, isTrusted);
     }
 
     @Override

@@ -220,7 +220,7 @@ final class AuthenticatorScenarioTest {
         .filter(
             entry ->
                 entry.statement.domain() == Keyring.Domain.COMMIT
-                    && entry.statement.signer().group() < entry.verifier.group())
+                    && entry.statement.signer().group() != entry.verifier.group())
         .map(entry -> entry.verifier.index())
         .toList();
   }
