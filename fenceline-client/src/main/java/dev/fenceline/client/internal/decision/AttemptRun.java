@@ -320,13 +320,19 @@ final class AttemptRun {
             List.of(),
             this::isVerdict,
             this::onVerdict,
-            (failure, isCertified) -> {
-              if (owner != null) {
-                // A certified refusal of Resolve is about the decision itself, so it covers a
-                // replay.
-                owner.onFailed(refusal == null ? failure : refusal, isCommitSigned && !isCertified);
-              }
-            }));
+            this::onResolveRefused));
+  }
+
+  /**
+   * A certified refusal that is about the decision itself also covers every copy of the Commit. A
+   * missing grant does not: the Commit may have executed before the grant was withdrawn.
+   */
+  private void onResolveRefused(FencelineException failure, boolean isCertified) {
+    boolean coversCommit =
+        isCertified && failure.getCode() != FencelineException.Code.PERMISSION_DENIED;
+    if (owner != null) {
+      owner.onFailed(refusal == null ? failure : refusal, isCommitSigned && !coversCommit);
+    }
   }
 
   private void sendToHome(Submission request) {

@@ -17,7 +17,6 @@ import dev.fenceline.protocol.wire.Refusal;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.SubmitReply;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -107,14 +106,14 @@ final class BatchSender {
     return batch;
   }
 
-  /** Returns the batch that {@code reply} proves committed, or null if there is none. */
-  @Nullable SentBatch onReply(int replicaIndex, SubmitReply reply) {
+  /** Returns the results that {@code reply} certifies, or none if it answers no batch. */
+  List<Result> onReply(int replicaIndex, SubmitReply reply) {
     if (!(requests.findRequest(reply.getBatchDigest()) instanceof SentBatch batch)) {
-      return null;
+      return List.of();
     }
     if (reply.hasRefusal()) {
       onRefusal(replicaIndex, batch, reply.getRefusal());
-      return null;
+      return List.of();
     }
     try {
       Receipt receipt = authenticator.verifyReceipt(group, reply);
@@ -123,14 +122,14 @@ final class BatchSender {
       recordReply(replicaIndex, batch);
       view.recordCertifiedEpoch(receipt.getEpoch());
       deliverResults(batch, reply, results);
-      return batch;
+      return results;
     } catch (InvalidCertificateException exception) {
       if (batch.route == Route.LEADER) {
         logInvalidReply(replicaIndex, exception);
         batch.isOverdue = true;
         batch.switchToDirectRoute();
       }
-      return null;
+      return List.of();
     }
   }
 

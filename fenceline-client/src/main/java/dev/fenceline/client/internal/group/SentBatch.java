@@ -14,7 +14,6 @@ final class SentBatch extends PendingRequest {
   final List<Submission> submissions;
   final RefusalTally refusals = new RefusalTally();
 
-  long provenTimestamp;
   long latencyStartNanos;
 
   /** The replicas that were sent the batch with all its parts. */

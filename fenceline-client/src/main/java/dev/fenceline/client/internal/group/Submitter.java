@@ -3,6 +3,7 @@ package dev.fenceline.client.internal.group;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.SubmitReply;
 import dev.fenceline.protocol.wire.TimestampProof;
 import java.util.ArrayDeque;
@@ -27,7 +28,10 @@ public final class Submitter implements Batcher.Queue {
   private Map<BitSet, ArrayDeque<Submission>> queuesByAwaitedGroups = new LinkedHashMap<>();
   private boolean hasUrgentRequest;
 
-  /** Every batch carries it until one that did has committed. */
+  /**
+   * Every batch carries it until a result shows that the group's clock has reached it. A reply
+   * alone does not: votes and verdicts name no batch, so a leader can take them from another one.
+   */
   private @Nullable TimestampProof timestampProof;
 
   Submitter(
@@ -78,20 +82,25 @@ public final class Submitter implements Batcher.Queue {
       while (!queue.isEmpty()) {
         List<Submission> submissions = pollBatch(queue);
         Batches.Signed signed = authenticator.signBatch(group, submissions, timestampProof);
-        SentBatch batch = sender.sendBatch(signed, submissions, isUrgent);
-        batch.provenTimestamp = timestampProof == null ? 0 : timestampProof.getTimestamp();
+        sender.sendBatch(signed, submissions, isUrgent);
       }
     }
     return !queues.isEmpty();
   }
 
   void onReply(int replicaIndex, SubmitReply reply) {
-    SentBatch committed = sender.onReply(replicaIndex, reply);
-    if (committed != null
-        && timestampProof != null
-        && timestampProof.getTimestamp() <= committed.provenTimestamp) {
-      timestampProof = null;
+    for (Result result : sender.onReply(replicaIndex, reply)) {
+      if (timestampProof != null && timestampProof.getTimestamp() <= getIssuedTimestamp(result)) {
+        timestampProof = null;
+      }
     }
+  }
+
+  /** Returns the timestamp that the group's clock has issued for {@code result}, or 0. */
+  private static long getIssuedTimestamp(Result result) {
+    return Math.max(
+        result.getVote().getProposedTimestamp(),
+        result.getVerdict().getOutcome().getCommitTimestamp());
   }
 
   /** An oversized request goes alone and is refused, instead of blocking the queue. */

@@ -96,7 +96,7 @@ final class CommitTest extends ScriptedTestBase {
   }
 
   @Test
-  void provesTheLastCommitTimestampToAParticipantUntilABatchCommits() {
+  void provesTheLastCommitTimestampToAParticipantUntilItsClockHasPassedIt() {
     var outcome = startCommit(createBranch("a", 0, 1));
     remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.RESERVED));
     home.answerBatch(attempt -> createCommitted(attempt, 0));
@@ -109,13 +109,60 @@ final class CommitTest extends ScriptedTestBase {
     assertThat(startCommit(new DecisionId("T01/g0", 0, "third"), createBranch("a", 1))).isNotDone();
     cluster.scheduler.advance(10);
     ParsedBatch answered =
-        remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.RESERVED));
+        remote.answerBatch(
+            attempt -> {
+              Result.Builder vote = createVote(attempt, CandidateStatus.RESERVED).toBuilder();
+              vote.getVoteBuilder().setProposedTimestamp(timestamp + 1);
+              return vote.build();
+            });
     assertThat(answered.timestampProof().getTimestamp()).isEqualTo(timestamp);
 
     assertThat(startCommit(new DecisionId("T01/g0", 0, "fourth"), createBranch("a", 1)))
         .isNotDone();
     cluster.scheduler.advance(10);
     assertThat(remote.takeBatch().timestampProof().hasVerdict()).isFalse();
+  }
+
+  /** A verdict names its attempt and no batch, so it does not show that the proof was executed. */
+  @Test
+  void keepsTheTimestampProofWhenALeaderAnswersWithTheVerdictOfAnotherBatch() {
+    var earlier =
+        client.commit(new DecisionId("T01/g1", 0, "earlier"), List.of(createBranch("b", 1, 2)));
+    cluster.groups.forEach(group -> group.acknowledge(QUORUM));
+    remote.answerUndecided();
+    var outcome = startCommit(createBranch("a", 0, 1));
+    remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.RESERVED));
+    home.answerBatch(attempt -> createCommitted(attempt, 0));
+    long timestamp = ((Outcome.Committed) getResult(outcome)).commitTimestamp();
+
+    // The leader drops this Commit, and orders the first one again, which has no timestamp proof.
+    cluster.groups.get(2).answerBatch(attempt -> createVote(attempt, CandidateStatus.RESERVED));
+    cluster.scheduler.advance(10);
+    ParsedBatch dropped =
+        remote.answerBatch(
+            attempt -> {
+              Result.Builder verdict = createCommitted(attempt, 0).toBuilder();
+              verdict.getVerdictBuilder().getOutcomeBuilder().setCommitTimestamp(timestamp - 1);
+              return verdict.build();
+            });
+    assertThat(dropped.timestampProof().getTimestamp()).isEqualTo(timestamp);
+    assertThat(getResult(earlier)).isInstanceOf(Outcome.Committed.class);
+
+    assertThat(startCommit(new DecisionId("T01/g1", 0, "next"), createBranch("a", 1))).isNotDone();
+    cluster.scheduler.advance(10);
+    assertThat(remote.takeBatch().timestampProof().getTimestamp()).isEqualTo(timestamp);
+  }
+
+  /** The Commit can have executed with forwarded votes before the grant was withdrawn. */
+  @Test
+  void reportsUnknownWhenAWithdrawnGrantHidesTheVerdictOfASignedCommit() {
+    var outcome = startCommit(createBranch("a", 0, 1));
+    assertThat(listKinds(home.takeBatch())).containsExactly(COMMIT);
+    refuseBatch(remote, ErrorCode.PERMISSION_DENIED);
+    cluster.scheduler.advance(10);
+    assertThat(listKinds(refuseBatch(home, ErrorCode.PERMISSION_DENIED))).containsExactly(RESOLVE);
+
+    assertThat(getResult(outcome)).isInstanceOf(Outcome.Unknown.class);
   }
 
   @Test
@@ -207,15 +254,7 @@ final class CommitTest extends ScriptedTestBase {
   @Test
   void failsARefusedCommitOnlyOnceItIsReleased() {
     var outcome = startCommit(createBranch("a", 0));
-    ParsedBatch batch = home.takeBatch();
-    assertThat(listKinds(batch)).containsExactly(COMMIT);
-    Result.Builder refused = Result.newBuilder();
-    refused
-        .getRefusedBuilder()
-        .setBatchDigest(batch.digest())
-        .getRefusalBuilder()
-        .setCode(ErrorCode.DISK_FULL);
-    home.reply(0, home.certify(batch, refused.build()));
+    assertThat(listKinds(refuseBatch(home, ErrorCode.DISK_FULL))).containsExactly(COMMIT);
     assertThat(outcome).isNotDone();
     home.answerBatch(attempt -> createReleased(attempt, ReleaseReason.CANCELLED));
     assertThat(getFailureCode(outcome)).isEqualTo(FencelineException.Code.DISK_FULL);
@@ -237,5 +276,14 @@ final class CommitTest extends ScriptedTestBase {
     client.close();
     cluster.scheduler.advance(0);
     assertThat(getResult(outcome)).isInstanceOf(Outcome.Unknown.class);
+  }
+
+  /** Certifies a refusal of the only request in the leader's batch. */
+  private static ParsedBatch refuseBatch(ScriptedGroup group, ErrorCode code) {
+    ParsedBatch batch = group.takeBatch();
+    Result.Builder refused = Result.newBuilder();
+    refused.getRefusedBuilder().setBatchDigest(batch.digest()).getRefusalBuilder().setCode(code);
+    group.reply(0, group.certify(batch, refused.build()));
+    return batch;
   }
 }
