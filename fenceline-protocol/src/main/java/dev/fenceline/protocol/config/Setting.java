@@ -79,7 +79,7 @@ public enum Setting {
   LAUNCH_LINGER_MS(80, 0, 1_000),
   RELAY_THRESHOLD_DECISIONS(200, 0, 1L << 40),
   /** A frame with at least this many launches asks only 3 replicas for hints. */
-  ASSIGNED_HINT_LAUNCHES(16, 1, 1_000_000),
+  ASSIGNED_HINT_LAUNCHES(4, 1, 1_000_000),
   FINALIZE_LINGER_MS(20, 0, 1_000),
   ATTEMPT_LIFETIME_MS(2_000, 50, 600_000);
 
