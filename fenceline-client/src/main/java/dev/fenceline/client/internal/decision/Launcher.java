@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
@@ -87,18 +88,11 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
       launch.state = PartLaunch.State.QUEUED;
       launch.failure = null;
       queued.add(launch);
-      if (queued.size() == MAX_LINGERING_LAUNCHES) {
-        scheduler.execute(this::flushMessages);
-      }
     }
-    if (!isUrgent) {
-      batcher.requestFlush(this);
-      return;
+    if (isUrgent) {
+      urgent.add(launch);
     }
-    if (urgent.isEmpty()) {
-      scheduler.execute(this::flushUrgentLaunches);
-    }
-    urgent.add(launch);
+    batcher.requestFlush(this);
   }
 
   /** Forgets a launch, and withdraws its parts if {@code isWithdrawn}. */
@@ -132,9 +126,16 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
     launch.decision.onRunFinished(launch, previousEpoch);
   }
 
-  /** A relayed frame needs no packet of its own, so it lingers for one tick at most. */
   @Override
   public long computeLingerNanos(long nowNanos) {
+    return urgent.isEmpty() ? computeQueueLingerNanos(nowNanos) : 0;
+  }
+
+  /** A relayed frame needs no packet of its own, so it lingers for one tick at most. */
+  private long computeQueueLingerNanos(long nowNanos) {
+    if (queued.size() >= MAX_LINGERING_LAUNCHES) {
+      return 0;
+    }
     long lingerNanos =
         Math.min(
             maxLingerNanos, liveDecisionCount.getAsInt() * Timing.LAUNCH_LINGER_NANOS_PER_DECISION);
@@ -145,15 +146,18 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
   }
 
   @Override
-  public boolean flushMessages() {
+  public OptionalLong flushMessages() {
     if (!urgent.isEmpty()) {
       flushUrgentLaunches();
     }
-    if (!queued.isEmpty()) {
-      lastFlushNanos = scheduler.getMonotonicNanos();
+    long nowNanos = scheduler.getMonotonicNanos();
+    if (!queued.isEmpty() && computeQueueLingerNanos(nowNanos) <= 0) {
+      lastFlushNanos = nowNanos;
       sendLaunches(queued, true);
+    } else if (!queued.isEmpty()) {
+      batcher.requestFlush(this);
     }
-    return false;
+    return OptionalLong.empty();
   }
 
   @Override

@@ -133,6 +133,10 @@ final class BatchSender {
     }
   }
 
+  long getLatencyNanos() {
+    return health.getLatencyNanos();
+  }
+
   void onEpochChanged() {
     probe.onEpochChanged(scheduler.getMonotonicNanos());
     for (PendingRequest request : requests.listRequests()) {

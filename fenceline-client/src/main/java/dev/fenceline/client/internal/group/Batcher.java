@@ -4,13 +4,15 @@ import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.protocol.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Flushes the queues of all groups together, in one wake-up. A token bucket limits the rate of
- * batches, each of which costs the client two packets and six signature operations. Below that rate
- * nothing waits. See journal/client-batches.md.
+ * Flushes the queues of all groups together, in one wake-up. A token bucket spaces the flushes. One
+ * costs its groups' mean latency, since a sooner batch would only wait at the leader, or {@link
+ * Timing#BATCH_INTERVAL_NANOS} for each group if that is more. Below that rate nothing waits. See
+ * journal/client-batches.md.
  */
 public final class Batcher {
   /** Messages for one group that wait for a flush. */
@@ -20,8 +22,8 @@ public final class Batcher {
       return 0;
     }
 
-    /** Sends the messages, and returns whether a signed batch was among them. */
-    boolean flushMessages();
+    /** Sends the messages. If they include a signed batch, it returns the group's mean latency. */
+    OptionalLong flushMessages();
   }
 
   private final Scheduler scheduler;
@@ -40,9 +42,8 @@ public final class Batcher {
    * Includes {@code queue} in the first flush after its linger. It never flushes inside this call.
    */
   public void requestFlush(Queue queue) {
-    if (queues.add(queue)) {
-      scheduleFlush(queue, scheduler.getMonotonicNanos());
-    }
+    queues.add(queue);
+    scheduleFlush(queue, scheduler.getMonotonicNanos());
   }
 
   private void scheduleFlush(Queue queue, long nowNanos) {
@@ -67,16 +68,20 @@ public final class Batcher {
     timer = null;
     long nowNanos = scheduler.getMonotonicNanos();
     int batchCount = 0;
+    long latencySumNanos = 0;
     for (Queue queue : new ArrayList<>(queues)) {
       if (queue.computeLingerNanos(nowNanos) <= 0) {
         queues.remove(queue);
-        batchCount += queue.flushMessages() ? 1 : 0;
+        OptionalLong latencyNanos = queue.flushMessages();
+        batchCount += latencyNanos.isPresent() ? 1 : 0;
+        latencySumNanos += latencyNanos.orElse(0);
       }
     }
     long creditNanos = Math.min(nowNanos - nextFlushNanos, Timing.MAX_FLUSH_INTERVAL_NANOS);
     long costNanos =
-        Math.min(batchCount * Timing.BATCH_INTERVAL_NANOS, Timing.MAX_FLUSH_INTERVAL_NANOS);
-    nextFlushNanos = nowNanos - creditNanos + costNanos;
+        Math.max(
+            batchCount * Timing.BATCH_INTERVAL_NANOS, latencySumNanos / Math.max(1, batchCount));
+    nextFlushNanos = nowNanos - creditNanos + Math.min(costNanos, Timing.MAX_FLUSH_INTERVAL_NANOS);
     isFlushPending = false;
     queues.forEach(queue -> scheduleFlush(queue, nowNanos));
   }

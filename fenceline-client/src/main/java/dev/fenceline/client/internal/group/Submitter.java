@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Queues the requests for one group's log, and packs them into signed batches at each flush. */
@@ -71,7 +72,7 @@ public final class Submitter implements Batcher.Queue {
   }
 
   @Override
-  public boolean flushMessages() {
+  public OptionalLong flushMessages() {
     Collection<ArrayDeque<Submission>> queues = queuesByAwaitedGroups.values();
     queuesByAwaitedGroups = new LinkedHashMap<>();
     boolean isUrgent = hasUrgentRequest;
@@ -85,7 +86,7 @@ public final class Submitter implements Batcher.Queue {
         sender.sendBatch(signed, submissions, isUrgent);
       }
     }
-    return !queues.isEmpty();
+    return queues.isEmpty() ? OptionalLong.empty() : OptionalLong.of(sender.getLatencyNanos());
   }
 
   void onReply(int replicaIndex, SubmitReply reply) {

@@ -6,12 +6,14 @@ import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.protocol.runtime.ManualScheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class BatcherTest {
   private final ManualScheduler scheduler = new ManualScheduler();
   private final Batcher batcher = new Batcher(scheduler);
+  private long latencyNanos;
 
   private final class RecordingQueue implements Batcher.Queue {
     final List<Long> flushTimesNanos = new ArrayList<>();
@@ -23,8 +25,9 @@ final class BatcherTest {
     }
 
     @Override
-    public boolean flushMessages() {
-      return flushTimesNanos.add(scheduler.getMonotonicNanos());
+    public OptionalLong flushMessages() {
+      flushTimesNanos.add(scheduler.getMonotonicNanos());
+      return OptionalLong.of(latencyNanos);
     }
   }
 
@@ -46,6 +49,12 @@ final class BatcherTest {
     assertThat(queues).allMatch(queue -> queue.flushTimesNanos.equals(expectedTimes));
     long expectedBatchCount = Timing.toNanos(1000) / Timing.BATCH_INTERVAL_NANOS;
     assertThat(4L * expectedTimes.size()).isBetween(expectedBatchCount, expectedBatchCount + 12);
+  }
+
+  @Test
+  void flushesOnceInEachRoundTrip() {
+    latencyNanos = Timing.toNanos(10);
+    assertThat(runBusySecond(1).get(0).flushTimesNanos).hasSizeBetween(100, 103);
   }
 
   @Test
