@@ -16,18 +16,26 @@ public final class AdmissionWindow {
    */
   private static final int BURST_REQUEST_COUNT = 1024;
 
+  /** This many requests may wait for a slow or stopped group without starting a window. */
+  private static final int STALLED_REQUEST_COUNT = 64;
+
   private static final int BASE_WINDOW = 16;
 
   /** A window is concave in the answer rate, so the clients' shares of a group converge. */
   private static final int SQUARE_ROOT_WEIGHT = 8;
 
   /**
-   * These limit the calls in one tick. A launch causes a commit only after its think time, so
-   * filling an empty window at once would make the load oscillate with that period.
+   * These limit the growth of the allowance in one tick. A launch causes a commit only after its
+   * think time, so filling an empty window at once would make the load oscillate with that period.
    */
   private static final int BASE_CALLS_PER_TICK = 8;
 
   private static final double CALLS_PER_ANSWER = 0.7;
+
+  /**
+   * The window lasts this many times as long while it refuses calls, which would flood the group.
+   */
+  private static final int EXCESS_DEMAND_MULTIPLE = 4;
 
   /** The calls that may start before the next tick. It is negative once one has been refused. */
   private final AtomicInteger allowance = new AtomicInteger(UNLIMITED);
@@ -55,7 +63,7 @@ public final class AdmissionWindow {
   public void recordRefusal() {
     recentAnswerCount = Math.max(0, recentAnswerCount - 2);
     remainingCongestionNanos = Timing.CONGESTION_NANOS;
-    allowance.accumulateAndGet(BASE_CALLS_PER_TICK, Math::min);
+    allowance.accumulateAndGet(BASE_WINDOW, Math::min);
   }
 
   /** Renews the allowance, and returns whether there is a limit, which needs further ticks. */
@@ -65,16 +73,19 @@ public final class AdmissionWindow {
     recentAnswerCount *= Math.max(0, 1 - (double) elapsedNanos / Timing.STALL_NANOS);
 
     boolean isLate = oldestAgeNanos > Timing.TARGET_DELAY_NANOS * 2 / 3;
+    boolean hasRefusedCall = allowance.get() < 0;
     lateDurationNanos = isLate ? lateDurationNanos + Timing.TICK_NANOS : 0;
+    boolean isSlow =
+        oldestAgeNanos > Timing.STALL_NANOS || lateDurationNanos > Timing.STANDING_QUEUE_NANOS;
     boolean isCongested =
         unansweredCount > BURST_REQUEST_COUNT + recentAnswerCount / 2
-            || oldestAgeNanos > Timing.STALL_NANOS
-            || lateDurationNanos > Timing.STANDING_QUEUE_NANOS
-            || (isLate && allowance.get() < 0);
+            || (isSlow && unansweredCount > STALLED_REQUEST_COUNT)
+            || (isLate && hasRefusedCall);
+    long recoveryNanos = Timing.TICK_NANOS / (hasRefusedCall ? EXCESS_DEMAND_MULTIPLE : 1);
     remainingCongestionNanos =
         isCongested
             ? Timing.CONGESTION_NANOS
-            : Math.max(0, remainingCongestionNanos - Timing.TICK_NANOS);
+            : Math.max(0, remainingCongestionNanos - recoveryNanos);
     allowance.set(remainingCongestionNanos == 0 ? UNLIMITED : computeAllowance(unansweredCount));
     return remainingCongestionNanos > 0;
   }
@@ -83,8 +94,8 @@ public final class AdmissionWindow {
     double answersPerNano = recentAnswerCount / Timing.STALL_NANOS;
     double targetCount = answersPerNano * Timing.TARGET_DELAY_NANOS;
     double window = BASE_WINDOW + targetCount + SQUARE_ROOT_WEIGHT * Math.sqrt(targetCount);
-    double maxCallCount =
-        BASE_CALLS_PER_TICK + CALLS_PER_ANSWER * answersPerNano * Timing.TICK_NANOS;
-    return (int) Math.max(0, Math.min(window - unansweredCount, maxCallCount));
+    int unusedCount = Math.max(0, allowance.get());
+    double addedCount = BASE_CALLS_PER_TICK + CALLS_PER_ANSWER * answersPerNano * Timing.TICK_NANOS;
+    return (int) Math.max(0, Math.min(window - unansweredCount, unusedCount + addedCount));
   }
 }

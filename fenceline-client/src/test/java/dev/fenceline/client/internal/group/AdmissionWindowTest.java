@@ -58,6 +58,13 @@ final class AdmissionWindowTest {
   }
 
   @Test
+  void letsAFewDecisionsWaitThroughAnOutage() {
+    runTicks(2, 0, 16);
+    runTicks(20 * TICKS_PER_SECOND, 0, 0);
+    assertThat(admitDecisions(first, 100)).isEqualTo(100);
+  }
+
+  @Test
   void stopsRefusingWithinTwoSecondsAfterAnOutage() {
     runTicks(200, CAPACITY, 50);
     runTicks(5 * TICKS_PER_SECOND, 0, 50);
