@@ -9,6 +9,7 @@ import dev.fenceline.server.storage.backup.Backups;
 import dev.fenceline.server.storage.backup.LogSummary;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -23,6 +24,9 @@ import picocli.CommandLine.Spec;
     name = "backup",
     description = "Back up a group from one of its replicas on this host, running or stopped.")
 public final class BackupCommand implements Callable<Integer> {
+  /** Longer than a leader change. */
+  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(5);
+
   @Spec CommandSpec spec;
   @Mixin DirectoryOption directoryOption;
   @Mixin LocalReplicasOption replicasOption;
@@ -35,12 +39,16 @@ public final class BackupCommand implements Callable<Integer> {
   Path output;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     ClusterDirectory directory = directoryOption.open();
     Principal source = selectSource(directory);
     BackupManifest backup =
         Backups.createBackup(
-            directory.getDataDirectory(source), directory.getConfig().clusterId(), source, output);
+            directory.getDataDirectory(source),
+            directory.getConfig().clusterId(),
+            source,
+            output,
+            COMMIT_TIMEOUT);
     spec.commandLine()
         .getOut()
         .printf(

@@ -6,6 +6,7 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.server.storage.backup.BackupManifest;
+import dev.fenceline.server.storage.backup.LogSummary;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -38,8 +39,14 @@ final class GroupRestart {
       names = "--accept-loss-after",
       paramLabel = "SEQUENCE",
       description =
-          "The backup's certified_sequence. It confirms that the replicas lose any later commit.")
+          "The last sequence to keep, normally the backup's certified_sequence. It confirms that the replicas lose any later commit.")
   @Nullable Long acceptedSequence;
+
+  @Option(
+      names = "--keep-prepared-blocks",
+      description =
+          "Commit the backup's last blocks, which have no commit proof. Only for the highest backup of 3 intact replicas, taken after the group last ran.")
+  boolean keepsPreparedBlocks;
 
   @Option(
       names = "--epoch",
@@ -47,15 +54,31 @@ final class GroupRestart {
       description = "The epoch that the restore on the group's first host printed.")
   @Nullable Long requestedEpoch;
 
-  /** Checks the restart, and durably records its epoch so that {@code replicas} never reuse it. */
-  long claimEpoch(ClusterDirectory directory, BackupManifest backup, List<Principal> replicas)
-      throws IOException {
+  /** Returns the last sequence that the restart keeps, which the operator must have confirmed. */
+  long getKeptSequence(BackupManifest backup, LogSummary log) throws IOException {
+    if (log.hasPreparedBlocks() && !keepsPreparedBlocks) {
+      long committedSequence = log.committed().getSequence();
+      if (!Objects.equals(acceptedSequence, committedSequence)) {
+        throw new IOException(
+            ("the backup's blocks after sequence=%1$d have no commit proof, so the group may have replaced them. "
+                    + "Discard them with --accept-loss-after %1$d. Only if this is the highest backup of 3 intact replicas, taken after the group last ran, "
+                    + "keep them with --accept-loss-after %2$d --keep-prepared-blocks")
+                .formatted(committedSequence, backup.certifiedSequence()));
+      }
+      return committedSequence;
+    }
     if (!Objects.equals(acceptedSequence, backup.certifiedSequence())) {
       throw new IOException(
           "the backup of %s ends at sequence %d, and a restart loses every later commit; confirm that with --accept-loss-after %d"
               .formatted(
                   backup.createdAt(), backup.certifiedSequence(), backup.certifiedSequence()));
     }
+    return backup.certifiedSequence();
+  }
+
+  /** Checks the restart, and durably records its epoch so that {@code replicas} never reuse it. */
+  long claimEpoch(ClusterDirectory directory, BackupManifest backup, List<Principal> replicas)
+      throws IOException {
     checkGroupIsStopped(directory.getConfig(), backup.group());
     long nowMs = System.currentTimeMillis();
     long epoch = Objects.requireNonNullElse(requestedEpoch, nowMs);

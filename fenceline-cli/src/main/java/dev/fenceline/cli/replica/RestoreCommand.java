@@ -54,17 +54,22 @@ public final class RestoreCommand implements Callable<Integer> {
         Backups.checkEmpty(data);
       }
     }
+    long keptSequence =
+        restart == null
+            ? backup.certifiedSequence()
+            : restart.getKeptSequence(backup, Backups.readLogSummary(input, backup));
     OptionalLong epoch =
         restart == null
             ? OptionalLong.empty()
             : OptionalLong.of(restart.claimEpoch(directory, backup, replicas));
     for (Principal replica : replicas) {
       try (DataDirectory data = openData(directory, replica)) {
-        Backups.restoreBackup(input, backup, data, epoch);
+        Backups.restoreBackup(
+            input, backup, data, epoch, restart == null || restart.keepsPreparedBlocks);
       }
       spec.commandLine()
           .getOut()
-          .printf("Restored %s to certified_sequence=%d%n", replica, backup.certifiedSequence());
+          .printf("Restored %s to certified_sequence=%d%n", replica, keptSequence);
     }
     if (epoch.isPresent() && replicas.size() < Quorums.GROUP_SIZE) {
       spec.commandLine()

@@ -179,7 +179,15 @@ class RecoveryIT {
     }
     assertThat(runCommand(1, "restore", "--input", backup, "--restart-group"))
         .contains("--accept-loss-after " + sequence);
-    runCommand(0, "restore", "--input", backup, "--restart-group", "--accept-loss-after", sequence);
+    runCommand(
+        0,
+        "restore",
+        "--input",
+        backup,
+        "--restart-group",
+        "--accept-loss-after",
+        sequence,
+        "--keep-prepared-blocks");
     cluster.start(REPLICAS);
     assertThat(cluster.getStatus())
         .allMatch(report -> report.status().orElseThrow().getEpoch() > Integer.MAX_VALUE);

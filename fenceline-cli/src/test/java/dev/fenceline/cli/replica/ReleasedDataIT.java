@@ -21,6 +21,7 @@ import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.server.storage.backup.BackupManifest;
+import dev.fenceline.server.storage.backup.Backups;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -104,8 +105,9 @@ class ReleasedDataIT {
     for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
       DurableFiles.deleteRecursively(directory.getDataDirectory(Principal.ofReplica(0, index)));
     }
-    long sequence =
-        BackupManifest.readManifest(backup, directory.getConfig().clusterId()).certifiedSequence();
+    BackupManifest manifest =
+        BackupManifest.readManifest(backup, directory.getConfig().clusterId());
+    long sequence = Backups.readLogSummary(backup, manifest).committed().getSequence();
     runOnCluster(
             "restore",
             "--group=0",

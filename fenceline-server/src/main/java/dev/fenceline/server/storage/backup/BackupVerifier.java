@@ -32,7 +32,7 @@ final class BackupVerifier {
           StateVerifier.verifyState(copy.resolve(DataDirectory.STATE_DIRECTORY), libraryDirectory);
       Path log = copy.resolve(DataDirectory.LOG_DIRECTORY);
       LogSummary summary = LogSummary.readSummary(log);
-      checkBlocks(log, stateSequence, summary.certifiedSequence());
+      checkBlocks(log, stateSequence, summary.certified().getSequence());
       return summary;
     } catch (IOException | StorageException exception) {
       throw new IOException(source + " is damaged: " + exception.getMessage(), exception);

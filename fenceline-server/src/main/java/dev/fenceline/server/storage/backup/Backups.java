@@ -25,8 +25,10 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -44,9 +46,16 @@ public final class Backups {
 
   private Backups() {}
 
-  /** Writes a backup of a running or stopped replica to {@code output}, which must be empty. */
+  /**
+   * Writes a backup of a running or stopped replica to {@code output}, which must be empty.
+   *
+   * @param commitTimeout how long to wait for the commit of the replica's prepared blocks. The
+   *     backup then ends with a commit proof. After the timeout it keeps them, since the group may
+   *     have committed them.
+   */
   public static BackupManifest createBackup(
-      Path dataPath, ByteString clusterId, Principal replica, Path output) throws IOException {
+      Path dataPath, ByteString clusterId, Principal replica, Path output, Duration commitTimeout)
+      throws IOException, InterruptedException {
     DataDirectory.checkIdentity(dataPath, clusterId, replica);
     DurableFiles.createDirectories(output);
     if (!DurableFiles.listFiles(output).isEmpty()) {
@@ -57,16 +66,24 @@ public final class Backups {
       if (lock.tryLock() == null) {
         throw new IOException("another backup of " + dataPath + " is running");
       }
-      return writeBackup(dataPath, clusterId, replica, output);
+      return writeBackup(dataPath, clusterId, replica, output, commitTimeout);
     }
   }
 
   /** The staging directory has a fixed name, so that a backup removes what a killed one left. */
   private static BackupManifest writeBackup(
-      Path dataPath, ByteString clusterId, Principal replica, Path output) throws IOException {
+      Path dataPath, ByteString clusterId, Principal replica, Path output, Duration commitTimeout)
+      throws IOException, InterruptedException {
     Path staging = dataPath.resolve(STAGING_DIRECTORY);
     try {
       captureReplica(dataPath, staging);
+      Path stagedLog = staging.resolve(DataDirectory.LOG_DIRECTORY);
+      if (LogSummary.readSummary(stagedLog).hasPreparedBlocks()
+          && PreparedBlocks.waitForCommit(
+              dataPath.resolve(DataDirectory.LOG_DIRECTORY), commitTimeout)) {
+        captureReplica(dataPath, staging);
+        PreparedBlocks.removeCertificates(stagedLog);
+      }
       Map<String, String> digests = copyData(staging, output);
       LogSummary log = BackupVerifier.verifyCopy(output, "data directory " + dataPath, staging);
       BackupManifest manifest =
@@ -77,8 +94,8 @@ public final class Backups {
               replica.index(),
               Instant.now().toString(),
               log.epoch(),
-              log.certifiedEpoch(),
-              log.certifiedSequence(),
+              log.certified().getEpoch(),
+              log.certified().getSequence(),
               digests);
       manifest.writeManifest(output);
       return manifest;
@@ -97,9 +114,14 @@ public final class Backups {
    *
    * @param restartEpoch if empty, the replica does not vote until it has rejoined through intact
    *     peers. Otherwise it votes from this epoch on, which must exceed every epoch ever used.
+   * @param keepsPreparedBlocks if false, the restored log ends with its last commit proof
    */
   public static void restoreBackup(
-      Path input, BackupManifest manifest, DataDirectory data, OptionalLong restartEpoch)
+      Path input,
+      BackupManifest manifest,
+      DataDirectory data,
+      OptionalLong restartEpoch,
+      boolean keepsPreparedBlocks)
       throws IOException {
     checkEmpty(data);
     data.markUsed();
@@ -108,6 +130,9 @@ public final class Backups {
     try {
       checkDigests(input, manifest.files(), copyData(input, staging));
       checkSummary(input, manifest, BackupVerifier.verifyCopy(staging, "backup " + input, staging));
+      if (!keepsPreparedBlocks) {
+        PreparedBlocks.removeCertificates(staging.resolve(DataDirectory.LOG_DIRECTORY));
+      }
       RestartMarker.writeEpoch(data, restartEpoch.orElse(0));
       Files.move(staging.resolve(DataDirectory.STATE_DIRECTORY), data.getStatePath());
       DurableFiles.renameFile(staging.resolve(DataDirectory.LOG_DIRECTORY), data.getLogPath());
@@ -117,6 +142,13 @@ public final class Backups {
     if (restartEpoch.isPresent()) {
       enterEpoch(data, restartEpoch.getAsLong());
     }
+  }
+
+  /** Returns the summary of a backup's log, which must agree with {@code manifest}. */
+  public static LogSummary readLogSummary(Path input, BackupManifest manifest) throws IOException {
+    LogSummary summary = LogSummary.readSummary(input.resolve(DataDirectory.LOG_DIRECTORY));
+    checkSummary(input, manifest, summary);
+    return summary;
   }
 
   /** Throws if a restore would replace data. */
@@ -161,13 +193,15 @@ public final class Backups {
     }
   }
 
-  private static void checkSummary(Path input, BackupManifest manifest, LogSummary actual)
+  private static void checkSummary(Path input, BackupManifest manifest, LogSummary log)
       throws IOException {
-    LogSummary expected =
-        new LogSummary(manifest.epoch(), manifest.certifiedEpoch(), manifest.certifiedSequence());
+    List<Long> actual =
+        List.of(log.epoch(), log.certified().getEpoch(), log.certified().getSequence());
+    List<Long> expected =
+        List.of(manifest.epoch(), manifest.certifiedEpoch(), manifest.certifiedSequence());
     if (!actual.equals(expected)) {
       throw new IOException(
-          "backup %s is damaged: its manifest has %s, and its log has %s"
+          "backup %s is damaged: its manifest has [epoch, certified_epoch, certified_sequence]=%s, and its log has %s"
               .formatted(input, expected, actual));
     }
   }

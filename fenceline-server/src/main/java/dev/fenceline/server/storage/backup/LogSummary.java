@@ -10,44 +10,73 @@ import dev.fenceline.server.storage.log.LogReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.function.BinaryOperator;
 
 /**
  * How far a replica's log reaches. Of two logs, the one with the higher certificate is more recent.
  *
  * @param epoch the last epoch that the replica entered
+ * @param certified the rank of the highest certificate or commit proof
+ * @param committed the rank of the highest commit proof
  */
-public record LogSummary(long epoch, long certifiedEpoch, long certifiedSequence) {
+public record LogSummary(long epoch, BlockId certified, BlockId committed) {
+  private static final Comparator<BlockId> BY_RANK =
+      Comparator.comparingLong(BlockId::getEpoch).thenComparingLong(BlockId::getSequence);
   public static final Comparator<LogSummary> BY_CERTIFICATE =
-      Comparator.comparingLong(LogSummary::certifiedEpoch)
-          .thenComparingLong(LogSummary::certifiedSequence);
+      Comparator.comparing(LogSummary::certified, BY_RANK);
 
   public static LogSummary readSummary(Path logDirectory) throws IOException {
-    LogSummary[] summary = {new LogSummary(0, 0, 0)};
+    LogSummary[] summary = {
+      new LogSummary(0, BlockId.getDefaultInstance(), BlockId.getDefaultInstance())
+    };
     try (LogReader reader = new LogReader(logDirectory)) {
-      reader.visitRecords((_, record) -> summary[0] = summary[0].addRecord(record));
+      reader.visitRecords((_, record) -> summary[0] = summary[0].addRecord(parseRecord(record)));
     }
     return summary[0];
   }
 
-  private LogSummary addRecord(ByteString bytes) {
+  /** Returns whether a certified block has no commit proof. See {@link PreparedBlocks}. */
+  public boolean hasPreparedBlocks() {
+    return isAboveCommit(certified);
+  }
+
+  boolean isAboveCommit(BlockId block) {
+    return BY_RANK.compare(block, committed) > 0;
+  }
+
+  static LogRecord parseRecord(ByteString bytes) {
     try {
-      LogRecord record = LogRecord.parseFrom(bytes);
-      BlockId certified =
-          record.hasVoting()
-              ? record.getVoting().getLock()
-              : record.getPrepareCertificate().getBlock();
-      LogSummary added = new LogSummary(0, certified.getEpoch(), certified.getSequence());
-      if (record.hasCommitProof()) {
-        Receipt receipt = Receipt.parseFrom(record.getCommitProof().getReceiptsList().getLast());
-        added = new LogSummary(0, receipt.getEpoch(), receipt.getSequence());
-      }
-      LogSummary higher = BY_CERTIFICATE.compare(added, this) > 0 ? added : this;
-      return new LogSummary(
-          Math.max(epoch, record.getVoting().getEpochProof().getEpoch()),
-          higher.certifiedEpoch,
-          higher.certifiedSequence);
+      return LogRecord.parseFrom(bytes);
     } catch (InvalidProtocolBufferException exception) {
       throw new StorageException("parse a log record", exception);
+    }
+  }
+
+  private LogSummary addRecord(LogRecord record) {
+    BinaryOperator<BlockId> maximum = BinaryOperator.maxBy(BY_RANK);
+    BlockId proven = maximum.apply(committed, parseProvenRank(record));
+    BlockId prepared =
+        record.hasVoting()
+            ? record.getVoting().getLock()
+            : record.getPrepareCertificate().getBlock();
+    return new LogSummary(
+        Math.max(epoch, record.getVoting().getEpochProof().getEpoch()),
+        maximum.apply(certified, maximum.apply(prepared, proven)),
+        proven);
+  }
+
+  private static BlockId parseProvenRank(LogRecord record) {
+    if (!record.hasCommitProof()) {
+      return BlockId.getDefaultInstance();
+    }
+    try {
+      Receipt receipt = Receipt.parseFrom(record.getCommitProof().getReceiptsList().getLast());
+      return BlockId.newBuilder()
+          .setEpoch(receipt.getEpoch())
+          .setSequence(receipt.getSequence())
+          .build();
+    } catch (InvalidProtocolBufferException exception) {
+      throw new StorageException("parse a logged receipt", exception);
     }
   }
 }

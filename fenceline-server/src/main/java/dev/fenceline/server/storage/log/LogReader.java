@@ -4,12 +4,15 @@ import static java.nio.file.StandardOpenOption.READ;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.consensus.WriteAheadLog;
+import dev.fenceline.server.storage.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a log without changing it. The log may be damaged, or in use by another process. */
@@ -47,18 +50,46 @@ public final class LogReader implements AutoCloseable {
    * what {@link #visitRecords} does.
    */
   public boolean copyRecords(Path targetDirectory) throws IOException {
+    return copyRecords(targetDirectory, Optional::of);
+  }
+
+  private boolean copyRecords(
+      Path targetDirectory, Function<ByteString, Optional<ByteString>> mapper) throws IOException {
     Segments.createLog(targetDirectory, manifest.segmentBytes(), true);
     try (Segments target = new Segments(targetDirectory)) {
       RecordCodec codec = new RecordCodec(target.getManifest().salt());
+      long[] endPosition = {0};
       boolean isComplete =
           visitRecords(
-              (position, payload) ->
-                  writeRecord(target, codec, position - manifest.startPosition(), payload));
+              (_, payload) ->
+                  mapper
+                      .apply(payload)
+                      .ifPresent(
+                          mapped -> {
+                            writeRecord(target, codec, endPosition[0], mapped);
+                            endPosition[0] += RecordCodec.getRecordBytes(mapped.size());
+                          }));
       target.syncRange(0, target.getManifest().allocatedPosition());
       return isComplete;
     } catch (UncheckedIOException exception) {
       throw exception.getCause();
     }
+  }
+
+  /**
+   * Replaces each record of a copied log by the result of {@code mapper}, if any. It is not atomic,
+   * so {@code directory} must be temporary.
+   */
+  public static void rewriteCopy(Path directory, Function<ByteString, Optional<ByteString>> mapper)
+      throws IOException {
+    Path rewritten = directory.resolveSibling(directory.getFileName() + ".rewritten");
+    try (LogReader reader = new LogReader(directory)) {
+      if (!reader.copyRecords(rewritten, mapper)) {
+        throw new IOException("a synced record of the log " + directory + " is invalid");
+      }
+    }
+    DurableFiles.deleteRecursively(directory);
+    DurableFiles.renameFile(rewritten, directory);
   }
 
   @Override

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.wire.BlockId;
 import dev.fenceline.protocol.wire.LogRecord;
 import dev.fenceline.server.storage.DataDirectory;
 import dev.fenceline.server.storage.DurableFiles;
@@ -28,6 +29,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,7 +49,7 @@ class BackupsTest {
   private BackupManifest manifest;
 
   @BeforeEach
-  void backUpAnOpenReplica() throws IOException {
+  void backUpAnOpenReplica() throws Exception {
     backup = path.resolve("backup");
     try (DataDirectory data = formatDirectory(path.resolve("source"));
         FileLog log = fixture.openLog(data);
@@ -64,7 +66,7 @@ class BackupsTest {
       checkpoint.addChange(writer -> writer.put(KEY, VALUE));
       store.storeCheckpoint(checkpoint, StateStore.View::close);
       store.awaitCheckpoints();
-      Backups.createBackup(data.getPath(), CLUSTER_ID, REPLICA, backup);
+      Backups.createBackup(data.getPath(), CLUSTER_ID, REPLICA, backup, Duration.ZERO);
     }
     manifest = BackupManifest.readManifest(backup, CLUSTER_ID);
   }
@@ -75,7 +77,7 @@ class BackupsTest {
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(backup)))
         .isEqualTo("rwx------");
     try (DataDirectory data = formatDirectory(path.resolve("target"))) {
-      Backups.restoreBackup(backup, manifest, data, OptionalLong.empty());
+      Backups.restoreBackup(backup, manifest, data, OptionalLong.empty(), true);
       try (FileLog log = fixture.openLog(data);
           RocksStateStore store = fixture.openStore(data, 0)) {
         assertThat(log.mayHaveLostRecords()).isTrue();
@@ -83,7 +85,8 @@ class BackupsTest {
         assertThat(RestartMarker.readEpoch(data)).isZero();
         assertThat(store.get(KEY)).isEqualTo(VALUE);
       }
-      assertThatThrownBy(() -> Backups.restoreBackup(backup, manifest, data, OptionalLong.empty()))
+      assertThatThrownBy(
+              () -> Backups.restoreBackup(backup, manifest, data, OptionalLong.empty(), true))
           .hasMessageContaining("holds data");
     }
   }
@@ -91,8 +94,13 @@ class BackupsTest {
   @Test
   void permitsVotingOnlyInTheRestartEpoch() throws IOException {
     try (DataDirectory data = openDirectory(path.resolve("target"))) {
-      Backups.restoreBackup(backup, manifest, data, OptionalLong.of(1000));
-      assertThat(LogSummary.readSummary(data.getLogPath())).isEqualTo(new LogSummary(1000, 2, 8));
+      Backups.restoreBackup(backup, manifest, data, OptionalLong.of(1000), true);
+      assertThat(LogSummary.readSummary(data.getLogPath()))
+          .isEqualTo(
+              new LogSummary(
+                  1000,
+                  BlockId.newBuilder().setEpoch(2).setSequence(8).build(),
+                  BlockId.getDefaultInstance()));
       assertThat(RestartMarker.readEpoch(data)).isEqualTo(1000);
       try (FileLog log = fixture.openLog(data)) {
         assertThat(log.mayHaveLostRecords()).isFalse();
@@ -104,7 +112,8 @@ class BackupsTest {
   void rejectsAnAlteredBackupAndLeavesTheTargetEmpty() throws IOException {
     flipBit(findFiles(backup, ".blob").getFirst(), 40);
     try (DataDirectory data = openDirectory(path.resolve("target"))) {
-      assertThatThrownBy(() -> Backups.restoreBackup(backup, manifest, data, OptionalLong.empty()))
+      assertThatThrownBy(
+              () -> Backups.restoreBackup(backup, manifest, data, OptionalLong.empty(), true))
           .hasMessageContainingAll("damaged", ".blob");
       assertThat(DurableFiles.listFiles(data.getPath())).hasSize(2);
     }
@@ -174,7 +183,9 @@ class BackupsTest {
   private void assertBackupFails(String expectedMessage) {
     Path output = path.resolve("second-backup");
     assertThatThrownBy(
-            () -> Backups.createBackup(path.resolve("source"), CLUSTER_ID, REPLICA, output))
+            () ->
+                Backups.createBackup(
+                    path.resolve("source"), CLUSTER_ID, REPLICA, output, Duration.ZERO))
         .isInstanceOf(IOException.class)
         .hasMessageContaining(expectedMessage);
     assertThat(output).isEmptyDirectory();
@@ -182,7 +193,8 @@ class BackupsTest {
 
   private void assertRestoreFails(BackupManifest restored) throws IOException {
     try (DataDirectory data = openDirectory(path.resolve("target"))) {
-      assertThatThrownBy(() -> Backups.restoreBackup(backup, restored, data, OptionalLong.of(1000)))
+      assertThatThrownBy(
+              () -> Backups.restoreBackup(backup, restored, data, OptionalLong.of(1000), true))
           .hasMessageContaining("backup " + backup + " is damaged")
           .hasMessageNotContaining("altered");
       assertThat(DurableFiles.listFiles(data.getPath())).hasSize(2);

@@ -12,6 +12,7 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.wire.LogRecord;
+import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.server.storage.DataDirectory;
 import dev.fenceline.server.storage.StateStore;
 import dev.fenceline.server.storage.StorageFixture;
@@ -20,12 +21,14 @@ import dev.fenceline.server.storage.rocks.RocksStateStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,7 +59,7 @@ class OnlineBackupTest {
           long expectedSequence = syncedSequence;
           Path backup = path.resolve("backup-" + index);
           BackupManifest manifest =
-              Backups.createBackup(data.getPath(), CLUSTER_ID, REPLICA, backup);
+              Backups.createBackup(data.getPath(), CLUSTER_ID, REPLICA, backup, Duration.ZERO);
           assertThat(manifest.certifiedSequence()).isGreaterThanOrEqualTo(expectedSequence);
           assertRestores(backup, manifest);
         }
@@ -65,6 +68,48 @@ class OnlineBackupTest {
         writer.join();
       }
     }
+  }
+
+  @Test
+  void waitsForALeaderChangeAndEndsWithACommitProof() throws Exception {
+    Path backup = path.resolve("backup");
+    try (DataDirectory data = formatDirectory(path.resolve("source"));
+        FileLog log = fixture.openLog(data);
+        RocksStateStore _ = fixture.openStore(data, 0)) {
+      appendPreparedBlock(log, 0, 1);
+      fixture.syncLog(log);
+      FutureTask<BackupManifest> task =
+          new FutureTask<>(
+              () ->
+                  Backups.createBackup(
+                      data.getPath(), CLUSTER_ID, REPLICA, backup, Duration.ofMinutes(1)));
+      Thread thread = Thread.ofPlatform().start(task);
+      await().until(() -> task.isDone() || thread.getState() == Thread.State.TIMED_WAITING);
+
+      appendPreparedBlock(log, 1, 1);
+      appendPreparedBlock(log, 1, 2);
+      LogRecord.Builder voting = LogRecord.newBuilder();
+      voting.getVotingBuilder().getLockBuilder().setEpoch(1).setSequence(2);
+      log.append(voting.build());
+      LogRecord.Builder proof = LogRecord.newBuilder();
+      proof
+          .getCommitProofBuilder()
+          .addReceipts(Receipt.newBuilder().setEpoch(1).setSequence(1).build().toByteString());
+      log.append(proof.build());
+      fixture.syncLog(log);
+
+      BackupManifest manifest = task.get();
+      assertThat(manifest.certifiedEpoch()).isEqualTo(1);
+      assertThat(manifest.certifiedSequence()).isEqualTo(1);
+      assertThat(Backups.readLogSummary(backup, manifest).hasPreparedBlocks()).isFalse();
+    }
+  }
+
+  private static void appendPreparedBlock(FileLog log, long epoch, long sequence) {
+    LogRecord.Builder record = LogRecord.newBuilder();
+    record.getPrepareCertificateBuilder().getBlockBuilder().setEpoch(epoch).setSequence(sequence);
+    log.append(StorageFixture.createBlockRecord(sequence));
+    log.append(record.build());
   }
 
   private void writeBlocks(FileLog log, StateStore store) {
@@ -89,7 +134,7 @@ class OnlineBackupTest {
     StorageFixture restored = new StorageFixture();
     try (DataDirectory data =
         openDirectory(backup.resolveSibling(backup.getFileName() + "-restored"))) {
-      Backups.restoreBackup(backup, manifest, data, OptionalLong.empty());
+      Backups.restoreBackup(backup, manifest, data, OptionalLong.empty(), true);
       try (FileLog log = restored.openLog(data);
           RocksStateStore store = restored.openStore(data, 0)) {
         Set<Long> sequences = new TreeSet<>();

@@ -10,6 +10,7 @@ import dev.fenceline.server.storage.backup.BackupManifest;
 import dev.fenceline.server.storage.backup.Backups;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
@@ -32,7 +33,7 @@ class StagedBatchesTest {
   @ParameterizedTest
   @CsvSource({"40, false, 40", "70, true, 0"})
   void keepsALargeCheckpointAtomicAcrossACrashAndInABackup(
-      int rowCount, boolean isInterrupted, int expectedRowCount) throws IOException {
+      int rowCount, boolean isInterrupted, int expectedRowCount) throws Exception {
     Checkpoint checkpoint = new Checkpoint(7);
     checkpoint.addChange(
         writer -> {
@@ -49,8 +50,12 @@ class StagedBatchesTest {
       Path backup = path.resolve("backup");
       BackupManifest manifest =
           Backups.createBackup(
-              data.getPath(), StorageFixture.CLUSTER_ID, StorageFixture.REPLICA, backup);
-      Backups.restoreBackup(backup, manifest, restored, OptionalLong.empty());
+              data.getPath(),
+              StorageFixture.CLUSTER_ID,
+              StorageFixture.REPLICA,
+              backup,
+              Duration.ZERO);
+      Backups.restoreBackup(backup, manifest, restored, OptionalLong.empty(), true);
       for (DataDirectory copy : List.of(data, restored)) {
         try (RocksStateStore store = fixture.openStore(copy, Long.MAX_VALUE)) {
           assertThat(

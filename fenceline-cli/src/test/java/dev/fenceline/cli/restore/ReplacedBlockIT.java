@@ -1,0 +1,167 @@
+package dev.fenceline.cli.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.cli.CommandResult;
+import dev.fenceline.cli.cluster.LocalCluster;
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.ClientOptions;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.LogRecord;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.server.storage.DataDirectory;
+import dev.fenceline.server.storage.DurableFiles;
+import dev.fenceline.server.storage.backup.LogSummary;
+import dev.fenceline.server.storage.backup.PreparedBlocks;
+import dev.fenceline.server.storage.log.FileLog;
+import dev.fenceline.server.storage.log.LogReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restarts a group from a backup whose last, prepared block the group has since replaced. */
+class ReplacedBlockIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final String ZONE = "T01/quay-1";
+  private static final String ACCOUNT = ZONE + "/account";
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path root;
+
+  private LocalCluster cluster;
+
+  @Test
+  void discardsThePreparedBlockAndImportsItsReplacement() throws Exception {
+    Path backup = root.resolve("backup");
+    try (LocalCluster started =
+        LocalCluster.initialize(
+            root.resolve("cluster"),
+            1,
+            1,
+            1,
+            Map.of(Setting.MIN_FREE_DISK_BYTES, 0L, Setting.STATE_FLUSH_INTERVAL_MS, 3_600_000L))) {
+      cluster = started;
+      List<Principal> replicas =
+          cluster.getDirectory().getConfig().getPrincipals(Principal.Role.REPLICA);
+      cluster.start(replicas);
+      commitLine("kept", 1);
+      long preparedSequence = commitLine("contested", 10);
+      cluster.kill(replicas);
+      for (Principal replica : replicas) {
+        LogReader.rewriteCopy(
+            getLogPath(replica),
+            record ->
+                Optional.of(record).filter(bytes -> parseProvenSequence(bytes) < preparedSequence));
+      }
+      runCommand("backup", "--group=0", "--output", backup).getOutput();
+      for (Principal replica : replicas) {
+        removeCertificates(replica);
+      }
+      cluster.startWithoutGateway();
+      commitLine("contested", 100);
+      waitForBalance(101);
+      cluster.kill(replicas);
+      for (Principal replica : replicas) {
+        DurableFiles.deleteRecursively(cluster.getDirectory().getDataDirectory(replica));
+      }
+
+      LogSummary log = LogSummary.readSummary(backup.resolve(DataDirectory.LOG_DIRECTORY));
+      assertThat(restartGroup(backup, log.certified().getSequence()).exitCode()).isEqualTo(1);
+      restartGroup(backup, log.committed().getSequence()).getOutput();
+      cluster.start(replicas);
+      assertThat(runCommand("group", "accept-restore", "--group=0").getOutput())
+          .contains("after sequence=" + log.committed().getSequence());
+      commitLine("new", 1_000);
+      waitForBalance(1_101);
+      assertThat(runCommand("audit").getOutput()).contains("No conflict");
+    }
+  }
+
+  /** Leaves the log of a replica that has voted for the block, but received no certificate. */
+  private void removeCertificates(Principal replica) throws IOException {
+    PreparedBlocks.removeCertificates(getLogPath(replica));
+    try (DataDirectory data =
+            DataDirectory.open(
+                cluster.getDirectory().getDataDirectory(replica),
+                cluster.getDirectory().getConfig().clusterId(),
+                replica);
+        FileLog log =
+            FileLog.open(
+                data, new FileLog.Options(FileLog.DEFAULT_SEGMENT_BYTES, 0), _ -> {}, _ -> {})) {
+      log.setMayHaveLostRecords(false);
+    }
+  }
+
+  private static long parseProvenSequence(ByteString record) {
+    try {
+      List<ByteString> receipts = LogRecord.parseFrom(record).getCommitProof().getReceiptsList();
+      return receipts.isEmpty() ? 0 : Receipt.parseFrom(receipts.getLast()).getSequence();
+    } catch (InvalidProtocolBufferException exception) {
+      throw new AssertionError(exception);
+    }
+  }
+
+  /** Returns the sequence of the commit's block. A new client has no receipt of an earlier one. */
+  private long commitLine(String name, long amount) throws IOException {
+    try (FencelineClient client =
+        FencelineClient.open(
+            cluster.getDirectory().getRoot(),
+            Principal.ofCoordinator(0),
+            ClientOptions.DEFAULTS.withTimeout(TIMEOUT))) {
+      Branch branch = Branch.of(new Effect.PostLedgerLine(ACCOUNT, amount, 0, ""));
+      var outcome =
+          (Outcome.Committed)
+              client.commit(client.createDecisionId(ZONE, name), List.of(branch)).join();
+      return Receipt.parseFrom(outcome.certificate().getProof().getReceipts(0)).getSequence();
+    }
+  }
+
+  private void waitForBalance(long expected) {
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(
+                        runCommand("external", "read", ACCOUNT)
+                            .parseOutput()
+                            .path("balance")
+                            .asLong())
+                    .isEqualTo(expected));
+  }
+
+  private Path getLogPath(Principal replica) {
+    return cluster.getDirectory().getDataDirectory(replica).resolve(DataDirectory.LOG_DIRECTORY);
+  }
+
+  private CommandResult restartGroup(Path backup, long sequence) {
+    return runCommand(
+        "restore",
+        "--group=0",
+        "--input",
+        backup,
+        "--restart-group",
+        "--accept-loss-after",
+        sequence);
+  }
+
+  private CommandResult runCommand(Object... arguments) {
+    return CommandResult.runCommand(
+        Stream.concat(
+                Stream.of(arguments), Stream.of("--directory", cluster.getDirectory().getRoot()))
+            .toArray());
+  }
+}
