@@ -69,3 +69,9 @@ Three more holes were each confirmed by a failing test:
 
 The rule for unsigned restores was also too weak. Five colluders could cover the conflicting sequences with unsigned receipts, then drop the
 declaration and certify results. Evidence now judges an unsigned receipt by its first descendant that can certify results.
+
+`check` failed now and then directly after an acceptance. The first guess, a 0.1.0 journal entry that spans the cut, was wrong: the journal of a failed run had no
+rewind at all. The check had compared the external service's sequence in the lost history with the new history's, and so did not wait for it.
+
+A part that was applied to only some resources, and whose remainder the import refused, was answered as complete. Refusing it like a missing part would have
+made a compensation skip the effects that do exist. Clients cannot infer it from a version of 0 either, since an ordered read also shows that for a queued effect. The answer now has a flag.

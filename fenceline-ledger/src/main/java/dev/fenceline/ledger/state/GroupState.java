@@ -13,6 +13,7 @@ import dev.fenceline.protocol.wire.CommandRefusal;
 import dev.fenceline.protocol.wire.CommandState;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.LedgerStatusOrBuilder;
 import dev.fenceline.protocol.wire.Outage;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
@@ -93,6 +94,10 @@ public final class GroupState {
   }
 
   public Position getPosition(int group) {
+    return parsePosition(group, status);
+  }
+
+  public static Position parsePosition(int group, LedgerStatusOrBuilder status) {
     if (status.hasProof()) {
       return Position.parseProof(status.getProof().toByteArray());
     }

@@ -3,11 +3,14 @@ package dev.fenceline.testkit.check;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.ledger.state.CommitPosition;
+import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.ledger.state.LedgerResource;
 import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -40,17 +43,18 @@ final class DeliveryCheck {
   }
 
   /** Waits while the service catches up, and returns whether it has. */
-  boolean awaitDelivery(Duration timeout) throws IOException, InterruptedException {
+  boolean awaitDelivery(Receipt head, Duration timeout) throws IOException, InterruptedException {
     long targetSequence = sequences.isEmpty() ? 0 : sequences.topLong();
     LedgerStatus status = cluster.readLedgerStatus(group);
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (status.getSequence() < targetSequence
+    while (!hasDelivered(status, head, targetSequence)
         && !status.hasEvidence()
         && System.nanoTime() - deadlineNanos < 0) {
       Thread.sleep(100);
-      long previousSequence = status.getSequence();
+      LedgerStatus previous = status;
       status = cluster.readLedgerStatus(group);
-      if (status.getSequence() > previousSequence) {
+      if (status.getSequence() != previous.getSequence()
+          || !status.getRewind().equals(previous.getRewind())) {
         deadlineNanos = System.nanoTime() + timeout.toNanos();
       }
     }
@@ -60,13 +64,21 @@ final class DeliveryCheck {
     if (status.hasEvidence()) {
       addViolation(Promise.P6, "holds evidence of a fork; run `fenceline audit`");
     }
-    if (status.getSequence() < targetSequence) {
+    boolean isDelivered = hasDelivered(status, head, targetSequence);
+    if (!isDelivered) {
       addViolation(
           Promise.P2,
           "stays at sequence=%d, but effects up to sequence=%d are committed. %s"
               .formatted(status.getSequence(), targetSequence, status.getStreamError()));
     }
-    return status.getSequence() >= targetSequence;
+    return isDelivered;
+  }
+
+  /** A position that a restore in {@code head} has discarded covers no block of the new history. */
+  private boolean hasDelivered(LedgerStatus status, Receipt head, long targetSequence) {
+    long epoch = GroupState.parsePosition(group, status).getEpoch();
+    return status.getSequence() >= targetSequence
+        && Restores.findLoss(head, epoch, status.getSequence()) == null;
   }
 
   /** Requires that the record has the stream's results once each, in the same order. */

@@ -232,7 +232,7 @@ final class GroupCheck {
 
   private void checkDeliveries(DeliveryCheck check, EffectReplay effects)
       throws IOException, InterruptedException {
-    if (check.awaitDelivery(context.options().settleTimeout())) {
+    if (check.awaitDelivery(head, context.options().settleTimeout())) {
       check.compareRecord(firstSequence, lastSequence);
       for (String resource : history.sampledResources) {
         check.compareResource(effects.getResource(resource), createResourceQuery(resource));

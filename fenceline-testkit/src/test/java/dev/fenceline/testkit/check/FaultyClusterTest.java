@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.testkit.fixture.SampleBranch;
+import dev.fenceline.testkit.fixture.SigningGroup;
 import dev.fenceline.testkit.history.Call;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +45,20 @@ final class FaultyClusterTest extends CheckTestBase {
   void failsP1OnTwoOutcomesInAStream() throws Exception {
     commitBranch(createBooking("run1-first", 20, 1), 3);
     assertViolates(Promise.P1, "has a second outcome");
+  }
+
+  @Test
+  void waitsUntilTheExternalServiceHasLeftALostHistory() throws Exception {
+    SigningGroup restored = home.createRestoredGroup(1);
+    Receipt head = restored.getBlock(2).receipt();
+    DeliveryCheck check = new DeliveryCheck(0, cluster, new CheckReport());
+    check.addApplied(2, first.createApplied(0, 1000, 1).toByteString());
+    Iterator<CommitProof> proofs = List.of(home.createProof(2), restored.createProof(2)).iterator();
+    cluster.statusFilter =
+        status -> status.toBuilder().setSequence(2).setProof(proofs.next()).build();
+
+    assertThat(check.awaitDelivery(head, Duration.ofMinutes(1))).isTrue();
+    assertThat(proofs).isExhausted();
   }
 
   @Test

@@ -22,6 +22,7 @@ import java.util.stream.LongStream;
 /** A cluster whose streams a test writes. Its external service follows them, unless altered. */
 final class RecordedCluster implements ClusterAccess {
   UnaryOperator<List<LedgerEntry>> recordFilter = entries -> entries;
+  UnaryOperator<LedgerStatus> statusFilter = status -> status;
   long prunedSequence;
 
   private final ClusterConfig config;
@@ -69,7 +70,8 @@ final class RecordedCluster implements ClusterAccess {
 
   @Override
   public LedgerStatus readLedgerStatus(int group) {
-    return LedgerStatus.newBuilder().setSequence(groups.get(group).getHeadSequence()).build();
+    return statusFilter.apply(
+        LedgerStatus.newBuilder().setSequence(groups.get(group).getHeadSequence()).build());
   }
 
   @Override
