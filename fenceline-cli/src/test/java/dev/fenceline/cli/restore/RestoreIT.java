@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.cli.CommandResult;
+import dev.fenceline.cli.cluster.FreePorts;
 import dev.fenceline.cli.cluster.LocalCluster;
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.ClientOptions;
@@ -20,6 +21,7 @@ import dev.fenceline.client.delivery.Subscription;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateJson;
+import dev.fenceline.protocol.config.ClusterLayout;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.server.storage.DurableFiles;
@@ -47,6 +49,7 @@ import org.junit.jupiter.api.io.TempDir;
 class RestoreIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Principal LEDGER = Principal.ofConsumer(0);
+  private static final Principal APPLICATION = Principal.ofConsumer(1);
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path root;
@@ -61,9 +64,12 @@ class RestoreIT {
 
   @Test
   void reportsImportsAndDeliversTheLossOfRepeatedRestores() throws Exception {
+    int basePort = FreePorts.findRange(new ClusterLayout.Size(2, 1, 1, 1).getLocalPortCount());
+    ClusterLayout layout =
+        ClusterLayout.createLocal(2, 1, 1, 1, basePort).withApplicationConsumers(1, 1);
     try (LocalCluster started =
         LocalCluster.initialize(
-            root.resolve("cluster"), 2, 1, 1, Map.of(Setting.MIN_FREE_DISK_BYTES, 0L))) {
+            root.resolve("cluster"), layout, Map.of(Setting.MIN_FREE_DISK_BYTES, 0L))) {
       cluster = started;
       cluster.startWithoutGateway();
       Path directory = cluster.getDirectory().getRoot();
@@ -76,7 +82,7 @@ class RestoreIT {
                   directory,
                   Principal.ofCoordinator(0),
                   ClientOptions.DEFAULTS.withTimeout(TIMEOUT));
-          EffectConsumer openedConsumer = EffectConsumer.open(directory, Principal.OPERATOR)) {
+          EffectConsumer openedConsumer = EffectConsumer.open(directory, APPLICATION)) {
         client = opened;
         consumer = openedConsumer;
         subscription = consumer.subscribe(Position.createStart(0), this::recordVersions);
@@ -90,6 +96,13 @@ class RestoreIT {
 
   private void importFromTheExternalService() throws Exception {
     Outcome.Committed first = commitBranch(0, "rival", createLease(0), createCommand(1, "first"));
+    Outcome.Committed replaced = commitBranch(0, "replaced", createLease(300));
+    Outcome.Committed replacement =
+        commitBranch(
+            0,
+            "replacement",
+            new Effect.ReleaseLease(zones.get(0) + "/berth", 300, "vessel"),
+            createLease(300));
     DecisionId aborted = client.createDecisionId(zones.get(0), "aborted");
     client.abort(aborted).join();
     commitTransfers(40);
@@ -101,7 +114,7 @@ class RestoreIT {
     assertThat(audit.output())
         .contains(
             "ALARM: group=0 was restored",
-            "the external service holds 22 outcomes and 41 parts",
+            "the external service holds 24 outcomes and 43 parts",
             "group=1 holds 20 outcomes and 21 parts")
         .doesNotContain("fork", "MISSING", "UNREACHABLE");
     assertThat(runCommand("cluster", "status").output()).contains("ALARM: group=0 was restored");
@@ -116,7 +129,8 @@ class RestoreIT {
     assertThat(refused.exitCode()).isEqualTo(1);
     assertThat(refused.output()).contains("UNREACHABLE: the external service");
     cluster.start(List.of(LEDGER));
-    assertThat(runCommand("group", "accept-restore", "--group=0").getOutput()).contains("Accepted");
+    assertThat(runCommand("group", "accept-restore", "--group=0").getOutput())
+        .contains("NOT ASKED: " + APPLICATION, "Accepted");
     assertThat(runCommand("group", "accept-restore", "--group=0").getOutput())
         .contains("already accepted");
     subscribeAgain();
@@ -132,6 +146,13 @@ class RestoreIT {
         .isInstanceOf(Outcome.Rejected.class);
     assertThat(client.compensate(first.decision()).join().status())
         .isEqualTo(Compensation.Status.REVERSED);
+    // The two leases differ only in their imported origins.
+    assertThat(List.of(replaced, replacement, replaced))
+        .map(outcome -> client.compensate(outcome.decision()).join().status())
+        .containsExactly(
+            Compensation.Status.INFEASIBLE,
+            Compensation.Status.REVERSED,
+            Compensation.Status.REVERSED);
     commitTransfers(40);
     assertHealthy();
     await().atMost(TIMEOUT).until(() -> deliveredVersions.contains((long) transferCount));
@@ -182,6 +203,10 @@ class RestoreIT {
         .hasMessageContaining("EFFECTS_LOST");
     assertThatThrownBy(() -> client.compensate(reversed.decision()).join())
         .hasMessageContaining("EFFECTS_LOST");
+    assertThat(client.explainDecision(certified.decision()).join().reasons())
+        .anyMatch(reason -> reason.startsWith("A restore of group 0 has lost effects"));
+    assertThat(client.compensate(recorded.decision()).join().status())
+        .isEqualTo(Compensation.Status.REVERSED);
     assertThat(client.compensate(certified.decision()).join().status())
         .isEqualTo(Compensation.Status.REVERSED);
     assertThat(client.readResource(zones.get(1) + "/fees").join().balance()).isZero();
@@ -316,6 +341,7 @@ class RestoreIT {
         .flatMap(branch -> branch.effects().stream())
         .filter(delivered -> delivered.effect() instanceof Effect.PostLedgerLine)
         .forEach(delivered -> deliveredVersions.add(delivered.version()));
+    consumer.acknowledge(delivery.position());
   }
 
   private Effect createLease(long start) {
