@@ -26,3 +26,16 @@ File digests were at first the only check. They are computed from the source, so
 both commands, and all 7 restored replicas exited when they first read it. Both commands now verify their own copy.
 RocksDB's `verifyChecksum` covers tables only, so a scan reads the blobs. A truncated RocksDB manifest opens
 without an error, as an older state, so the log must also hold every block from that state on.
+
+## Prepared blocks
+
+A log can end with a certified block that a leader change then replaces. A restart committed that block, below its cut, where a conflict is a fork.
+
+| option | outcome |
+| --- | --- |
+| Keep the block, and declare the cut below it | Rejected on paper. The alarm stays silent, but the block's decisions get second winners, and the import meets wrong versions. |
+| Always cut at the last commit proof | Rejected. Proofs are logged without a sync, so 3 survivors could lose a certified commit. |
+| `backup` waits for a proof that outranks its certificates, and removes the later ones | Chosen for running groups. It cannot help with a leader that crashed holding the only certificate. |
+| `restore` discards prepared blocks unless the operator confirms 3 survivors | Chosen for the rest. No file shows whether the group ran after a backup, so only the operator knows. |
+
+Old backups need this too: the one in the 0.1.0 data set has a proof for block 172 and a certificate for 173.
