@@ -22,6 +22,8 @@ class MemoryLimitsTest {
 
   // journal/replica-memory.md has the basis of these figures.
   private static final long JVM_NATIVE_BYTES = 128 * MIB;
+  private static final long ALLOCATOR_BYTES = 96 * MIB;
+  private static final long MIN_KERNEL_BYTES = 96 * MIB;
   private static final long IDLE_HEAP_BYTES = 12 * MIB;
   private static final int BYTES_PER_UNSETTLED_EFFECT = 384;
   private static final int BYTES_PER_QUOTA_BYTE = 3;
@@ -124,7 +126,8 @@ class MemoryLimitsTest {
         "RocksDB memtables and write batch",
         getConstant("server.storage.rocks.Database.MAX_MEMTABLE_BYTES")
             + heapBytes / getConstant("server.storage.rocks.RocksStateStore.HEAP_PER_BATCH_BYTE"));
-    assertThat(sumDocumentedLimits("process total", limits))
+    limits.put("freed memory that the C allocator keeps", ALLOCATOR_BYTES);
+    assertThat(sumDocumentedLimits("process total", limits) + MIN_KERNEL_BYTES)
         .isLessThanOrEqualTo(
             readMebibytes("deploy/systemd/fenceline-replica@.service", "MemoryMax="));
   }

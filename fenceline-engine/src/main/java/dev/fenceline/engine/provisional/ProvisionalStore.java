@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProvisionalStore {
   /** A full store still admits each coordinator's equal share of a reserve of this fraction. */
-  private static final int LIMIT_PER_RESERVED_BYTE = 16;
+  private static final int LIMIT_PER_RESERVED_BYTE = 8;
 
   private static final int GENERATIONS_PER_TTL = 4;
   private static final long FREED_BYTES_PER_CALL = 16 << 20;

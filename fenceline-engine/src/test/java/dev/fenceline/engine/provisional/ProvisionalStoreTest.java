@@ -127,7 +127,7 @@ class ProvisionalStoreTest {
           new ClusterConfig.Member(ByteString.EMPTY, "localhost", 0, 0, Set.of(), List.of()));
     }
     long totalBytes = 16 << 20;
-    long shareBytes = totalBytes / 16 / coordinatorCount;
+    long shareBytes = totalBytes / 8 / coordinatorCount;
     var settings = Map.of(Setting.PROVISIONAL_TOTAL_BYTES, totalBytes);
     var sharedStore =
         new ProvisionalStore(

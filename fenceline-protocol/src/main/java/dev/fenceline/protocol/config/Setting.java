@@ -25,7 +25,7 @@ public enum Setting {
   LAUNCH_RATE_FLOOR(1_500, 1, 10_000_000),
   PROVISIONAL_TTL_MS(15_000, 100, 3_600_000),
   PROVISIONAL_QUOTA_BYTES(64 << 20, 64 << 10, 1L << 40),
-  PROVISIONAL_TOTAL_BYTES(352 << 20, 64 << 10, 1L << 40),
+  PROVISIONAL_TOTAL_BYTES(160 << 20, 64 << 10, 1L << 40),
 
   // Agreement.
   /** The silence after which a leader is suspected. Slow hosts and networks extend it. */
