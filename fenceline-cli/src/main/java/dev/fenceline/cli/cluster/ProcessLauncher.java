@@ -82,6 +82,7 @@ final class ProcessLauncher {
     builder.environment().put(DirectoryOption.LOG_ROOT_VARIABLE, directory.getLogRoot().toString());
     // Each further glibc arena retains freed memory.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+    builder.environment().putIfAbsent("MALLOC_MMAP_THRESHOLD_", "524288");
     return builder.start();
   }
 
