@@ -260,3 +260,28 @@ test("fits 200 groups on one screen, and lists the unhealthy ones first", async 
   await page.getByRole("button", { name: "Group 5:" }).click();
   assert.equal(await firstColumn.first().innerText(), "5");
 });
+
+test("shows the alarm of a restored group until the operator accepts it", async (context) => {
+  const backup = join(directory, "backup");
+  const sequence = runCommand("backup", "--group=0", "--output", backup).trim().replace(/.*=/, "");
+  runCommand("cluster", "stop", "--force");
+  for (let index = 0; index < 7; index++) {
+    rmSync(join(directory, "data", `replica-0-${index}`), { recursive: true });
+  }
+  runCommand(
+    "restore",
+    "--group=0",
+    `--input=${backup}`,
+    "--restart-group",
+    `--accept-loss-after=${sequence}`,
+  );
+  runCommand("cluster", "start");
+  const page = await openPage(context, token);
+  const alarm = page.getByRole("alert").getByText("group accept-restore --group 0").first();
+  await alarm.waitFor();
+  await page.getByRole("button", { name: "Group 0: restore pending" }).waitFor();
+
+  runCommand("group", "accept-restore", "--group=0");
+  await page.getByRole("button", { name: "Group 0: healthy" }).waitFor();
+  await alarm.waitFor({ state: "hidden" });
+});
