@@ -46,9 +46,12 @@ final class SentLaunches extends PendingRequest {
     return count;
   }
 
+  /** Launches at the read barrier have arrived, so only a lost reply is left to repair. */
   @Override
   protected boolean mayBeLost(int replicaIndex) {
-    return isPending() && !session.health.isBacklogged(replicaIndex, launches.get(0).id);
+    return isPending()
+        && (countUnanswered() > 0 || hasMaxTimeout())
+        && !session.health.isBacklogged(replicaIndex, launches.get(0).id);
   }
 
   @Override
@@ -70,8 +73,10 @@ final class SentLaunches extends PendingRequest {
         launch.launcher.finishRun(launch, previousEpoch, nowNanos);
       } else if (launch.isAwaitingHints() && (areHintsLate || launch.getMissingHintMask() == 0)) {
         session.health.suspectReplicas(ReplicaHealth.Duty.HINTS, launch.getMissingHintMask());
-        launch.requireAllHints();
-        repeated.add(launch);
+        if (hasMaxTimeout() || !areHintsQueued(launch)) {
+          launch.requireAllHints();
+          repeated.add(launch);
+        }
       } else if (launch.decision.isAwaited()) {
         bypassLateRelay(nowNanos);
       }
@@ -79,6 +84,17 @@ final class SentLaunches extends PendingRequest {
     for (int index = 0; index < Quorums.GROUP_SIZE && !repeated.isEmpty(); index++) {
       resendLaunches(index, repeated);
     }
+  }
+
+  /** Returns whether a replica that owes hints is still working through earlier launches. */
+  private boolean areHintsQueued(PartLaunch launch) {
+    int mask = launch.getMissingHintMask();
+    int index = Integer.numberOfTrailingZeros(mask);
+    ReplicaHealth health = session.health;
+    return mask != 0
+        && health.isLoaded()
+        && health.isConnected(index)
+        && health.isBacklogged(index, launch.id);
   }
 
   private List<PartLaunch> getRunningLaunches() {

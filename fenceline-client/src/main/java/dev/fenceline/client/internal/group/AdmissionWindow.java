@@ -75,10 +75,13 @@ public final class AdmissionWindow {
     boolean isLate = oldestAgeNanos > Timing.TARGET_DELAY_NANOS * 2 / 3;
     boolean hasRefusedCall = allowance.get() < 0;
     lateDurationNanos = isLate ? lateDurationNanos + Timing.TICK_NANOS : 0;
+    boolean isQueueing =
+        lateDurationNanos > Timing.STALL_NANOS && oldestAgeNanos > 2 * Timing.TARGET_DELAY_NANOS;
     boolean isSlow =
         oldestAgeNanos > Timing.STALL_NANOS || lateDurationNanos > Timing.STANDING_QUEUE_NANOS;
     boolean isCongested =
         unansweredCount > BURST_REQUEST_COUNT + recentAnswerCount / 2
+            || (isQueueing && unansweredCount > BURST_REQUEST_COUNT)
             || (isSlow && unansweredCount > STALLED_REQUEST_COUNT)
             || (isLate && hasRefusedCall);
     long recoveryNanos = Timing.TICK_NANOS / (hasRefusedCall ? EXCESS_DEMAND_MULTIPLE : 1);

@@ -89,9 +89,12 @@ final class BatchSender {
     requests.addRequest(
         signed.digest(), batch, Route.LEADER, Math.min(timeoutNanos, maxFirstTimeoutNanos));
     batch.latencyStartNanos = batch.sentAtNanos;
+    int sentRequestCount = countSentRequests();
+    batch.maxQueueingNanos =
+        sentRequestCount > LeaderProbe.MAX_REQUEST_COUNT ? 2 * maxFirstTimeoutNanos : 0;
     LeaderProbe.Mode mode =
         probe.selectMode(
-            countSentRequests(),
+            sentRequestCount,
             batch.isSingleRound() ? health.getLatencyNanos() : 0,
             batch.sentAtNanos);
     batch.isProbe = mode == LeaderProbe.Mode.PROBE;
@@ -196,6 +199,7 @@ final class BatchSender {
 
   private void recordReply(int replicaIndex, SentBatch batch) {
     long nowNanos = scheduler.getMonotonicNanos();
+    health.recordCommit(batch.sentAtNanos, nowNanos);
     requests.recordAnswers(batch.countUnanswered(), nowNanos);
     int leaderIndex = view.getLeaderIndex();
     if (batch.isOverdue && leaderIndex != GroupView.NO_REPLICA && replicaIndex != leaderIndex) {

@@ -18,7 +18,7 @@ final class LeaderProbe {
   }
 
   /** More requests in flight mean load, which explains the latency and which copies add to. */
-  private static final int MAX_REQUEST_COUNT = 128;
+  static final int MAX_REQUEST_COUNT = 128;
 
   private static final int FAST_PROBE_FACTOR = 3;
   private static final int REQUIRED_FAST_PROBE_COUNT = 6;

@@ -1,6 +1,7 @@
 package dev.fenceline.client.internal.group;
 
 import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.wire.Frame;
 
@@ -12,6 +13,9 @@ public abstract class PendingRequest {
   long retryAtNanos;
   boolean hasTimedOut;
 
+  /** Up to this age, a batch does not time out behind earlier ones that are being committed. */
+  long maxQueueingNanos;
+
   public final Route getRoute() {
     return route;
   }
@@ -22,6 +26,10 @@ public abstract class PendingRequest {
 
   public final boolean hasTimedOut() {
     return hasTimedOut;
+  }
+
+  protected final boolean hasMaxTimeout() {
+    return timeoutNanos == Timing.MAX_TIMEOUT_NANOS;
   }
 
   /** Sends the request to all 7 replicas, unless that is already its route. */

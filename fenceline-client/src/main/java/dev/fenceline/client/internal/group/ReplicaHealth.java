@@ -38,13 +38,18 @@ public final class ReplicaHealth {
   private int activeMask;
   private long latencyNanos;
   private long lastProgressNanos;
+  private long lastCommitNanos;
+  private long lastCommittedSendNanos;
   private boolean isStalled;
+  private int unansweredCount;
   private @Nullable Fork fork;
 
   ReplicaHealth(Ticker ticker, List<Connection> connections) {
     this.ticker = ticker;
     this.connections = connections;
     this.lastProgressNanos = ticker.getNowNanos();
+    this.lastCommittedSendNanos = lastProgressNanos;
+    this.lastCommitNanos = lastProgressNanos - Timing.QUORUM_TIMEOUT_NANOS;
     for (Duty duty : Duty.values()) {
       long[] endNanos = new long[Quorums.GROUP_SIZE];
       Arrays.fill(endNanos, lastProgressNanos);
@@ -68,6 +73,11 @@ public final class ReplicaHealth {
       connectedCount += connection.isConnected() ? 1 : 0;
     }
     return connectedCount < Quorums.QUORUM || isStalled;
+  }
+
+  /** Returns whether this client has so many unanswered requests that they explain a delay. */
+  public boolean isLoaded() {
+    return unansweredCount > LeaderProbe.MAX_REQUEST_COUNT;
   }
 
   /** Returns why the group must not be used, or null if it is trusted. */
@@ -148,13 +158,25 @@ public final class ReplicaHealth {
         (Math.min(sampleNanos, 2 * latencyNanos + Timing.TICK_NANOS) - latencyNanos) / 8;
   }
 
+  void recordCommit(long sentAtNanos, long nowNanos) {
+    lastCommitNanos = nowNanos;
+    lastCommittedSendNanos += Math.max(0, sentAtNanos - lastCommittedSendNanos);
+  }
+
+  /** Returns whether the leader is still committing the batches from before {@code sentAtNanos}. */
+  boolean isLeaderBacklogged(long sentAtNanos, long nowNanos) {
+    return lastCommittedSendNanos - sentAtNanos <= 0
+        && nowNanos - lastCommitNanos < Timing.QUORUM_TIMEOUT_NANOS;
+  }
+
   void recordProgress(long nowNanos) {
     lastProgressNanos = nowNanos;
     isStalled = false;
   }
 
   /** A group is stalled if a request is late, and it has completed none in that time. */
-  void checkProgress(long nowNanos, long oldestAgeNanos) {
+  void checkProgress(long nowNanos, int newUnansweredCount, long oldestAgeNanos) {
+    unansweredCount = newUnansweredCount;
     isStalled = Math.min(oldestAgeNanos, nowNanos - lastProgressNanos) > Timing.MIN_TIMEOUT_NANOS;
   }
 }

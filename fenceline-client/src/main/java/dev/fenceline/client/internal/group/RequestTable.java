@@ -113,6 +113,10 @@ public final class RequestTable {
         unansweredCount += count;
         oldestAgeNanos = Math.max(oldestAgeNanos, nowNanos - request.sentAtNanos);
       }
+      if (nowNanos - request.sentAtNanos < request.maxQueueingNanos
+          && health.isLeaderBacklogged(request.sentAtNanos, nowNanos)) {
+        continue;
+      }
       boolean isRelayed = request.route == Route.RELAY;
       if (nowNanos - request.retryAtNanos >= (isRelayed ? health.computeLagMarginNanos() : 0)) {
         retransmitRequest(request, nowNanos);
@@ -121,7 +125,7 @@ public final class RequestTable {
         }
       }
     }
-    health.checkProgress(nowNanos, oldestAgeNanos);
+    health.checkProgress(nowNanos, unansweredCount, oldestAgeNanos);
     boolean hasWindow = admission.updateWindow(nowNanos, unansweredCount, oldestAgeNanos);
     return hasWindow || !requestsById.isEmpty();
   }

@@ -27,6 +27,7 @@ import dev.fenceline.protocol.wire.PartHint;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Result;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -258,6 +259,30 @@ final class CommitTest extends ScriptedTestBase {
     assertThat(outcome).isNotDone();
     home.answerBatch(attempt -> createReleased(attempt, ReleaseReason.CANCELLED));
     assertThat(getFailureCode(outcome)).isEqualTo(FencelineException.Code.DISK_FULL);
+  }
+
+  @Test
+  void broadcastsAQueuedBatchOfALoadedLeaderOnlyAtHalfOfTheAttemptLifetime() {
+    List<ParsedBatch> batches = new ArrayList<>();
+    for (int batchIndex = 0; batchIndex < 12; batchIndex++) {
+      for (int index = 0; index < (batchIndex == 0 ? 130 : 1); index++) {
+        assertThat(client.abort(new DecisionId("T01/g0", 0, batchIndex + "-" + index))).isNotDone();
+      }
+      home.announceEpoch(0, QUORUM);
+      cluster.scheduler.advance(3);
+      batches.add(home.takeBatches(0).get(0));
+    }
+    home.takeBatches(3);
+
+    for (ParsedBatch batch : batches.subList(1, 10)) {
+      cluster.scheduler.advance(100);
+      Result.Builder refusal = Result.newBuilder();
+      refusal.getRefusedBuilder().setBatchDigest(batch.digest());
+      home.reply(0, home.certify(batch, refusal.build()));
+    }
+    assertThat(home.takeBatches(3)).doesNotContain(batches.get(11));
+    cluster.scheduler.advance(120);
+    assertThat(home.takeBatches(3)).contains(batches.get(11));
   }
 
   @Test
