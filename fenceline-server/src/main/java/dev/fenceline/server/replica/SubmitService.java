@@ -24,6 +24,7 @@ import dev.fenceline.protocol.wire.Vote;
 import dev.fenceline.server.storage.StateStore;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Admits submitted batches to the pool, and replies to their senders once they commit. */
 final class SubmitService {
+  private static final int MAX_VERDICT_DIGESTS = 256;
   private static final int MAX_WAITERS_PER_BATCH = 8;
   private static final int LATENCY_SAMPLE_COUNT = 1024;
   private static final long MAX_LATENCY_SAMPLE_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -48,6 +50,10 @@ final class SubmitService {
   private final RequestForwarder forwarder;
   private final int[] latencySamplesMicros = new int[LATENCY_SAMPLE_COUNT];
   private final long[] latencySampleTimesNanos = new long[LATENCY_SAMPLE_COUNT];
+
+  /** By the digest of their verdicts without MACs, which only the copy of the home's leader has. */
+  private final LinkedHashMap<ByteString, ByteString> verdictBatchDigests = new LinkedHashMap<>();
+
   private long latencySampleCount;
   private long refusalCount;
   private boolean isDispatchScheduled;
@@ -144,9 +150,21 @@ final class SubmitService {
    */
   void submitVerdicts(Principal source, CertifiedResults verdicts) {
     try {
-      ParsedBatch batch = parser.parseBatch(Batches.wrapResults(self, List.of(verdicts)));
-      if (pool.findBatch(batch.digest()) != null || chain.findRecentBatch(batch.digest()) != null) {
+      ByteString contentDigest =
+          Digests.computeDigest(
+              Digests.Domain.BATCH,
+              verdicts.toBuilder().clearAuthenticators().build().toByteArray());
+      ByteString earlierDigest = verdictBatchDigests.get(contentDigest);
+      if (earlierDigest != null && isKnownBatch(earlierDigest)) {
         return;
+      }
+      ParsedBatch batch = parser.parseBatch(Batches.wrapResults(self, List.of(verdicts)));
+      if (isKnownBatch(batch.digest())) {
+        return;
+      }
+      verdictBatchDigests.put(contentDigest, batch.digest());
+      if (verdictBatchDigests.size() > MAX_VERDICT_DIGESTS) {
+        verdictBatchDigests.pollFirstEntry();
       }
       PendingBatch pending = admitBatch(source, batch, Submit.getDefaultInstance(), true);
       if (!verdicts.getIsUrgent()) {
@@ -164,6 +182,10 @@ final class SubmitService {
     } catch (RefusalException | IllegalArgumentException _) {
       refusalCount++;
     }
+  }
+
+  private boolean isKnownBatch(ByteString digest) {
+    return pool.findBatch(digest) != null || chain.findRecentBatch(digest) != null;
   }
 
   /** Makes the lingering batches due. Call it also when a block takes them. */

@@ -68,6 +68,35 @@ final class AuthenticatorScenarioTest {
   }
 
   @Test
+  void ordersNoSecondCopyOfVerdictsThatAFollowerSendsWithoutMacs() {
+    startCluster(ClusterPlan.createDefault(2));
+    Runnable stopDropping =
+        scenario.dropFrames(
+            (sender, _, frame) ->
+                sender.index() == 0 && frame.getCertifiedResults().getVerdictsCount() > 0);
+    for (int count = 0; count < 5; count++) {
+      commitLeases(1);
+    }
+    stopDropping.run();
+    cluster.runFor(Duration.ofSeconds(1));
+    verifications.clear();
+    Set<Integer> senderIndexes = new HashSet<>();
+    cluster
+        .getNetwork()
+        .addFilter(
+            (sender, _, frame) -> {
+              if (frame.hasCertifiedResults()) {
+                senderIndexes.add(sender.index());
+              }
+              return true;
+            });
+
+    commitLeases(5);
+    assertThat(senderIndexes).hasSizeGreaterThan(1);
+    assertThat(listForeignProofVerifiers()).containsOnly(0);
+  }
+
+  @Test
   void verifiesSignaturesWhoseMacsAreWrong() {
     startCluster(withLyingLeaders(Behavior.PARTIAL_MACS));
     commitLeases(5);
