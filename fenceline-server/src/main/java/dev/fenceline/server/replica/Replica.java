@@ -258,8 +258,17 @@ public final class Replica implements Endpoint, FramePreparer {
 
   @Override
   public void onFrame(Connection connection, Frame frame) {
+    if (frame.hasStream() || frame.hasStatus()) {
+      commitDecidedBlocks();
+    }
     dispatcher.dispatchFrame(connection, frame);
-    if (chain.getDecidedSequence() > chain.getCommittedSequence() && isProofAwaited()) {
+    if (isProofAwaited()) {
+      commitDecidedBlocks();
+    }
+  }
+
+  private void commitDecidedBlocks() {
+    if (chain.getDecidedSequence() > chain.getCommittedSequence()) {
       InputFailures.runStateChange(consensus::verifyAuthenticProof);
     }
   }

@@ -11,6 +11,7 @@ import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.StreamRequest;
 import dev.fenceline.testkit.byzantine.Behavior;
 import dev.fenceline.testkit.byzantine.FaultyBehavior;
 import dev.fenceline.testkit.byzantine.FaultyCoordinator;
@@ -121,6 +122,22 @@ final class AuthenticatorScenarioTest {
                 entry.verifier.equals(Principal.ofReplica(0, 3))
                     && entry.statement.domain() == Keyring.Domain.COMMIT)
         .hasSizeBetween(1, (int) tickCount * Quorums.QUORUM);
+  }
+
+  @Test
+  void streamsEveryBlockWhoseProofHasArrived() {
+    startCluster(ClusterPlan.createDefault(2).withSetting(Setting.LEADER_TIMEOUT_MS, 7_000));
+    cluster.runFor(Duration.ofSeconds(1));
+    scenario.commitCommands(0, 2, TICK);
+    List<Scenario.HeldFrame> pages = new ArrayList<>();
+    scenario.holdFrames(pages, (_, _, frame) -> frame.hasStreamPage());
+    scenario.sendFrame(
+        cluster.getOperator(),
+        List.of(cluster.getReplica(0, 3)),
+        Frame.newBuilder().setStream(StreamRequest.newBuilder().setFromSequence(1)).build());
+    cluster.runUntil(TICK, "a page arrives", () -> !pages.isEmpty());
+    assertThat(pages.getFirst().frame().getStreamPage().getBlocksCount())
+        .isEqualTo(cluster.getLeader(0).getStatus().getCommittedSequence());
   }
 
   @Test
