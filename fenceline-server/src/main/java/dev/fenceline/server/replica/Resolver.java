@@ -8,7 +8,6 @@ import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
-import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
@@ -103,12 +102,11 @@ final class Resolver {
     }
     lastRoundNanos = nowNanos;
     round++;
-    long minimumAgeMs =
-        consensus.isLeader()
-            ? LEADER_AGE_MS
-            : environment.config().getSetting(Setting.ATTEMPT_LIFETIME_MS)
-                + FOLLOWER_DELAY_MS * (2 + self.index());
-    collectRequests(minimumAgeMs).forEach(this::sendRequests);
+    // The minimum age of the first honest follower bounds how long a leader can ignore a verdict.
+    int leaderDistance =
+        Math.floorMod(
+            self.index() - Quorums.getLeaderIndex(consensus.getEpoch()), Quorums.GROUP_SIZE);
+    collectRequests(LEADER_AGE_MS + FOLLOWER_DELAY_MS * leaderDistance).forEach(this::sendRequests);
   }
 
   /** As a new leader, asks for every verdict, since homes send them to its predecessor. */

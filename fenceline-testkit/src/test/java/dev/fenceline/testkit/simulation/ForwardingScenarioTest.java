@@ -55,6 +55,17 @@ final class ForwardingScenarioTest {
   }
 
   @Test
+  void bypassesAParticipantLeaderThatIgnoresVerdicts() {
+    Principal leader = cluster.getLeader(1).getPrincipal();
+    scenario.dropFrames((sender, receiver, _) -> sender.isReplicaOf(0) && receiver.equals(leader));
+
+    for (int count = 0; count < 5; count++) {
+      commitLease();
+      awaitApplied(Duration.ofMillis(1_750));
+    }
+  }
+
+  @Test
   void keepsAReservationThatLaterVerdictsOmit() {
     Runnable stopDropping = dropVerdicts(cluster.getLeader(0).getPrincipal());
     commitLease();
