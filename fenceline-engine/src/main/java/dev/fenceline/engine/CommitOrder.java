@@ -20,7 +20,7 @@ import java.util.Map;
  */
 final class CommitOrder {
   private static final Comparator<Commit> BY_TIMESTAMP =
-      (first, second) -> Long.compare(first.timestamp, second.timestamp);
+      Comparator.comparingLong(commit -> commit.timestamp);
 
   private final ResourceTable resources;
   private final DecisionIndex decisions;

@@ -9,12 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The commits on one resource that wait for a hold with a lower proposal, with running sums. */
 final class CommitQueue {
-  /** A commit's effects on the resource. The copy of its timestamp saves a cache miss. */
-  record QueuedChain(long timestamp, Commit commit, ResolvedEffect chain)
-      implements Comparable<QueuedChain> {
+  /** A commit's effects on the resource. */
+  record QueuedChain(Commit commit, ResolvedEffect chain) implements Comparable<QueuedChain> {
     @Override
     public int compareTo(QueuedChain other) {
-      return Long.compare(timestamp, other.timestamp);
+      return Long.compare(commit.timestamp, other.commit.timestamp);
     }
   }
 
@@ -26,13 +25,12 @@ final class CommitQueue {
   /** Only claims need it, so it is null until {@link #findOldestAdmission} finds a commit. */
   private @Nullable NavigableSet<Long> admittedTimestamps;
 
-  private long lowestTimestamp = Long.MAX_VALUE;
   private long balanceChange;
   private int effectCount;
   private int leaseEffectCount;
 
   boolean isEmpty() {
-    return effectCount == 0;
+    return chains.isEmpty();
   }
 
   /** Returns a view, in no particular order. */
@@ -42,7 +40,7 @@ final class CommitQueue {
 
   /** Requires a queue that is not empty. */
   long getLowestTimestamp() {
-    return lowestTimestamp;
+    return chains.element().commit().timestamp;
   }
 
   /** Returns the sum of the queued ledger lines, which may wrap. */
@@ -59,11 +57,10 @@ final class CommitQueue {
   }
 
   void addChain(Commit commit, ResolvedEffect chain) {
-    if (isEmpty()) {
-      chains = new PriorityQueue<>(4);
+    if (chains.isEmpty()) {
+      chains = new PriorityQueue<>(1);
     }
-    chains.add(new QueuedChain(commit.timestamp, commit, chain));
-    lowestTimestamp = Math.min(lowestTimestamp, commit.timestamp);
+    chains.add(new QueuedChain(commit, chain));
     addToSums(chain, 1);
     if (admittedTimestamps != null) {
       admittedTimestamps.add(commit.admittedTimestamp);
@@ -73,7 +70,6 @@ final class CommitQueue {
   /** Removes the chain with the lowest commit timestamp. */
   QueuedChain removeFirst() {
     QueuedChain removed = chains.remove();
-    lowestTimestamp = chains.isEmpty() ? Long.MAX_VALUE : chains.element().timestamp;
     addToSums(removed.chain(), -1);
     if (admittedTimestamps != null) {
       admittedTimestamps.remove(removed.commit().admittedTimestamp);

@@ -6,12 +6,13 @@ import dev.fenceline.protocol.SharedCapacity;
 import dev.fenceline.protocol.wire.ExpiringRecord;
 import dev.fenceline.protocol.wire.ExpiringRecordsRow;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +33,8 @@ public final class ExpiringRecords {
   }
 
   private final Map<RowKey, Entry> entries = new HashMap<>();
-
-  /** Expiries mostly ascend, so only the two ends of the tree are used, and they stay cached. */
-  private final Long2ObjectRBTreeMap<List<Entry>> entriesByExpiry = new Long2ObjectRBTreeMap<>();
-
+  private final PriorityQueue<Entry> expiryQueue =
+      new PriorityQueue<>(Comparator.comparingLong(Entry::expiryMs));
   private final Int2IntOpenHashMap countsByOwner = new Int2IntOpenHashMap();
   private final SharedCapacity<Integer> bytesByOwner =
       new SharedCapacity<>(LIMIT_BYTES, RESERVE_BYTES);
@@ -72,12 +71,11 @@ public final class ExpiringRecords {
   }
 
   public void removeExpired(long nowMs) {
-    while (!entriesByExpiry.isEmpty() && entriesByExpiry.firstLongKey() <= nowMs) {
-      for (Entry entry : entriesByExpiry.remove(entriesByExpiry.firstLongKey())) {
-        entries.remove(entry.key());
-        countsByOwner.addTo(entry.owner(), -1);
-        bytesByOwner.addUsage(entry.owner(), -entry.getByteCount());
-      }
+    while (!expiryQueue.isEmpty() && expiryQueue.element().expiryMs() <= nowMs) {
+      Entry entry = expiryQueue.remove();
+      entries.remove(entry.key());
+      countsByOwner.addTo(entry.owner(), -1);
+      bytesByOwner.addUsage(entry.owner(), -entry.getByteCount());
     }
   }
 
@@ -114,7 +112,7 @@ public final class ExpiringRecords {
     if (entries.putIfAbsent(entry.key(), entry) != null) {
       return false;
     }
-    entriesByExpiry.computeIfAbsent(entry.expiryMs(), _ -> new ArrayList<>(2)).add(entry);
+    expiryQueue.add(entry);
     countsByOwner.addTo(entry.owner(), 1);
     bytesByOwner.addUsage(entry.owner(), entry.getByteCount());
     return true;
