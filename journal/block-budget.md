@@ -37,3 +37,11 @@ Two groups on 5 cores that other work shared, at a load average of 75 to 100 on 
 | the 4,000 cross-group decisions, in a warm cluster | None commits in the first 12 s, and all by 26 s. | 610 and 1,789 commit in 12 s, and all by 25 s and 15 s. |
 
 Many of those calls still time out once and are repeated. In a cold cluster neither version committed any of them for 22 s. There were 5 leader changes in two runs of 0.1.0, and 3 in three runs now.
+
+[A limit in the client](attempt-limit.md) later addressed that burst.
+
+## Reads of applied effects
+
+A part can be applied in one block for each of its 256 resources, and a read fetched each of those blocks whole. A test with 20 resources counted 20 block reads.
+A page limit would have needed a cursor in every compensation. Instead the third and later results leave their versions in small rows, and the test counts 2.
+Commits of release 0.1.0 and results that a restore reinstates have no such rows.

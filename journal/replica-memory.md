@@ -32,9 +32,31 @@ One group with the default JVM options, on 5 cores that other work shared. Each 
 | --- | --- |
 | the start of the cluster that 0.1.0 left failing, which took 69 s | 1,044 to 1,100 |
 | 40 s of bookings on it, with at most 211 MiB of heap after the last five full collections | 1,144 to 1,198 |
-| the final limits: 3.1 million leases, 128-byte names and holders, 50 s of bookings, and a provisional store that the `fill` profile had filled with 353 MiB | 1,402 to 1,443 |
+| a provisional limit of 352 MiB: 3.1 million leases, 128-byte names and holders, 50 s of bookings, and a provisional store that the `fill` profile had filled with 353 MiB | 1,402 to 1,443 |
 
 This load stays slow: 30 to 40 bookings a second, each of which reads and rewrites 1 MB. Another coordinator's small commits all succeeded, and took up to 1.6 s in the last run and 4 s in earlier ones.
 
 For the documented sum, native memory tracking showed 98 MiB outside the heap, and mapped files were 43 MiB, of which 14 count twice. A reserved lease effect took 380 bytes beyond its resource in
 large parts, and 490 in parts of three effects. The 12 MiB of an idle replica's heap are an estimate.
+
+## Under an enforced limit
+
+The sum was 1,534 of 1,536 MiB, without the allocator's share or the kernel's. Only a flood fills the provisional store, so its default fell from 352 to 160 MiB.
+The smaller limits on caches would have slowed ordinary load. `cluster start` also lacked the mmap threshold, which only `bin/fenceline` set.
+
+The runs have the phases of [the memory page](../docs/memory.md#measured), on two virtual machines. 35 coordinators left 2 MiB frames incomplete and 4 read no answers, so the replicas kept closing connections.
+To fill the provisional store, `launch_rate_floor`, `provisional_ttl_ms` and `provisional_quota_bytes` were raised. No replica ran out of memory in any run.
+
+| `provisional_total_bytes`, MiB | peak, MiB | notes |
+| --- | --- | --- |
+| 352 | 1,136 to 1,202 | The store stayed nearly empty: most launches were refused, and there were 8 leader changes. Later runs fill it first, with `leader_timeout_ms` at 60 s. |
+| 352; 192 | 1,398 to 1,423; 1,226 to 1,234 | Every booking was refused, since its coordinator was above its share of the full store. Later runs use fresh coordinators. |
+| 352 | 1,432 to 1,454 | The group stalled for 60 s. |
+| 192 | 1,319 to 1,375 | 16 to 18 bookings a second. |
+| 160 | 1,262 to 1,290 | The group stalled for the last 43 s or more before the kill. |
+
+In a wall-clock profile of the 192 MiB run, the event loop spent about half its time in `pread` under `Calendar.loadPage`. A later sample showed the host reading 835 MiB/s.
+A page is found by a seek, which no filter helps, so it probably reads a block from every file of level 0. The block budget does not reflect that cost.
+
+During the 60 s stall the replicas were idle, until a leader change for "a block is not committed". The likely cause, which was not confirmed: a follower that executes one block for longer than
+`clock_tolerance_ms` reads the next proposal late, and so never votes for it. The raised leader timeout then sets the length of the stall. Neither cost is fixed.
