@@ -2,6 +2,7 @@ package dev.fenceline.client.internal.group;
 
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.batch.Batches;
+import dev.fenceline.protocol.batch.IssuedTimestamps;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.SubmitReply;
@@ -91,17 +92,11 @@ public final class Submitter implements Batcher.Queue {
 
   void onReply(int replicaIndex, SubmitReply reply) {
     for (Result result : sender.onReply(replicaIndex, reply)) {
-      if (timestampProof != null && timestampProof.getTimestamp() <= getIssuedTimestamp(result)) {
+      if (timestampProof != null
+          && timestampProof.getTimestamp() <= IssuedTimestamps.getIssuedTimestamp(result)) {
         timestampProof = null;
       }
     }
-  }
-
-  /** Returns the timestamp that the group's clock has issued for {@code result}, or 0. */
-  private static long getIssuedTimestamp(Result result) {
-    return Math.max(
-        result.getVote().getProposedTimestamp(),
-        result.getVerdict().getOutcome().getCommitTimestamp());
   }
 
   /** An oversized request goes alone and is refused, instead of blocking the queue. */

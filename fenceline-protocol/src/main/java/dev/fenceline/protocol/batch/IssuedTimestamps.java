@@ -1,0 +1,15 @@
+package dev.fenceline.protocol.batch;
+
+import dev.fenceline.protocol.wire.Result;
+
+/** Reads from any kind of result how far its group's clock has advanced. */
+public final class IssuedTimestamps {
+  private IssuedTimestamps() {}
+
+  /** Returns the timestamp that the group's clock has issued for {@code result}, or 0. */
+  public static long getIssuedTimestamp(Result result) {
+    return Math.max(
+        result.getVote().getProposedTimestamp(),
+        result.getVerdict().getOutcome().getCommitTimestamp());
+  }
+}
