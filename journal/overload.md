@@ -97,3 +97,26 @@ In the 2x run the followers found the leader silent. Its cause is unknown; that 
 
 A first attempt used 2 CPUs and replicas that were still compiling, with the first client. Goodput was 320 to 790/s at 10x and about 1,000/s at 2x, against a noisy peak of 1,855/s, and 2 leaders were deposed in 7 runs.
 With the client's window disabled there, the replicas' refusals alone gave 621/s and drained in about 8 s. A client that ignores refusals altogether has not been measured.
+
+## Refusing only for a standing queue or a real neighbour
+
+Reading `LaunchThrottle` against the targets showed three refusals that protected nobody:
+
+- The launches that a pause had accumulated were refused, although they drain in milliseconds. A queue now counts only if it has not been empty for 0.5 s. That also replaces the limit on its job count.
+- A coordinator that was alone had an empty allowance, so one launch of another throttled it. A group is now shared from 3 launches a second, and the allowance stays full until then.
+- A decision counted in full in each of its groups. A launch now counts by its effects, from a quarter to 1 at 48 effects. Raising the floor instead would have admitted more of a flood in one group.
+  A flood over several groups does get more now; that was not measured.
+
+Three pauses of 300 ms of all 7 replicas, with one coordinator at 3,000/s on an 8-core VM, refused 1,024 decisions before and none after. That is one run each, and the client was rebuilt
+between them, so the replicas' share of the gain is unknown.
+
+Past capacity, with 3 coordinators, one run each:
+
+| replicas | best 5 s before the burst | offered | goodput | leader changes in the burst |
+| --- | --- | --- | --- | --- |
+| 2 groups on 3 cores | about 990/s | 5,500/s | 851/s, with the coordinators within 2% and refusals in 0.6 ms at the median | 0, but 7 before it |
+| 2 groups on 5 cores | 1,520/s | 6,500/s | 1,580 to 2,090/s | 0, but 5 in the first 45 s |
+| 1 group on 3 cores | 3,170/s | 11,000/s | 700/s at first, and 2,130/s after 25 s | 1 |
+
+**Goodput within 10% of the peak, with no leader change, is not achieved** at under half a core a replica. In the last run, young collections took 200 to 540 ms as the burst began, while the old generation grew.
+First accesses to fresh memory are a suspect, and `-XX:+AlwaysPreTouch` is untried. The cause of the slow recovery is unknown.
