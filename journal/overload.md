@@ -120,3 +120,4 @@ Past capacity, with 3 coordinators, one run each:
 
 **Goodput within 10% of the peak, with no leader change, is not achieved** at under half a core a replica. In the last run, young collections took 200 to 540 ms as the burst began, while the old generation grew.
 First accesses to fresh memory are a suspect, and `-XX:+AlwaysPreTouch` is untried. The cause of the slow recovery is unknown.
+The load generator was itself short of CPU time in the last two runs: its lag had a p99 of 0.3 and 2.2 s.
