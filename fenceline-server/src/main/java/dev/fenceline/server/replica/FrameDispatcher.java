@@ -7,6 +7,7 @@ import dev.fenceline.protocol.limit.FrameLimits;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.InputFailures;
 import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.Submit;
 import dev.fenceline.server.snapshot.SnapshotTransfer;
 
 /**
@@ -55,10 +56,13 @@ record FrameDispatcher(
       }
       case LAUNCH -> speculationService.onLaunchBatch(connection, frame.getLaunch());
       case SUBMIT -> {
-        if (frame.getSubmit().getIsVerdictSubscription()) {
-          resultForwarder.addSubscriber(connection);
+        Submit submit = frame.getSubmit();
+        if (submit.getVerdictSubscriptionMs() != 0) {
+          resultForwarder.addSubscriber(connection, submit.getVerdictSubscriptionMs());
         }
-        submitService.onSubmit(connection, frame.getSubmit());
+        if (submit.getVerdictSubscriptionMs() == 0 || submit.hasBatch()) {
+          submitService.onSubmit(connection, submit);
+        }
       }
       case CERTIFIED_RESULTS -> resultReceiver.onResults(peer, frame.getCertifiedResults());
       case SUBMIT_REPLY -> resolver.onSubmitReply(connection, frame.getSubmitReply());

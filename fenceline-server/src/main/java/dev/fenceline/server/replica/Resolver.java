@@ -8,6 +8,7 @@ import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
@@ -102,17 +103,17 @@ final class Resolver {
     }
     lastRoundNanos = nowNanos;
     round++;
+
     // The minimum age of the first honest follower bounds how long a leader can ignore a verdict.
-    int leaderDistance =
-        Math.floorMod(
-            self.index() - Quorums.getLeaderIndex(consensus.getEpoch()), Quorums.GROUP_SIZE);
-    collectRequests(LEADER_AGE_MS + FOLLOWER_DELAY_MS * leaderDistance).forEach(this::sendRequests);
+    long minimumAgeMs = LEADER_AGE_MS + FOLLOWER_DELAY_MS * getLeaderDistance();
+    collectRequests(minimumAgeMs).forEach((group, requests) -> sendRequests(group, requests, 0));
   }
 
   /** As a new leader, asks for every verdict, since homes send them to its predecessor. */
   void resolveAllReservations() {
     remotes.clear();
-    collectRequests(0).forEach(this::sendRequests);
+    int subscriptionMs = (int) environment.config().getSetting(Setting.ATTEMPT_LIFETIME_MS);
+    collectRequests(0).forEach((group, requests) -> sendRequests(group, requests, subscriptionMs));
   }
 
   void onSubmitReply(Connection connection, SubmitReply reply) {
@@ -128,13 +129,19 @@ final class Resolver {
     }
     remote.isReplyAwaited = false;
     try {
-      List<Request> requests = convertResults(reply);
+      List<Request> requests = convertResults(connection, reply);
       if (!requests.isEmpty()) {
         submitService.submitOwnRequests(limitBatch(requests));
       }
     } catch (InvalidCertificateException _) {
       remote.usedRoundCount = ROUNDS_PER_REPLICA;
     }
+  }
+
+  /** Returns the epochs until this replica leads. One with at most 2 is honest. */
+  private int getLeaderDistance() {
+    return Math.floorMod(
+        self.index() - Quorums.getLeaderIndex(consensus.getEpoch()), Quorums.GROUP_SIZE);
   }
 
   private Map<Integer, List<Request>> collectRequests(long minimumAgeMs) {
@@ -163,7 +170,7 @@ final class Resolver {
   }
 
   /** A valid reply may be a replay, so the replica asked changes for as long as requests remain. */
-  private void sendRequests(int group, List<Request> requests) {
+  private void sendRequests(int group, List<Request> requests, int subscriptionMs) {
     Remote remote = remotes.get(group);
     if (remote == null || remote.usedRoundCount >= ROUNDS_PER_REPLICA) {
       remote = new Remote(selectReplica(group, remote));
@@ -177,9 +184,7 @@ final class Resolver {
               environment.keyring(), group, limitBatch(requests), environment.random().nextLong());
       remote.isReplyAwaited = true;
       Submit.Builder submit =
-          Submit.newBuilder()
-              .setBatch(signed.batch())
-              .setIsVerdictSubscription(consensus.isLeader() && requests.getLast().hasResolve());
+          Submit.newBuilder().setBatch(signed.batch()).setVerdictSubscriptionMs(subscriptionMs);
       connection.send(Frame.newBuilder().setSubmit(submit).build());
     }
   }
@@ -199,16 +204,19 @@ final class Resolver {
         .orElse(Principal.ofReplica(group, firstIndex));
   }
 
-  private List<Request> convertResults(SubmitReply reply) throws InvalidCertificateException {
+  private List<Request> convertResults(Connection connection, SubmitReply reply)
+      throws InvalidCertificateException {
     Receipt receipt = verifier.verifyProof(reply.getProof());
     forkDetector.observeProof(reply.getProof(), receipt);
     List<Request> requests = new ArrayList<>();
     CertifiedResults.Builder verdicts = CertifiedResults.newBuilder().setProof(reply.getProof());
+    boolean hasOutcome = false;
     int byteCount = 0;
     for (IncludedResult included : reply.getResultsList()) {
       Result result = verifier.verifyResult(receipt, included);
       Certificate certificate = CertificateVerifier.createCertificate(included, reply.getProof());
       if (result.getVerdict().getStateCase() != Verdict.StateCase.STATE_NOT_SET) {
+        hasOutcome |= result.getVerdict().hasOutcome();
         forkDetector.observeOutcome(certificate, result.getVerdict());
         if (ResultReceiver.hasRoom(verdicts.getVerdictsCount(), byteCount)) {
           verdicts.addVerdicts(included);
@@ -220,6 +228,15 @@ final class Resolver {
                 .setReportWatermark(WatermarkReport.newBuilder().setWatermark(certificate))
                 .build());
       }
+    }
+    // Unlike an expiry, an outcome should have arrived unasked, so one of the two leaders
+    // withholds.
+    if (hasOutcome && getLeaderDistance() <= Quorums.MAX_FAULTY) {
+      connection.send(
+          Frame.newBuilder()
+              .setSubmit(
+                  Submit.newBuilder().setVerdictSubscriptionMs(ResultForwarder.MAX_SUBSCRIPTION_MS))
+              .build());
     }
     if (verdicts.getVerdictsCount() > 0) {
       requests.add(Request.newBuilder().setCertifiedResults(verdicts).build());

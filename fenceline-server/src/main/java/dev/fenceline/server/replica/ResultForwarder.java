@@ -29,9 +29,9 @@ final class ResultForwarder {
   /** A new leader sends these again, since its predecessor may have failed before it did. */
   private static final int REPEATED_BLOCK_COUNT = 4;
 
-  private static final long SUBSCRIPTION_NANOS = TimeUnit.SECONDS.toNanos(30);
+  static final int MAX_SUBSCRIPTION_MS = 30_000;
 
-  private record Subscription(Connection connection, long startNanos) {}
+  private record Subscription(Connection connection, long endNanos) {}
 
   private final Scheduler scheduler;
   private final Consensus consensus;
@@ -57,13 +57,17 @@ final class ResultForwarder {
   }
 
   /**
-   * Also sends the peer its group's verdicts, as a follower too. It has missed some: this group's
-   * leader withholds them, or sends them to the peer's predecessor.
+   * Also sends the peer its group's verdicts, as a follower too. It has missed some: a leader
+   * withholds them, or they go to the peer's predecessor.
    */
-  void addSubscriber(Connection connection) {
+  void addSubscriber(Connection connection, int durationMs) {
     if (connection.getPeer().role() == Principal.Role.REPLICA) {
       subscriptions.put(
-          connection.getPeer(), new Subscription(connection, scheduler.getMonotonicNanos()));
+          connection.getPeer(),
+          new Subscription(
+              connection,
+              scheduler.getMonotonicNanos()
+                  + TimeUnit.MILLISECONDS.toNanos(Math.min(durationMs, MAX_SUBSCRIPTION_MS))));
     }
   }
 
@@ -72,7 +76,7 @@ final class ResultForwarder {
   }
 
   void onTick(long nowNanos) {
-    subscriptions.values().removeIf(entry -> nowNanos - entry.startNanos > SUBSCRIPTION_NANOS);
+    subscriptions.values().removeIf(entry -> nowNanos - entry.endNanos > 0);
   }
 
   void repeatRecentBlocks(ExecutionChain chain) {

@@ -12,7 +12,7 @@ import dev.fenceline.protocol.wire.IncludedResult;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Vote;
 
-/** As leader, verifies the results that other groups send, and passes them to the request pool. */
+/** Verifies the results that other groups send, and passes them to the request pool. */
 record ResultReceiver(
     Scheduler scheduler,
     Consensus consensus,
@@ -26,9 +26,9 @@ record ResultReceiver(
     return count < Limits.MAX_REQUESTS_PER_BATCH && byteCount < Limits.MAX_BATCH_BYTES / 2;
   }
 
-  /** A follower ignores them, so they start no request timer and cannot depose a leader. */
+  /** A follower ignores votes. It forwards and times verdicts, like any verified batch. */
   void onResults(Principal sender, CertifiedResults results) {
-    if (!consensus.isLeader()) {
+    if (!consensus.isLeader() && results.getVerdictsCount() == 0) {
       return;
     }
     try {
@@ -39,6 +39,9 @@ record ResultReceiver(
       }
       if (results.getVerdictsCount() > 0) {
         submitService.submitVerdicts(sender, results.toBuilder().clearVotes().build());
+      }
+      if (!consensus.isLeader()) {
+        return;
       }
       CertifiedResults header = results.toBuilder().clearVerdicts().clearVotes().build();
       for (IncludedResult included : results.getVotesList()) {

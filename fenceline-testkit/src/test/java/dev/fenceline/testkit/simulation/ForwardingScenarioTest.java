@@ -42,12 +42,18 @@ final class ForwardingScenarioTest {
     awaitApplied(PROMPT_DURATION);
   }
 
-  @Test
-  void bypassesAHomeLeaderThatWithholdsVerdicts() {
-    dropVerdicts(cluster.getLeader(0).getPrincipal());
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void bypassesALeaderThatWithholdsVerdicts(int group) {
+    Principal leader = cluster.getLeader(group).getPrincipal();
+    scenario.dropFrames(
+        (sender, receiver, _) ->
+            sender.isReplicaOf(0)
+                && receiver.isReplicaOf(1)
+                && (sender.equals(leader) || receiver.equals(leader)));
     for (int count = 0; count < 5; count++) {
       commitLease();
-      awaitApplied(Duration.ofSeconds(1));
+      awaitApplied(Duration.ofSeconds(2));
     }
 
     commitLease();
@@ -63,6 +69,20 @@ final class ForwardingScenarioTest {
       commitLease();
       awaitApplied(Duration.ofMillis(1_750));
     }
+  }
+
+  @Test
+  void deposesAParticipantsLeaderThatOrdersNoVerdict() {
+    Principal leader = cluster.getLeader(1).getPrincipal();
+    scenario.dropFrames(
+        (sender, receiver, frame) ->
+            receiver.equals(leader)
+                && sender.role() == Principal.Role.REPLICA
+                && (sender.group() == 0 || frame.hasSubmit()));
+    commitLease();
+
+    awaitApplied(Scenario.TIMEOUT);
+    assertThat(cluster.getEpoch(1)).isEqualTo(1);
   }
 
   @Test
