@@ -5,17 +5,18 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from itertools import product
 
 from local_cluster import GATEWAY_NAMES, LocalCluster
 from recording_client import Gateway, JsonLinesLog, get_time_us
 from reference_model import Json, find_group
 
-# With these, 2 of the 5 answers to a launch or a read skip the barrier. As leaders, they also
-# withhold each verdict for long enough to pause the home group.
-OUTAGE_BEHAVIORS = "claim_effects,stale_reads,forge_relayed,withhold_forwarded"
+# With these, 2 of the 5 answers to a launch or a read skip the barrier.
+OUTAGE_BEHAVIORS = "claim_effects,stale_reads,forge_relayed"
 # How far the home group's clocks lead every earlier timestamp, for each round.
 CLOCK_LEADS_SECONDS = [0, 0, 1, 1, 30, 30, 3600, 3600]
 ACCOUNT_COUNT = 4
+PARTITION_TABLE = "promise_check_outage"
 COMMIT_TIMEOUT_MS = 8000
 
 
@@ -83,6 +84,9 @@ class OutageScenario:
             ]
             return [future.result() for future in futures]
 
+        # The gateway carries the votes across this partition, and no verdict crosses it.
+        links = list(product(self.cluster.list_replicas(0), self.cluster.list_replicas(1)))
+        self.cluster.add_partition(PARTITION_TABLE, links + [(b, a) for a, b in links])
         with ThreadPoolExecutor(3 * ACCOUNT_COUNT) as pool:
             calls = commit_credits(first, home, "before")
             self.cluster.signal_members(paused, signal.SIGSTOP)
@@ -97,5 +101,6 @@ class OutageScenario:
                 fault["failure"] = f"{name}: a credit did not commit: {calls}"
             self.log.append_row(fault | {"has_no_quorum": True, "end_us": get_time_us()})
             self.cluster.signal_members(paused, signal.SIGCONT)
+            self.cluster.remove_partition(PARTITION_TABLE)
             for read in reads:
                 read.result()

@@ -89,7 +89,7 @@ def run_fault_scenario(seed: int, settings: dict[str, int], output_directory: Pa
 def run_outage_scenario(seed: int, settings: dict[str, int], output_directory: Path) -> bool:
     cluster = LocalCluster(output_directory / "cluster", 2, settings)
     fault_log = JsonLinesLog(output_directory / "faults.jsonl")
-    for replica in ("replica-0-0", "replica-0-1", "replica-1-0", "replica-1-6"):
+    for replica in ("replica-0-0", "replica-0-1", "replica-1-5", "replica-1-6"):
         cluster.liar_options[replica] = ["--behavior", OUTAGE_BEHAVIORS]
     with record_cluster(cluster, output_directory, fault_log) as session:
         OutageScenario(cluster, session.gateways, seed, fault_log).run_rounds()
