@@ -7,6 +7,7 @@ import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.testkit.simulation.world.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -128,7 +129,9 @@ final class Workload {
 
   private void startOperation(ClientNode coordinator) {
     int kind = sampler.drawIndex(100);
-    if (kind < 70 || decisions.isEmpty()) {
+    if (kind < 4) {
+      startDependentDecisions(coordinator);
+    } else if (kind < 70 || decisions.isEmpty()) {
       startDecision(coordinator, generator.drawBranches());
     } else if (kind < 85) {
       startRead(coordinator, generator.drawResource());
@@ -142,6 +145,24 @@ final class Workload {
               coordinator.getClient().compensate(sampler.selectItem(decisions)),
               compensation -> compensation.outcome().ifPresent(coordinator::checkOutcome));
     }
+  }
+
+  /** Both are launched before the first commits, so no launch barrier orders them. */
+  private void startDependentDecisions(ClientNode coordinator) {
+    String zone = generator.drawZone();
+    List<Branch> branches = List.of(Branch.of(new Effect.ExternalCommand(zone + "/gate", "open")));
+    MonitoredDecision first = coordinator.launch(createDecisionId(generator.drawZone()), branches);
+    MonitoredDecision second = coordinator.launch(createDecisionId(zone), branches);
+    Duration timeout = Duration.ofSeconds(2);
+    var _ =
+        first
+            .commit(timeout)
+            .thenCompose(_ -> second.commit(timeout))
+            .whenComplete(
+                (_, _) -> {
+                  first.getDecision().close();
+                  second.getDecision().close();
+                });
   }
 
   private void startRead(ClientNode coordinator, String resource) {
