@@ -12,8 +12,8 @@ import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.IncludedResult;
 import dev.fenceline.protocol.wire.Receipt;
-import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.TimestampProof;
+import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.protocol.wire.Vote;
 import java.util.HashMap;
 import java.util.Map;
@@ -99,9 +99,14 @@ final class ForeignResults {
     state.budget.addCertificate(proof.getVerdict());
     state.budget.finishRequest(sender);
     try {
-      Result result =
-          state.authorizer.verifyCertificate("timestamp_proof", proof.getVerdict()).result();
-      state.clock.observeTimestamp(result.getVerdict().getOutcome().getCommitTimestamp());
+      Verdict verdict =
+          state
+              .authorizer
+              .verifyCertificate("timestamp_proof", proof.getVerdict())
+              .result()
+              .getVerdict();
+      state.clock.observeTimestamp(verdict.getOutcome().getCommitTimestamp());
+      state.clock.observeTimestamp(verdict.getRelease().getTimestamp());
     } catch (RefusalException _) {
       // The sender is faulty, or a restore has discarded the commit. Neither is owed an order.
     }

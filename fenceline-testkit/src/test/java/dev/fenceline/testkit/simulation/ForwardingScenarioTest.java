@@ -156,6 +156,14 @@ final class ForwardingScenarioTest {
     assertThat(cluster.getEpoch(0)).isEqualTo(1);
   }
 
+  @Test
+  void needsOneRetryForAnyClockLeadWhileVerdictsAreWithheld() {
+    cluster.listReplicas(0).forEach(node -> node.getHost().moveClock(30_000));
+    dropVerdicts(cluster.getLeader(0).getPrincipal());
+
+    assertThat(commitLease().attemptCount()).isEqualTo(2);
+  }
+
   private Duration measureCommit() {
     long startNanos = cluster.getQueue().getNowNanos();
     commitLease();

@@ -24,6 +24,7 @@ import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.ReserveRequest;
 import dev.fenceline.protocol.wire.ResolveRequest;
 import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.TimestampProof;
 import dev.fenceline.protocol.wire.Verdict;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -388,6 +389,15 @@ final class AttemptRun {
       timestampWindow.recordAttempt(scheduler.getMonotonicNanos() - startNanos);
     }
     Outcomes.requireTimestamp(sessions, home.group, verdict, certificate);
+    if (verdict.getRelease().getReason() == ReleaseReason.TIMESTAMP_WINDOW_EXCEEDED) {
+      // The retry's proposals must pass the home's clock, even if this verdict is late.
+      TimestampProof proof =
+          TimestampProof.newBuilder()
+              .setTimestamp(verdict.getRelease().getTimestamp())
+              .setVerdict(certificate)
+              .build();
+      participants.forEach(participant -> participant.submitter.requireTimestamp(proof));
+    }
     if (owner == null) {
       return;
     }
