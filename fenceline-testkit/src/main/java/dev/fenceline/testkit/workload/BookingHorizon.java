@@ -58,6 +58,6 @@ final class BookingHorizon {
                     * zone.distributions.berths().getProbability(berth)
                     * SECONDS_PER_DECISION);
     long end = start + random.nextInt(MIN_LEASE_SECONDS, MAX_LEASE_SECONDS + 1);
-    return new Effect.AcquireLease(zone.berths[berth], start, end, holder);
+    return new Effect.AcquireLease(zone.getBerthName(berth), start, end, holder);
   }
 }

@@ -37,7 +37,7 @@ final class GrowthGenerator extends Generator {
     for (int index = 0; index < LEASES_PER_DECISION; index++) {
       long slot = leaseCount++ * context.coordinatorCount() + context.coordinatorIndex();
       long start = context.leaseOrigin() + slot * LEASE_SECONDS;
-      String berth = home.berths[home.sampleBerthIndex(random)];
+      String berth = home.getBerthName(home.sampleBerthIndex(random));
       acquires.add(new Effect.AcquireLease(berth, start, start + LEASE_SECONDS, name));
       releases.add(new Effect.ReleaseLease(berth, start, name));
     }

@@ -23,7 +23,7 @@ final class PreloadGenerator extends Generator {
     for (int index = 0; index < effects.length; index++) {
       long slot = leaseCount++ * context.coordinatorCount() + context.coordinatorIndex();
       long start = context.leaseOrigin() + slot * LEASE_SECONDS;
-      String berth = home.berths[home.sampleBerthIndex(random)];
+      String berth = home.getBerthName(home.sampleBerthIndex(random));
       effects[index] = new Effect.AcquireLease(berth, start, start + LEASE_SECONDS, name);
     }
     return createDecision(name, home, 0, false, List.of(Branch.of(effects)));

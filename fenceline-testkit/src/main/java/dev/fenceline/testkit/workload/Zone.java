@@ -5,7 +5,7 @@ import dev.fenceline.protocol.effect.Effect;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 
-/** The precomputed resource names of one zone, and the effects on them that cannot conflict. */
+/** The resource names of one zone, and the effects on them that cannot conflict. */
 final class Zone {
   static final int COUNT_PER_TERMINAL = 8;
   static final int DEFAULT_RESOURCE_COUNT = 208;
@@ -26,14 +26,31 @@ final class Zone {
   /** Far below the random walk of any balance, so that earlier runs change no outcome. */
   private static final long CREDIT_LIMIT = -9_000_000_000_000L;
 
+  /** Numbered names. Only the popular ones are kept: a million strings lengthen collections. */
+  private static final class NameSeries {
+    private static final int MAX_CACHED_COUNT = 256;
+
+    private final String prefix;
+    private final String[] cachedNames;
+
+    NameSeries(String prefix, int count) {
+      this.prefix = prefix;
+      cachedNames = createNames(prefix, Math.min(count, MAX_CACHED_COUNT));
+    }
+
+    String getName(int index) {
+      return index < cachedNames.length ? cachedNames[index] : prefix + (index + 1);
+    }
+  }
+
   final int terminalIndex;
   final int index;
   final String name;
   final int group;
   final Distributions distributions;
-  final String[] berths;
-  private final String[] accounts;
-  private final String[] cranes;
+  private final NameSeries berths;
+  private final NameSeries accounts;
+  private final NameSeries cranes;
 
   Zone(
       ClusterConfig config,
@@ -46,9 +63,13 @@ final class Zone {
     this.index = index;
     name = terminal + "/quay-" + (index + 1);
     group = config.getGroup(name);
-    berths = createNames(name + "/berth-", distributions.berths().getSize());
-    accounts = createNames(name + "/carrier-", distributions.accounts().getSize());
-    cranes = createNames(name + "/crane-", distributions.cranes().getSize());
+    berths = new NameSeries(name + "/berth-", distributions.berths().getSize());
+    accounts = new NameSeries(name + "/carrier-", distributions.accounts().getSize());
+    cranes = new NameSeries(name + "/crane-", distributions.cranes().getSize());
+  }
+
+  String getBerthName(int berthIndex) {
+    return berths.getName(berthIndex);
   }
 
   int sampleBerthIndex(SplittableRandom random) {
@@ -59,12 +80,12 @@ final class Zone {
   Effect createNonLeaseEffect(SplittableRandom random) {
     if (random.nextInt(8) == 0) {
       return new Effect.ExternalCommand(
-          cranes[distributions.cranes().sampleIndex(random)],
+          cranes.getName(distributions.cranes().sampleIndex(random)),
           COMMANDS[random.nextInt(COMMANDS.length)]);
     }
     long amount = random.nextInt(-250_000, 250_001);
     return new Effect.PostLedgerLine(
-        accounts[distributions.accounts().sampleIndex(random)],
+        accounts.getName(distributions.accounts().sampleIndex(random)),
         amount,
         amount < 0 ? CREDIT_LIMIT : Effect.PostLedgerLine.NO_MINIMUM,
         MEMOS[random.nextInt(MEMOS.length)]);
