@@ -188,9 +188,8 @@ final class RelayService {
         session.connectionsByRelay[relayIndex] = connection;
       }
       Connection source = connection;
-      environment
-          .scheduler()
-          .schedule(Replica.AFTER_VOTE_NANOS, () -> requestHandler.accept(source, frame));
+      // A timer runs after the tasks of this iteration, and so after the vote.
+      environment.scheduler().schedule(0, () -> requestHandler.accept(source, frame));
     }
   }
 

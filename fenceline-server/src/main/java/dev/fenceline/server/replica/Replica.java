@@ -45,9 +45,6 @@ import org.slf4j.LoggerFactory;
 public final class Replica implements Endpoint, FramePreparer {
   static final long TICK_NANOS = 100_000_000;
 
-  /** Work that a vote does not need waits this long, and then runs while the vote is in flight. */
-  static final long AFTER_VOTE_NANOS = 500_000;
-
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
   private final Environment environment;
