@@ -8,8 +8,8 @@
   </parent>
   <artifactId>fenceline-cli</artifactId>
   <properties>
-    <!-- In a short test, the optimizing compilers of 16 JVMs would use most of the CPU. -->
-    <it.server.options>-XX:TieredStopAtLevel=1</it.server.options>
+    <!-- In a short test, the optimizing compilers and page faults of 16 JVMs would use most of the CPU. -->
+    <it.server.options>-XX:TieredStopAtLevel=1 -XX:-AlwaysPreTouch</it.server.options>
   </properties>
   <dependencies>
     <dependency>

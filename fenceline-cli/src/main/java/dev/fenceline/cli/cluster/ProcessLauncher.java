@@ -27,6 +27,9 @@ final class ProcessLauncher {
 
   private static final long MULTICORE_MEMORY_BYTES = 6L << 30;
 
+  /** With less memory for each replica, a host relies on heaps that are only partly resident. */
+  private static final long PRETOUCH_MEMORY_BYTES = 1536L << 20;
+
   private final ClusterDirectory directory;
   private final boolean isDetached;
   private final List<String> addedJvmOptions = new ArrayList<>();
@@ -99,6 +102,9 @@ final class ProcessLauncher {
     } else if (isHostLarge(member)) {
       options.add("@" + optionDirectory.resolve("multicore.options"));
     }
+    if (!hasMemoryForEachReplica(member, PRETOUCH_MEMORY_BYTES)) {
+      options.add("-XX:-AlwaysPreTouch");
+    }
     options.addAll(addedJvmOptions);
     for (String variable : OPTION_VARIABLES) {
       WHITESPACE
@@ -112,8 +118,12 @@ final class ProcessLauncher {
   private boolean isHostLarge(Principal replica) {
     long replicaCount = directory.getConfig().countHostReplicas(replica);
     return Runtime.getRuntime().availableProcessors() >= MULTICORE_CORE_COUNT * replicaCount
-        && ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
-            >= MULTICORE_MEMORY_BYTES * replicaCount;
+        && hasMemoryForEachReplica(replica, MULTICORE_MEMORY_BYTES);
+  }
+
+  private boolean hasMemoryForEachReplica(Principal member, long byteCount) {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+        >= byteCount * directory.getConfig().countHostReplicas(member);
   }
 
   /** Finds bin/jvm above this class's jar, in a checkout or in an unpacked release. */
