@@ -4,7 +4,8 @@ package dev.fenceline.consensus;
  * Spaces a busy leader's blocks, because every replica and client pays for each block in signature
  * checks, messages and syncs. The interval is a multiple of the time to a commit proof, so slow
  * hosts get larger blocks, and pacing adds a bounded share of the latency on any hardware. An idle
- * group does not wait. See journal/block-pacing.md.
+ * group does not wait, and neither does one whose requests arrive one at a time. See
+ * journal/block-pacing.md.
  */
 final class BlockPacer {
   private static final int BURST_BLOCK_COUNT = 2;
@@ -14,6 +15,9 @@ final class BlockPacer {
 
   private static final int EARLY_BURST_INTERVALS = 8;
 
+  /** Pacing ends after this many blocks during which no other request arrived. */
+  private static final int SEQUENTIAL_BLOCK_COUNT = 8;
+
   private final long intervalPercent;
   private final long maxIntervalNanos;
   private long smoothedCommitNanos;
@@ -21,6 +25,7 @@ final class BlockPacer {
   private long nextEarlyBlockNanos;
   private long sampledSequence = Long.MAX_VALUE;
   private long sampleStartNanos;
+  private int remainingPacedBlockCount;
 
   BlockPacer(long intervalPercent, long maxIntervalNanos, long nowNanos) {
     this.intervalPercent = intervalPercent;
@@ -30,13 +35,20 @@ final class BlockPacer {
   }
 
   long getIntervalNanos() {
-    return Math.min(maxIntervalNanos, smoothedCommitNanos * intervalPercent / 100);
+    return remainingPacedBlockCount == 0
+        ? 0
+        : Math.min(maxIntervalNanos, smoothedCommitNanos * intervalPercent / 100);
   }
 
   long getDelayNanos(long nowNanos, boolean isUrgent) {
     long delayNanos = nextBlockNanos - nowNanos;
     return Math.max(
         0, isUrgent ? Math.min(delayNanos, nextEarlyBlockNanos - nowNanos) : delayNanos);
+  }
+
+  /** Records that a request is waiting while a block is uncommitted. */
+  void recordConcurrentRequest() {
+    remainingPacedBlockCount = SEQUENTIAL_BLOCK_COUNT;
   }
 
   /** Records a proposal. The next one does not wait if requests did not fit ({@code isFull}). */
@@ -51,6 +63,7 @@ final class BlockPacer {
       creditNanos = 0;
     }
     nextBlockNanos = isFull ? nowNanos : nowNanos - creditNanos + intervalNanos;
+    remainingPacedBlockCount = Math.max(0, remainingPacedBlockCount - 1);
     if (sampledSequence == Long.MAX_VALUE) {
       sampledSequence = sequence;
       sampleStartNanos = nowNanos;

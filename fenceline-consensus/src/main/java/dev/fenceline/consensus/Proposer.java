@@ -124,7 +124,11 @@ final class Proposer {
     boolean isRelaying = !context.isAllToAll;
     long highestSequence = context.chain.getHighest().getSequence();
     pacer.recordCommitted(committedSequence, nowNanos);
-    boolean hasRequests = hasWindowSpace() && context.application.hasPendingRequests();
+    boolean isRequestPending = context.application.hasPendingRequests();
+    if (isRequestPending && !isDrained()) {
+      pacer.recordConcurrentRequest();
+    }
+    boolean hasRequests = isRequestPending && hasWindowSpace();
     long delayNanos = pacer.getDelayNanos(nowNanos, context.application.hasUrgentRequests());
     if (hasRequests && delayNanos == 0) {
       sendRound(context.application.createContent(context.getEpoch()));

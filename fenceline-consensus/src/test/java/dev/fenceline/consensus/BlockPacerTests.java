@@ -22,6 +22,7 @@ final class BlockPacerTests {
   }
 
   private void proposeBlock(boolean isUrgent) {
+    pacer.recordConcurrentRequest();
     nowNanos += pacer.getDelayNanos(nowNanos, isUrgent);
     pacer.recordBlock(++sequence, false, nowNanos);
   }

@@ -114,6 +114,20 @@ final class NormalPathTests {
   }
 
   @Test
+  void stopsPacingOnceRequestsArriveOneAtATime() {
+    TestGroup group = TestGroup.createWarm(Map.of(Setting.BLOCK_INTERVAL_PERCENT, 1_000L));
+    group.runLoad(SECOND, MILLISECOND);
+    List<Long> latencies = new ArrayList<>();
+    for (int count = 0; count < 30; count++) {
+      latencies.add(group.commitRequest(SECOND));
+      // The commit votes reach the leader, and its reply reaches the client.
+      group.runFor(MILLISECOND);
+    }
+    assertThat(latencies.get(3)).isGreaterThan(8 * MILLISECOND);
+    assertThat(latencies.subList(10, 30)).allMatch(nanos -> nanos < 4 * MILLISECOND);
+  }
+
+  @Test
   void keepsFirstLeaderWhenReplicasStartSecondsApart() {
     TestGroup group = new TestGroup(1, Map.of());
     for (TestReplica replica : group.replicas.reversed()) {

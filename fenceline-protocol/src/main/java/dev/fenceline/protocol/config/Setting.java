@@ -38,9 +38,9 @@ public enum Setting {
   /** A leader hands over to a better host if the hypervisor takes more of its busy time. */
   HANDOVER_STEAL_PERCENT(12, 0, 100),
   /** A busy leader's block interval, as a percentage of its time from a proposal to the proof. */
-  BLOCK_INTERVAL_PERCENT(150, 0, 1_000),
+  BLOCK_INTERVAL_PERCENT(300, 0, 1_000),
   /** The cap on the interval between a busy leader's blocks, which adapts to the hosts. */
-  MAX_BLOCK_INTERVAL_US(16_000, 0, 100_000),
+  MAX_BLOCK_INTERVAL_US(12_000, 0, 100_000),
   /** How long a commit proof waits for a round that can carry it to the followers. */
   COMMIT_PROOF_DELAY_US(2_000, 0, 50_000),
   /**
