@@ -16,7 +16,7 @@ final class LaunchFrames {
    * A frame of this size stays in a replica's cache from its decryption until it is stored. With
    * the largest launch added, it is below a listener's limit of 4 MiB.
    */
-  private static final int FRAME_TARGET_BYTES = 48 << 10;
+  static final int FRAME_TARGET_BYTES = 56 << 10;
 
   private LaunchFrames() {}
 

@@ -33,9 +33,6 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
   /** An urgent launch takes up to this many lingering ones with it, which saves their frame. */
   private static final int MAX_EXPEDITED_LAUNCHES = 8;
 
-  /** More launches than this usually exceed the size of a relayed frame. */
-  private static final int MAX_RELAYED_LAUNCHES = 24;
-
   final GroupSession session;
 
   private final Scheduler scheduler;
@@ -53,6 +50,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
   private final List<PartLaunch> queued = new ArrayList<>();
   private final List<PartLaunch> urgent = new ArrayList<>();
   private long lastFlushNanos;
+  private long queuedByteCount;
 
   Launcher(
       Environment environment,
@@ -87,6 +85,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
     if (launch.state != PartLaunch.State.QUEUED) {
       launch.state = PartLaunch.State.QUEUED;
       launch.failure = null;
+      queuedByteCount = (queued.isEmpty() ? 0 : queuedByteCount) + launch.countBytes();
       queued.add(launch);
     }
     if (isUrgent) {
@@ -139,7 +138,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
     long lingerNanos =
         Math.min(
             maxLingerNanos, liveDecisionCount.getAsInt() * Timing.LAUNCH_LINGER_NANOS_PER_DECISION);
-    if (queued.size() <= MAX_RELAYED_LAUNCHES && session.router.isRelayAvailable()) {
+    if (queuedByteCount < LaunchFrames.FRAME_TARGET_BYTES && session.router.isRelayAvailable()) {
       lingerNanos = Math.min(lingerNanos, Timing.TICK_NANOS);
     }
     return lastFlushNanos + lingerNanos - nowNanos;

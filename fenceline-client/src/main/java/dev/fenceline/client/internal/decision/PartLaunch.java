@@ -162,6 +162,15 @@ final class PartLaunch {
     run.assignedMask = Router.ALL_REPLICAS;
   }
 
+  int countBytes() {
+    int byteCount = 0;
+    for (EncodedBranch branch : branches) {
+      EncodedBranch.Part part = Objects.requireNonNull(branch.findPart(session.group));
+      byteCount += PartRecords.computePartOffset(part.getEffectCount()) + part.getByteCount();
+    }
+    return byteCount;
+  }
+
   Launch createMessage() {
     return Launch.newBuilder()
         .setLaunchId(id)

@@ -19,14 +19,9 @@ final class SentLaunches extends PendingRequest {
     this.launches = launches;
   }
 
-  /**
-   * Repeats the launches directly if the relay is late, since a commit is waiting for one. The read
-   * barrier takes about two rounds, and a repeated launch would wait for it again.
-   */
+  /** Repeats the launches directly if the relay is late, since a commit is waiting for one. */
   void bypassLateRelay(long nowNanos) {
-    long expectedNanos =
-        2 * session.health.getLatencyNanos() + session.health.computeLagMarginNanos();
-    if (nowNanos - getSentAtNanos() > expectedNanos + Timing.HEDGE_DELAY_NANOS) {
+    if (computeLatenessNanos(nowNanos) > Timing.HEDGE_DELAY_NANOS) {
       switchToDirectRoute();
     }
   }
@@ -62,7 +57,7 @@ final class SentLaunches extends PendingRequest {
   /** Asks all replicas for the hints that the assigned ones delay or dispute. */
   @Override
   protected void onTick(long nowNanos) {
-    boolean areHintsLate = nowNanos - getSentAtNanos() >= Timing.QUORUM_TIMEOUT_NANOS;
+    boolean areHintsLate = computeLatenessNanos(nowNanos) >= Timing.QUORUM_TIMEOUT_NANOS;
     List<PartLaunch> repeated = new ArrayList<>();
     for (PartLaunch launch : new ArrayList<>(launches)) {
       if (!equals(launch.request)) {
@@ -95,6 +90,13 @@ final class SentLaunches extends PendingRequest {
         && health.isLoaded()
         && health.isConnected(index)
         && health.isBacklogged(index, launch.id);
+  }
+
+  /** The read barrier takes about two rounds, and a repeated launch would wait for it again. */
+  private long computeLatenessNanos(long nowNanos) {
+    long expectedNanos =
+        2 * session.health.getLatencyNanos() + session.health.computeLagMarginNanos();
+    return nowNanos - getSentAtNanos() - expectedNanos;
   }
 
   private List<PartLaunch> getRunningLaunches() {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,14 +27,19 @@ public final class Batcher {
     OptionalLong flushMessages();
   }
 
+  private static final int LAG_MULTIPLE = 2;
+
   private final Scheduler scheduler;
+  private final LongSupplier lagNanos;
   private final Set<Queue> queues = new LinkedHashSet<>();
   private Scheduler.@Nullable Timer timer;
   private long timerDueNanos;
   private long nextFlushNanos;
   private boolean isFlushPending;
 
-  Batcher(Scheduler scheduler) {
+  /** {@code lagNanos} grows as the client's thread saturates, and lengthens the interval. */
+  Batcher(Scheduler scheduler, LongSupplier lagNanos) {
+    this.lagNanos = lagNanos;
     this.scheduler = scheduler;
     this.nextFlushNanos = scheduler.getMonotonicNanos() - Timing.MAX_FLUSH_INTERVAL_NANOS;
   }
@@ -44,6 +50,11 @@ public final class Batcher {
   public void requestFlush(Queue queue) {
     queues.add(queue);
     scheduleFlush(queue, scheduler.getMonotonicNanos());
+  }
+
+  /** Returns whether the client's thread is so busy that an extra flush would delay the others. */
+  boolean isSaturated() {
+    return lagNanos.getAsLong() > Timing.BATCH_INTERVAL_NANOS;
   }
 
   private void scheduleFlush(Queue queue, long nowNanos) {
@@ -81,7 +92,11 @@ public final class Batcher {
     long costNanos =
         Math.max(
             batchCount * Timing.BATCH_INTERVAL_NANOS, latencySumNanos / Math.max(1, batchCount));
-    nextFlushNanos = nowNanos - creditNanos + Math.min(costNanos, Timing.MAX_FLUSH_INTERVAL_NANOS);
+    nextFlushNanos =
+        nowNanos
+            - creditNanos
+            + Math.min(costNanos, Timing.MAX_FLUSH_INTERVAL_NANOS)
+            + (batchCount > 0 && isSaturated() ? LAG_MULTIPLE * lagNanos.getAsLong() : 0);
     isFlushPending = false;
     queues.forEach(queue -> scheduleFlush(queue, nowNanos));
   }

@@ -38,7 +38,7 @@ public final class GroupSessions implements Endpoint {
     this.environment = environment;
     this.ticker = ticker;
     this.forkListener = forkListener;
-    this.batcher = new Batcher(environment.scheduler());
+    this.batcher = new Batcher(environment.scheduler(), ticker::getLagNanos);
     this.sessionsByGroup = new GroupSession[environment.config().groupCount()];
     this.admissionWindows = new AdmissionWindow[sessionsByGroup.length];
     Arrays.setAll(admissionWindows, group -> new AdmissionWindow());

@@ -13,7 +13,7 @@ public final class Router {
   public static final int ALL_REPLICAS = (1 << Quorums.GROUP_SIZE) - 1;
 
   /** A larger frame fills its own packets, and would only cost the leader bandwidth. */
-  public static final int MAX_RELAYED_BYTES = 48 << 10;
+  public static final int MAX_RELAYED_BYTES = 60 << 10;
 
   private final List<Connection> connections;
   private final GroupView view;

@@ -51,13 +51,13 @@ public final class Submitter implements Batcher.Queue {
 
   /**
    * Queues a request, whose callback never runs inside this call. An urgent one does not wait for
-   * the next flush, and asks the leader for an early block.
+   * the next flush, and asks the leader for an early block, unless the client is saturated.
    */
   public void submitRequest(Submission submission, boolean isUrgent) {
     queuesByAwaitedGroups
         .computeIfAbsent(submission.awaitedGroups, groups -> new ArrayDeque<>())
         .add(submission);
-    if (!isUrgent) {
+    if (!isUrgent || batcher.isSaturated()) {
       batcher.requestFlush(this);
     } else if (!hasUrgentRequest) {
       hasUrgentRequest = true;

@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 
 final class BatcherTest {
   private final ManualScheduler scheduler = new ManualScheduler();
-  private final Batcher batcher = new Batcher(scheduler);
+  private long lagNanos;
+  private final Batcher batcher = new Batcher(scheduler, () -> lagNanos);
   private long latencyNanos;
 
   private final class RecordingQueue implements Batcher.Queue {
@@ -55,6 +56,12 @@ final class BatcherTest {
   void flushesOnceInEachRoundTrip() {
     latencyNanos = Timing.toNanos(10);
     assertThat(runBusySecond(1).get(0).flushTimesNanos).hasSizeBetween(100, 103);
+  }
+
+  @Test
+  void flushesLessOftenWhileTheClientIsSaturated() {
+    lagNanos = Timing.toNanos(10);
+    assertThat(runBusySecond(2).get(0).flushTimesNanos).hasSizeBetween(40, 42);
   }
 
   @Test
