@@ -31,6 +31,8 @@ public final class AdmissionWindow {
   private static final int BASE_CALLS_PER_TICK = 8;
 
   private static final double CALLS_PER_ANSWER = 0.7;
+  private static final double CALLS_PER_PEAK_ANSWER = 0.55;
+  private static final int PEAK_MEMORY_MULTIPLE = 3;
 
   /**
    * The window lasts this many times as long while it refuses calls, which would flood the group.
@@ -42,6 +44,11 @@ public final class AdmissionWindow {
 
   /** A count that decays with the time constant {@link Timing#STALL_NANOS}. */
   private double recentAnswerCount;
+
+  /**
+   * The recent maximum of {@code recentAnswerCount}, toward which the calls return after a stall.
+   */
+  private double peakAnswerCount;
 
   private long remainingCongestionNanos;
   private long lateDurationNanos;
@@ -72,6 +79,12 @@ public final class AdmissionWindow {
     lastTickNanos = nowNanos;
     recentAnswerCount *= Math.max(0, 1 - (double) elapsedNanos / Timing.STALL_NANOS);
 
+    peakAnswerCount =
+        Math.max(
+            recentAnswerCount,
+            peakAnswerCount
+                * (1 - (double) elapsedNanos / Timing.STANDING_QUEUE_NANOS / PEAK_MEMORY_MULTIPLE));
+
     boolean isLate = oldestAgeNanos > Timing.TARGET_DELAY_NANOS * 2 / 3;
     boolean hasRefusedCall = allowance.get() < 0;
     lateDurationNanos = isLate ? lateDurationNanos + Timing.TICK_NANOS : 0;
@@ -98,7 +111,10 @@ public final class AdmissionWindow {
     double targetCount = answersPerNano * Timing.TARGET_DELAY_NANOS;
     double window = BASE_WINDOW + targetCount + SQUARE_ROOT_WEIGHT * Math.sqrt(targetCount);
     int unusedCount = Math.max(0, allowance.get());
-    double addedCount = BASE_CALLS_PER_TICK + CALLS_PER_ANSWER * answersPerNano * Timing.TICK_NANOS;
+    double recentCallCount =
+        Math.max(CALLS_PER_ANSWER * recentAnswerCount, CALLS_PER_PEAK_ANSWER * peakAnswerCount);
+    double addedCount =
+        BASE_CALLS_PER_TICK + recentCallCount * Timing.TICK_NANOS / Timing.STALL_NANOS;
     return (int) Math.max(0, Math.min(window - unansweredCount, unusedCount + addedCount));
   }
 }
