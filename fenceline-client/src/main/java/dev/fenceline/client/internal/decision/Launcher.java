@@ -146,13 +146,17 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
 
   @Override
   public OptionalLong flushMessages() {
-    if (!urgent.isEmpty()) {
+    // A direct frame costs 14 packets, so a saturated client relays its urgent launches too.
+    boolean isSaturated = batcher.isSaturated();
+    if (!urgent.isEmpty() && !isSaturated) {
       flushUrgentLaunches();
     }
     long nowNanos = scheduler.getMonotonicNanos();
-    if (!queued.isEmpty() && computeQueueLingerNanos(nowNanos) <= 0) {
+    boolean isDue = computeLingerNanos(nowNanos) <= 0;
+    urgent.clear();
+    if (!queued.isEmpty() && isDue) {
       lastFlushNanos = nowNanos;
-      sendLaunches(queued, true);
+      sendLaunches(queued, /* maxRelayedFrames= */ isSaturated ? 2 : 1);
     } else if (!queued.isEmpty()) {
       batcher.requestFlush(this);
     }
@@ -226,11 +230,11 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
       urgent.addAll(queued);
       queued.clear();
     }
-    sendLaunches(urgent, false);
+    sendLaunches(urgent, /* maxRelayedFrames= */ 0);
   }
 
   /** Empties {@code source}, and sends those of its launches that still wait for a frame. */
-  private void sendLaunches(List<PartLaunch> source, boolean mayRelay) {
+  private void sendLaunches(List<PartLaunch> source, int maxRelayedFrames) {
     long nowNanos = scheduler.getMonotonicNanos();
     FencelineException distrust = session.health.findDistrust();
     List<PartLaunch> candidates = List.copyOf(source);
@@ -250,7 +254,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
       launches.add(launch);
     }
     if (!launches.isEmpty()) {
-      sender.sendLaunches(launches, nowNanos, mayRelay);
+      sender.sendLaunches(launches, nowNanos, maxRelayedFrames);
     }
   }
 }
