@@ -356,9 +356,7 @@ final class AttemptRun {
   private void onForwardedVerdict(Result result, Certificate certificate) {
     if (!isVerdict(result)
         || scheduler.getMonotonicNanos() - startNanos
-            > MAX_FORWARDED_ROUNDS * home.health.getLatencyNanos()
-                + home.health.computeLagMarginNanos()
-                + Timing.HEDGE_DELAY_NANOS) {
+            > MAX_FORWARDED_ROUNDS * home.health.getLatencyNanos() + Timing.HEDGE_DELAY_NANOS) {
       home.health.suspectReplicas(
           ReplicaHealth.Duty.COLLECT_VOTES, 1 << Quorums.getLeaderIndex(homeEpoch));
     }

@@ -42,18 +42,17 @@ final class LaunchSender {
     // Withdrawals normally share a frame with launches. They get their own after a second delay.
     if (!withdrawals.isEmpty()
         && nowNanos - withdrawals.element().dueNanos() > Timing.WITHDRAWAL_DELAY_NANOS) {
-      sendLaunches(List.of(), nowNanos, /* maxRelayedFrames= */ 1);
+      sendLaunches(List.of(), nowNanos, true);
     }
     return !withdrawals.isEmpty();
   }
 
   void flushWithdrawals() {
-    sendLaunches(
-        List.of(), ticker.getNowNanos() + Timing.WITHDRAWAL_DELAY_NANOS, /* maxRelayedFrames= */ 0);
+    sendLaunches(List.of(), ticker.getNowNanos() + Timing.WITHDRAWAL_DELAY_NANOS, false);
   }
 
   /** Sends launches to all 7 replicas, with the withdrawals that are due at {@code nowNanos}. */
-  void sendLaunches(List<PartLaunch> launches, long nowNanos, int maxRelayedFrames) {
+  void sendLaunches(List<PartLaunch> launches, long nowNanos, boolean mayRelay) {
     List<ByteString> withdrawnIds = new ArrayList<>();
     while (!withdrawals.isEmpty() && nowNanos - withdrawals.element().dueNanos() >= 0) {
       withdrawnIds.add(withdrawals.remove().branchId());
@@ -66,13 +65,10 @@ final class LaunchSender {
     launches.forEach(launch -> launch.assignHints(hintMask));
     List<Frame> frames =
         LaunchFrames.packFrames(launches, withdrawnIds, Router.ALL_REPLICAS & ~hintMask);
-    boolean isRelayed = false;
-    for (Frame frame : frames) {
-      if (frames.size() <= maxRelayedFrames && router.relayFrame(Router.ALL_REPLICAS, frame)) {
-        isRelayed = true;
-      } else {
-        router.broadcastFrame(frame);
-      }
+    boolean isRelayed =
+        mayRelay && frames.size() == 1 && router.relayFrame(Router.ALL_REPLICAS, frames.get(0));
+    if (!isRelayed) {
+      frames.forEach(router::broadcastFrame);
     }
     if (!launches.isEmpty()) {
       var request = new SentLaunches(session, launches);

@@ -146,17 +146,13 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
 
   @Override
   public OptionalLong flushMessages() {
-    // A direct frame costs 14 packets, so a saturated client relays its urgent launches too.
-    boolean isSaturated = batcher.isSaturated();
-    if (!urgent.isEmpty() && !isSaturated) {
+    if (!urgent.isEmpty()) {
       flushUrgentLaunches();
     }
     long nowNanos = scheduler.getMonotonicNanos();
-    boolean isDue = computeLingerNanos(nowNanos) <= 0;
-    urgent.clear();
-    if (!queued.isEmpty() && isDue) {
+    if (!queued.isEmpty() && computeQueueLingerNanos(nowNanos) <= 0) {
       lastFlushNanos = nowNanos;
-      sendLaunches(queued, /* maxRelayedFrames= */ isSaturated ? 2 : 1);
+      sendLaunches(queued, true);
     } else if (!queued.isEmpty()) {
       batcher.requestFlush(this);
     }
@@ -230,11 +226,11 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
       urgent.addAll(queued);
       queued.clear();
     }
-    sendLaunches(urgent, /* maxRelayedFrames= */ 0);
+    sendLaunches(urgent, false);
   }
 
   /** Empties {@code source}, and sends those of its launches that still wait for a frame. */
-  private void sendLaunches(List<PartLaunch> source, int maxRelayedFrames) {
+  private void sendLaunches(List<PartLaunch> source, boolean mayRelay) {
     long nowNanos = scheduler.getMonotonicNanos();
     FencelineException distrust = session.health.findDistrust();
     List<PartLaunch> candidates = List.copyOf(source);
@@ -254,7 +250,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
       launches.add(launch);
     }
     if (!launches.isEmpty()) {
-      sender.sendLaunches(launches, nowNanos, maxRelayedFrames);
+      sender.sendLaunches(launches, nowNanos, mayRelay);
     }
   }
 }

@@ -53,7 +53,7 @@ public final class Batcher {
   }
 
   /** Returns whether the client's thread is so busy that an extra flush would delay the others. */
-  public boolean isSaturated() {
+  boolean isSaturated() {
     return lagNanos.getAsLong() > Timing.BATCH_INTERVAL_NANOS;
   }
 
