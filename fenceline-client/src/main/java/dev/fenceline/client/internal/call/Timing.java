@@ -9,10 +9,13 @@ public final class Timing {
   /** Timeouts are checked, and admission is renewed, at this interval. */
   public static final long TICK_NANOS = toNanos(20);
 
-  /** A client sends one batch in this time on average, over all its groups. */
+  /**
+   * A flush delays the next by at least this time for each group. A client with more lag is
+   * saturated.
+   */
   public static final long BATCH_INTERVAL_NANOS = 2_500_000;
 
-  /** A request waits for a flush for at most this time, however many groups are in use. */
+  /** The longest interval between flushes, unless the client is saturated. */
   public static final long MAX_FLUSH_INTERVAL_NANOS = toNanos(16);
 
   /**
