@@ -46,3 +46,24 @@ With [the vote ceiling](vote-ceiling.md) and the short gap, in one run whose p99
 | 200%, at most 16 ms | 24.0 | 44.5 | 57%; 29%; 57%; 68% |
 
 No interval meets both the CPU and the latency targets.
+
+## One flush for all groups
+
+Each group had its own timers for batches and for launches, so a coordinator woke for each, and the requests of one attempt left at different times. One token bucket now spaces all flushes.
+
+**A wrong guess:** I first charged only 2.5 ms for each batch, to bound the coordinator's cost and leave the waiting to the leader. With 3 groups that is shorter than the leader's interval, so requests waited twice again.
+Variants alternated every 6 s in one run: 3 groups on 7 cores and one coordinator on another, at 600/s, without `check`. The machine's speed varied by 2 times, so only the CPU columns say much.
+
+| interval | coordinator, % of a core | replicas, % | commit p50, ms |
+| --- | --- | --- | --- |
+| for each group, its reply or its latency (the old rule) | 42; 40; 38; 37 | 564; 482; 479; 496 | 64; 45; 35; 43 |
+| 2.5 ms for each batch | 56; 39; 47; 47 | 601; 503; 485; 500 | 148; 30; 49; 70 |
+| 4 ms for each batch | 38; 38; 38; 43 | 498; 475; 485; 493 | 35; 33; 33; 82 |
+| the mean latency, or 2.5 ms for each batch (**chosen**) | 36; 41; 38; 46 | 478; 508; 478; 500 | 32; 57; 27; 74 |
+| 1.4 times that latency | 35; 37; 37; 42 | 472; 478; 472; 478 | 29; 53; 32; 78 |
+| the old rule, with hints assigned from 2 launches instead of 16 | 37; 41; 35; 36 | 511; 485; 442; 440 | 32; 53; 41; 39 |
+
+So **one flush has no measurable gain by itself**; it is kept because it is one mechanism instead of two for each group. Launches that a choice waits for now share it too; that gain was not measured.
+
+In two further pairs at 450/s, assigning hints earlier cut the replicas' CPU time from 515 and 486% to 449 and 466%, and the median launch from 172 and 136 ms to 100 and 109. The default is now 4 launches.
+On cold one-core hosts it cost the coordinator 350 to 600 repeated frames a second for late hints, so that timeout now also allows for the group's latency and the client's lag.

@@ -90,3 +90,27 @@ All have the inlining limits of `compiler.options`, and "low" means its threshol
 
 Low thresholds bring the steady state about 20 s closer, for a fifth more compiling in all. Without tiers there is the least compiling, but cold code is
 interpreted, and a follower that becomes the leader runs much cold code; that cost was not measured. I had expected SHA-256 to be what C1 lacks most, and it is not.
+
+## A saturated coordinator
+
+On the standard cluster, a one-core coordinator host is 63 to 74% busy at 1,050 decisions/s. For each decision it then sends 0.7 signed batches and 0.4 relayed frames, and receives 0.7 commit replies and 2.1 other
+frames. The Java process takes 53 points and the tunnel and kernel workers 21. Within the process, verifying certificates is 27%, encoding 9% and the load generator 7%; the rest is flat.
+
+**Roofline.** Certificates (14 points) and packets (about 20) depend on the blocks a second, not on the load. The other 39 points are 370 us a decision, so the remaining 66 points carry about 1,800/s. The target of 2,000/s
+needs fewer blocks or cheaper signature checks; trimming Java code cannot reach it with slack.
+
+Counting the frames by kind showed why it failed near 1,300/s instead: lateness made work. A late client marked more requests as urgent, and its larger launch frames left the relay, at 14 packets each.
+It now marks nothing as urgent while its timers are late, lengthens the flush interval, and relays by bytes (56 KiB) instead of by count (24 launches). The three were measured together, at 1,500/s for 40 s, **on two hosts at the same time, once**, without `check`:
+
+| | host busy | urgent batches a second | direct launch frames a second | commit p50 / p99, ms |
+| --- | --- | --- | --- | --- |
+| before | 89 to 100% | 360 to 620 | 350 to 1,260 | 106 / 798 |
+| after | 73 to 87% | 60 to 120 | 0 to 130 | 48 / 260 |
+
+At 1,650/s it was 82 to 85% busy with the new rules, saturated when the old ones were switched on, and did not recover within 5 s periods of the new ones. At 2,000/s it fell up to 10 s behind.
+
+**Failed:** once the load generator is a think time late, every choice waits for its launch, which goes directly. Relaying those too (`ac4291f`, reverted) cut the relayed frames from 400 to 60 a second, presumably because
+the leader refused the bursts, and the host stayed saturated at 1,650/s.
+
+With 2 groups on the same machine, and so without the tunnel, one core carried 2,000/s at 82%, with the generator and a profiler: nothing refused, p99 198 ms, one run. A gateway on that core carried 750/s at 65%, with a p99 of
+102, 171 and 238 ms beside 40, 62 and 155 for the Java client; the planner shared the replicas' cores. With one group, parsing and checking JSON was 17% of the gateway. Nothing in the gateway was changed.
