@@ -45,6 +45,11 @@ final class ChainBlock {
     return rank.sequence();
   }
 
+  /** Returns false for the application's base, whose time is unknown. */
+  boolean hasTimeAtMost(long timeMs) {
+    return body != null && body.hashed().block().getTimeMs() <= timeMs;
+  }
+
   Body getBody() {
     return Objects.requireNonNull(body, "the application's base has no body");
   }

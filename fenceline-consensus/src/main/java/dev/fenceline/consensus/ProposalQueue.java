@@ -20,19 +20,27 @@ final class ProposalQueue {
   private static final int MAX_PENDING_COUNT = 64;
   private static final int ATTACHMENT_RESEND_TICKS = 3;
 
+  /** How a block's time compares with this replica's clock when the proposal is read. */
+  private enum Timeliness {
+    TIMELY,
+    /** Too old, but it may have been timely when it arrived. */
+    READ_LATE,
+    UNTIMELY
+  }
+
   private static final class PendingProposal {
     final HashedBlock hashed;
     final List<EpochReport> reports;
-    final boolean isTimely;
+    final Timeliness timeliness;
     Application.@Nullable Content content;
     boolean hasRequestedAttachments;
     int ticksSinceRequest;
     private long attachmentByteCount;
 
-    PendingProposal(HashedBlock hashed, Proposal proposal, boolean isTimely) {
+    PendingProposal(HashedBlock hashed, Proposal proposal, Timeliness timeliness) {
       this.hashed = hashed;
       this.reports = proposal.getReportsList();
-      this.isTimely = isTimely;
+      this.timeliness = timeliness;
     }
 
     /** Sums the attachments on demand, because most proposals leave the queue at once. */
@@ -99,7 +107,7 @@ final class ProposalQueue {
     }
     PendingProposal pending =
         pendingProposals.computeIfAbsent(
-            block.getSequence(), _ -> new PendingProposal(hashed, proposal, isTimely(block)));
+            block.getSequence(), _ -> new PendingProposal(hashed, proposal, classifyTime(block)));
     if (proposal.getHasAttachments()
         && pending.hasRequestedAttachments
         && pending.content == null) {
@@ -181,7 +189,10 @@ final class ProposalQueue {
     acceptedSequence = block.getSequence();
     collector.addProposedBlock(accepted);
     // An untimely block gets no vote, but is executed if the others certify it.
-    if (pending.isTimely) {
+    // One that was read late must not step back, which the group clock could take for a jump.
+    if (pending.timeliness == Timeliness.TIMELY
+        || (pending.timeliness == Timeliness.READ_LATE
+            && parent.hasTimeAtMost(block.getTimeMs()))) {
       voter.addCandidate(accepted);
     }
     return true;
@@ -211,10 +222,15 @@ final class ProposalQueue {
                 .setRequestedAttachmentSequence(pending.hashed.block().getSequence()));
   }
 
-  private boolean isTimely(Block block) {
+  private Timeliness classifyTime(Block block) {
     long nowMillis = context.scheduler.getWallClockMillis();
-    return block.getTimeMs() >= nowMillis - clockToleranceMillis
-        && block.getTimeMs() <= nowMillis + clockToleranceMillis;
+    long earliestMillis = nowMillis - clockToleranceMillis;
+    long readDelayMillis = context.timeouts.getMaxReadDelayNanos(context.getNowNanos()) / 1_000_000;
+    if (block.getTimeMs() < earliestMillis - readDelayMillis
+        || block.getTimeMs() > nowMillis + clockToleranceMillis) {
+      return Timeliness.UNTIMELY;
+    }
+    return block.getTimeMs() < earliestMillis ? Timeliness.READ_LATE : Timeliness.TIMELY;
   }
 
   private long getSettledSequence() {

@@ -24,6 +24,8 @@ final class Timeouts {
   private final long pacingNanos;
   private final long proofDelayNanos;
   private final List<Peer> peers;
+  private final long[] recentTickNanos = new long[TICKS_PER_TIMEOUT];
+  private int oldestTickIndex;
   private long lastTickNanos;
   private long activeNanos;
   private long peakDelayNanos;
@@ -53,13 +55,24 @@ final class Timeouts {
     return activeNanos;
   }
 
+  /**
+   * Returns how long a message may have waited for this replica to read it: the real duration of
+   * its last {@code leader_timeout_ms} of ticks, which includes its stalls.
+   */
+  long getMaxReadDelayNanos(long nowNanos) {
+    return nowNanos - recentTickNanos[oldestTickIndex];
+  }
+
   void startClock(long nowNanos) {
+    Arrays.fill(recentTickNanos, nowNanos);
     lastTickNanos = nowNanos;
   }
 
   void onTick(long nowNanos) {
     long elapsedNanos = nowNanos - lastTickNanos;
     lastTickNanos = nowNanos;
+    recentTickNanos[oldestTickIndex] = nowNanos;
+    oldestTickIndex = (oldestTickIndex + 1) % recentTickNanos.length;
     activeNanos += Math.min(elapsedNanos, getTickNanos() * 3 / 2);
     peakDelayNanos -= peakDelayNanos / 16;
     recordDelay(elapsedNanos - getTickNanos());
