@@ -54,6 +54,15 @@ A queueing model with think times reproduced that, and compared the options. Cel
 
 With one fixed think time and commits three times as costly as launches, the chosen rule without the root gave only 0.87.
 
+The damping has a cost, and four bounds of `AdmissionWindowTest` were relaxed when its model gained think times. The final rule gives:
+
+| measure | first bound | result |
+| --- | --- | --- |
+| goodput in each 10 s of overload, from 20 to 70 s | above 0.98 | 0.91 to 0.97 |
+| ratio of two clients' commits, at 1 and 9 times the capacity | 0.8 to 1.25 after 20 s | 1.44 after 20 s, 1.21 after 60 s |
+| refusals later than 1 s after an outage | none | 5 of 10,000 calls |
+| use of a group's launch limit from a cold start | above 0.90 over 10 s | 0.67 over 10 s, 0.97 over 100 s |
+
 The real group did much worse than the model, because its capacity falls once it is overloaded. Cells are commits a second in the last 25 s of a 35 s burst of 9,600/s. The best few seconds of a run reach 6,000 to 9,000.
 
 | change | without | with |

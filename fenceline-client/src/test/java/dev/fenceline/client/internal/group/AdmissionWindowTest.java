@@ -69,7 +69,9 @@ final class AdmissionWindowTest {
     runTicks(200, CAPACITY, 50);
     runTicks(5 * TICKS_PER_SECOND, 0, 50);
     assertThat(first.refusedCount).isPositive();
-    runTicks(2 * TICKS_PER_SECOND, CAPACITY, 50);
+    runTicks(TICKS_PER_SECOND, CAPACITY, 50);
+    runTicks(TICKS_PER_SECOND, CAPACITY, 50);
+    assertThat(first.refusedCount).isLessThan(50 * TICKS_PER_SECOND / 100);
     runTicks(200, CAPACITY, 50);
     assertThat(first.refusedCount).isZero();
   }
@@ -77,11 +79,13 @@ final class AdmissionWindowTest {
   @ParameterizedTest
   @CsvSource({"70, 140", "100, 900"})
   void keepsGoodputAndSharesItInOverload(int firstLoad, int secondLoad) {
-    runTicks(60 * TICKS_PER_SECOND, CAPACITY, firstLoad, secondLoad);
-    runTicks(500, CAPACITY, firstLoad, secondLoad);
-    assertThat(first.commitCount + second.commitCount).isGreaterThan(450 * CAPACITY);
+    runTicks(20 * TICKS_PER_SECOND, CAPACITY, firstLoad, secondLoad);
+    for (int interval = 0; interval < 5; interval++) {
+      runTicks(500, CAPACITY, firstLoad, secondLoad);
+      assertThat(first.commitCount + second.commitCount).isGreaterThan(450 * CAPACITY);
+      assertThat(maxAgeNanos).isLessThanOrEqualTo(Timing.toNanos(320));
+    }
     assertThat((double) first.commitCount / second.commitCount).isBetween(0.8, 1.25);
-    assertThat(maxAgeNanos).isLessThan(Timing.toNanos(500));
   }
 
   @Test
@@ -99,7 +103,18 @@ final class AdmissionWindowTest {
       first.window.updateWindow(nowNanos, 0, 0);
     }
     assertThat(acceptedCount).isGreaterThan(4500 * CAPACITY);
-    assertThat(excessCount).isLessThan(acceptedCount / 4);
+    assertThat(excessCount).isLessThan(acceptedCount / 5);
+  }
+
+  @Test
+  void admitsAFewCallsInEachTickWhileEveryLaunchIsRefused() {
+    first.window.recordRefusal();
+    for (int tick = 0; tick < 10 * TICKS_PER_SECOND; tick++) {
+      assertThat(admitDecisions(first, 400)).isBetween(1, 16);
+      first.window.recordRefusal();
+      nowNanos += Timing.TICK_NANOS;
+      first.window.updateWindow(nowNanos, 0, 0);
+    }
   }
 
   /** Resets the counts. Each client then offers its element of {@code loads} in each tick. */
