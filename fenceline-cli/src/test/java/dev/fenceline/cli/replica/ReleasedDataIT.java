@@ -20,8 +20,6 @@ import dev.fenceline.protocol.config.ClusterLayout;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.server.storage.DurableFiles;
-import dev.fenceline.server.storage.backup.BackupManifest;
-import dev.fenceline.server.storage.backup.Backups;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +30,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Opens what release 0.1.0 stored. src/test/releases/write-data-set shows how it was written. */
 class ReleasedDataIT {
@@ -98,16 +98,16 @@ class ReleasedDataIT {
     }
   }
 
-  @Test
-  void restoresABackupAndImportsItsLossFromTheLedger() throws Exception {
+  /** The backup's block 173 has a prepare certificate and no commit proof. */
+  @ParameterizedTest
+  @CsvSource({"172, false", "173, true"})
+  void restoresABackupAndImportsItsLossFromTheLedger(long sequence, boolean keepsPreparedBlocks)
+      throws Exception {
     Path backup = root.resolve("backup-0");
     Path history = root.resolve("history.jsonl");
     for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
       DurableFiles.deleteRecursively(directory.getDataDirectory(Principal.ofReplica(0, index)));
     }
-    BackupManifest manifest =
-        BackupManifest.readManifest(backup, directory.getConfig().clusterId());
-    long sequence = Backups.readLogSummary(backup, manifest).committed().getSequence();
     runOnCluster(
             "restore",
             "--group=0",
@@ -115,7 +115,8 @@ class ReleasedDataIT {
             backup,
             "--restart-group",
             "--accept-loss-after",
-            sequence)
+            sequence,
+            "--keep-prepared-blocks=" + keepsPreparedBlocks)
         .getOutput();
     try (LocalCluster cluster = new LocalCluster(directory)) {
       cluster.startWithoutGateway();
