@@ -82,7 +82,7 @@ class ClusterCommandIT {
                     "decision",
                     "abort",
                     "--directory",
-                    startedDirectories.getFirst(),
+                    root.resolve("hosts/localhost"),
                     "--home=T01/quay-1",
                     "--name=call")
                 .getOutput())
