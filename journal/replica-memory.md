@@ -58,5 +58,5 @@ To fill the provisional store, `launch_rate_floor`, `provisional_ttl_ms` and `pr
 In a wall-clock profile of the 192 MiB run, the event loop spent about half its time in `pread` under `Calendar.loadPage`. A later sample showed the host reading 835 MiB/s.
 A page is found by a seek, which no filter helps, so it probably reads a block from every file of level 0. The block budget does not reflect that cost.
 
-During the 60 s stall the replicas were idle, until a leader change for "a block is not committed". The likely cause, which was not confirmed: a follower that executes one block for longer than
-`clock_tolerance_ms` reads the next proposal late, and so never votes for it. The raised leader timeout then sets the length of the stall. Neither cost is fixed.
+During the 60 s stall the replicas were idle, until a leader change for "a block is not committed". The likely cause: a follower that executes one block for longer than
+`clock_tolerance_ms` reads the next proposal late, and so never votes for it. The raised leader timeout then sets the length of the stall. That defect was [reproduced and fixed](late-proposals.md). The cost of the reads remains.
