@@ -37,7 +37,8 @@ Blocks and packets set it, so cheaper signatures gain little there. The coordina
 
 ## Contention and faults
 
-2 groups on 6 cores, 300/s of the port mix, seconds 70 to 100, on two machines. All runs pass `check`. Cells are p99 in ms.
+2 groups on 6 cores, 300/s of the port mix, seconds 70 to 100, on two machines. Cells are p99 in ms.
+The listed runs pass `check`. A fourth flood run of each version gave no result within its limit of 230 s.
 
 | profile | 0.1.0 | `ebfe636` |
 | --- | --- | --- |
