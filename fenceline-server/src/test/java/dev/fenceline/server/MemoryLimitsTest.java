@@ -88,7 +88,7 @@ class MemoryLimitsTest {
         Setting.REQUEST_POOL_BYTES.getDefaultValue()
             + getConstant("server.replica.RequestPool.RESERVE_BYTES")
             + Quorums.GROUP_SIZE
-                * getConstant("server.replica.RequestPool.MAX_MEMBER_QUEUE_BYTES"));
+                * getConstant("server.replica.SourceQueues.MAX_MEMBER_QUEUE_BYTES"));
     limits.put(
         "waiting reads and launches",
         getConstant("server.replica.ReadBarrier.MAX_WAITING_BYTES")

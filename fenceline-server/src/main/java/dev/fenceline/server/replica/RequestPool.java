@@ -18,27 +18,15 @@ import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.IncludedResult;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Batches that await ordering, in one bounded queue per source. Blocks take from the queues in
- * turn, so a source that floods delays only itself.
- */
+/** The batches that this replica has verified and not yet seen committed, and their parts. */
 final class RequestPool {
-  /**
-   * The queue of a member of this group has its own limit, which an honest follower never reaches.
-   * Otherwise others could make the leader refuse forwarded batches, and so depose it.
-   */
-  static final int MAX_MEMBER_QUEUE_BYTES = 2 * RequestForwarder.MAX_FORWARDED_BYTES;
-
   /** Beyond {@code request_pool_bytes}, for sources that have nothing queued. */
   static final int RESERVE_BYTES = 4 << 20;
 
@@ -50,32 +38,13 @@ final class RequestPool {
   /** The digest and the map entry of a supplied part. */
   private static final int SUPPLIED_PART_BYTES = 128;
 
-  private static final int MAX_QUEUE_BATCHES = 1024;
-
-  /** The leader refuses new work from a source whose oldest queued batch has waited this long. */
-  private static final long MAX_QUEUE_DELAY_NANOS = 100_000_000;
-
-  /** A shorter queue is never refused for its delay, which then comes from a stall. */
-  private static final int MIN_REFUSED_QUEUE_REQUESTS = 128;
-
   /** The tag and length that precede a batch in a payload. */
   private static final int BATCH_OVERHEAD_BYTES = 8;
 
-  /** One source's batches that no block of this leader holds, oldest first. */
-  private static final class SourceQueue {
-    final LinkedHashSet<PendingBatch> batches = new LinkedHashSet<>();
-    long byteCount;
-    int requestCount;
-  }
-
-  private final int group;
   private final ProvisionalStore provisional;
   private final ForwardedVotes votes;
   private final Map<ByteString, PendingBatch> batchesByDigest = new LinkedHashMap<>();
-
-  /** Non-empty queues, in the order in which they are served. */
-  private final LinkedHashMap<Principal, SourceQueue> queues = new LinkedHashMap<>();
-
+  private final SourceQueues queues;
   private final SharedCapacity<Principal> sharedBytes;
   private long epoch;
   private boolean hasUrgentBatch;
@@ -83,7 +52,7 @@ final class RequestPool {
   RequestPool(ClusterConfig config, int group, ProvisionalStore provisional) {
     this.sharedBytes =
         new SharedCapacity<>(config.getSetting(Setting.REQUEST_POOL_BYTES), RESERVE_BYTES);
-    this.group = group;
+    this.queues = new SourceQueues(group, sharedBytes);
     this.votes = new ForwardedVotes(config, group, sharedBytes);
     this.provisional = provisional;
   }
@@ -100,16 +69,8 @@ final class RequestPool {
     return !queues.isEmpty();
   }
 
-  /** Returns whether a queued batch should start a block. */
   boolean hasDueBatches() {
-    for (SourceQueue queue : queues.values()) {
-      for (PendingBatch pending : queue.batches) {
-        if (!pending.isLingering) {
-          return true;
-        }
-      }
-    }
-    return false;
+    return queues.hasDueBatches();
   }
 
   void endLinger() {
@@ -120,28 +81,8 @@ final class RequestPool {
     return hasUrgentBatch;
   }
 
-  /** Throws if the batch's source is over its limits. */
   void checkCapacity(PendingBatch pending, boolean isLeader) throws RefusalException {
-    SourceQueue queue = queues.get(pending.source);
-    boolean isDelayed =
-        isLeader
-            && queue != null
-            && pending.source.role() != Principal.Role.REPLICA
-            && queue.requestCount >= MIN_REFUSED_QUEUE_REQUESTS
-            && pending.arrivalNanos - queue.batches.getFirst().arrivalNanos > MAX_QUEUE_DELAY_NANOS
-            && pending.hasNewWork();
-    if (isDelayed || !hasRoom(pending.source)) {
-      throw new RefusalException(
-          ErrorCode.RESOURCE_EXHAUSTED,
-          pending.source
-              + " has "
-              + (queue == null ? 0 : queue.requestCount)
-              + " requests queued in group="
-              + group
-              + ", whose request pool holds "
-              + sharedBytes.getTotalUsage()
-              + " bytes");
-    }
+    queues.checkCapacity(pending, isLeader);
   }
 
   /** Gathers the parts that the batch needs in the current epoch. */
@@ -176,7 +117,7 @@ final class RequestPool {
   void addBatch(PendingBatch pending) {
     batchesByDigest.put(pending.batch.digest(), pending);
     pending.queuedSources.clear();
-    enqueueBatch(pending, pending.source);
+    queues.enqueueBatch(pending, pending.source);
     hasUrgentBatch |= pending.isUrgent;
   }
 
@@ -217,42 +158,8 @@ final class RequestPool {
     }
   }
 
-  /**
-   * Puts a queued batch in the queue of a follower that has forwarded it, too. Otherwise a source
-   * could have followers time the last batch of its long queue, and so depose the leader.
-   */
   void addSource(PendingBatch pending, Principal follower) {
-
-    if (!pending.queuedSources.isEmpty()
-        && !pending.queuedSources.contains(follower)
-        && hasRoom(follower)) {
-      enqueueBatch(pending, follower);
-    }
-  }
-
-  private boolean hasRoom(Principal source) {
-    SourceQueue queue = queues.get(source);
-    if (queue != null && queue.batches.size() >= MAX_QUEUE_BATCHES) {
-      return false;
-    }
-    return source.isReplicaOf(group)
-        ? queue == null || queue.byteCount < MAX_MEMBER_QUEUE_BYTES
-        : sharedBytes.hasRoom(source);
-  }
-
-  private void addBytes(Principal source, SourceQueue queue, int byteCount) {
-    queue.byteCount += byteCount;
-    if (!source.isReplicaOf(group)) {
-      sharedBytes.addUsage(source, byteCount);
-    }
-  }
-
-  private void enqueueBatch(PendingBatch pending, Principal source) {
-    pending.queuedSources.add(source);
-    SourceQueue queue = queues.computeIfAbsent(source, _ -> new SourceQueue());
-    queue.batches.add(pending);
-    addBytes(source, queue, pending.byteCount);
-    queue.requestCount += pending.batch.requests().size();
+    queues.addSource(pending, follower);
   }
 
   @Nullable PendingBatch removeBatch(ByteString digest) {
@@ -332,8 +239,7 @@ final class RequestPool {
     int requestCount = 0;
     int batchByteCount = 0;
     while (!queues.isEmpty()) {
-      SourceQueue queue = queues.firstEntry().getValue();
-      PendingBatch pending = queue.batches.getFirst();
+      PendingBatch pending = queues.getNextBatch();
       byteCount += pending.blockByteCount;
       batchByteCount += pending.batch.signed().getSerializedSize();
       requestCount += pending.batch.requests().size();
@@ -348,8 +254,7 @@ final class RequestPool {
           || requestCount > BlockValidator.MAX_REQUESTS_PER_BLOCK) {
         break;
       }
-      queues.putLast(queues.firstEntry().getKey(), queue);
-      dequeueBatch(pending);
+      queues.removeNextBatch();
       // Verdicts go first, so that the reservations which they end block no request of the block.
       batches.add(pending.batch.isSelfCertifying() ? 0 : batches.size(), pending.batch);
       parts.addAll(pending.parts);
@@ -368,19 +273,8 @@ final class RequestPool {
         restartEpoch);
   }
 
-  /** Lists up to {@code depth} of each source's oldest queued batches, the first of each first. */
   List<PendingBatch> listOldestBatches(int depth) {
-    List<Iterator<PendingBatch>> iterators =
-        queues.values().stream().map(queue -> queue.batches.iterator()).toList();
-    List<PendingBatch> oldest = new ArrayList<>();
-    for (int rank = 0; rank < depth; rank++) {
-      for (Iterator<PendingBatch> iterator : iterators) {
-        if (iterator.hasNext()) {
-          oldest.add(iterator.next());
-        }
-      }
-    }
-    return oldest;
+    return queues.listOldestBatches(depth);
   }
 
   private void dequeueBatch(PendingBatch pending) {
@@ -389,15 +283,6 @@ final class RequestPool {
       sharedBytes.addUsage(pending.source, -pending.byteCount);
       votes.stopWaiting(pending, epoch);
     }
-    for (Principal source : pending.queuedSources) {
-      SourceQueue queue = Objects.requireNonNull(queues.get(source));
-      queue.batches.remove(pending);
-      addBytes(source, queue, -pending.byteCount);
-      queue.requestCount -= pending.batch.requests().size();
-      if (queue.batches.isEmpty()) {
-        queues.remove(source);
-      }
-    }
-    pending.queuedSources.clear();
+    queues.dequeueBatch(pending);
   }
 }

@@ -1,0 +1,219 @@
+package dev.fenceline.server.replica;
+
+import dev.fenceline.consensus.Consensus;
+import dev.fenceline.consensus.ConsensusNode;
+import dev.fenceline.consensus.WriteAheadLog;
+import dev.fenceline.engine.provisional.ProvisionalStore;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.crypto.MacKey;
+import dev.fenceline.protocol.evidence.Fork;
+import dev.fenceline.protocol.evidence.ForkDetector;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.server.snapshot.SnapshotTransfer;
+import dev.fenceline.server.storage.StateStore;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Creates the services of a replica, and holds the callbacks by which they reach each other. */
+final class ReplicaServices {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+
+  final Environment environment;
+  final Principal self;
+  final StateStore store;
+  final ReplicaObserver observer;
+  final CertificateVerifier verifier;
+  final ForkDetector forkDetector;
+  final ProvisionalStore provisional;
+  final SnapshotTransfer snapshots;
+  final BackgroundExecution background;
+  final ExecutionChain chain;
+  final RestoreStatus restoreStatus;
+  final ConfigService configService;
+  final InputParser parser;
+  final InputPreparer preparer;
+  final RequestPool pool;
+  final KeyExchange keyExchange;
+  final VoteAuthenticators voteAuthenticators;
+  final MacVerifier macVerifier;
+  final BlockValidator validator;
+  final Consensus consensus;
+  final ReadBarrier readBarrier;
+  final SubmitService submitService;
+  final SpeculationService speculationService;
+  final StreamService streamService;
+  final GroupLinks groupLinks;
+  final ResultForwarder resultForwarder;
+  final Resolver resolver;
+  final RelayService relayService;
+  final HandoverPolicy handoverPolicy;
+  final StatusService statusService;
+  final FrameDispatcher dispatcher;
+  final ClientConnections clients;
+  private long epoch;
+
+  ReplicaServices(
+      Environment fileEnvironment,
+      WriteAheadLog log,
+      StateStore store,
+      ReplicaObserver observer,
+      BiConsumer<Connection, Frame> onRelayedFrame) {
+    GroupKeyring keyring = new GroupKeyring(fileEnvironment.keyring());
+    this.environment = fileEnvironment.withKeyring(keyring);
+    this.self = environment.keyring().getPrincipal();
+    this.store = store;
+    this.observer = observer;
+    verifier = new CertificateVerifier(environment.config(), environment.keyring());
+    forkDetector = new ForkDetector(verifier, this::raiseAlarm);
+    provisional =
+        new ProvisionalStore(
+            environment.config(),
+            environment.scheduler().getMonotonicNanos(),
+            environment.random().nextLong());
+    background = new BackgroundExecution(environment.scheduler(), this::onExecutionFinished);
+    snapshots = new SnapshotTransfer(environment, store, this::awaitExecution, _ -> loadSnapshot());
+    chain =
+        new ExecutionChain(environment, verifier, store, background, snapshots::onCheckpointStored);
+    restoreStatus = new RestoreStatus(self.group(), chain);
+    configService = new ConfigService(environment.config(), keyring, chain, this::onConfigApplied);
+    pool = new RequestPool(environment.config(), self.group(), provisional);
+    parser = new InputParser(environment);
+    preparer = new InputPreparer(environment);
+    ForeignProofs foreignProofs = new ForeignProofs(verifier);
+    keyExchange = new KeyExchange(environment);
+    voteAuthenticators = new VoteAuthenticators(self, keyExchange);
+    macVerifier = new MacVerifier(verifier, keyExchange, this::findSessionKey);
+    validator = new BlockValidator(parser, macVerifier, pool, configService, restoreStatus);
+    consensus = new ConsensusNode(environment, log, new ConsensusListener(this));
+    clients = new ClientConnections(consensus, forkDetector);
+    readBarrier = new ReadBarrier(environment, chain, background, this::sendLaunchReplies);
+    submitService =
+        new SubmitService(environment, parser, foreignProofs, consensus, pool, chain, store);
+    speculationService =
+        new SpeculationService(
+            environment, consensus, chain, background, readBarrier, provisional, restoreStatus);
+    streamService = new StreamService(environment, chain, store);
+    groupLinks = new GroupLinks(environment);
+    resultForwarder = new ResultForwarder(environment, consensus, groupLinks, voteAuthenticators);
+    resolver =
+        new Resolver(
+            environment, consensus, chain, submitService, groupLinks, verifier, forkDetector);
+    relayService = new RelayService(environment, consensus, onRelayedFrame);
+    handoverPolicy = new HandoverPolicy(environment, consensus);
+    statusService =
+        new StatusService(
+            environment,
+            consensus,
+            chain,
+            provisional,
+            forkDetector,
+            submitService,
+            speculationService,
+            streamService,
+            configService,
+            handoverPolicy,
+            restoreStatus);
+    dispatcher =
+        new FrameDispatcher(
+            self,
+            keyExchange,
+            consensus,
+            snapshots,
+            speculationService,
+            submitService,
+            resolver,
+            resultForwarder,
+            new ResultReceiver(
+                environment.scheduler(),
+                consensus,
+                verifier,
+                foreignProofs,
+                forkDetector,
+                submitService,
+                pool),
+            new ReadService(consensus, background, readBarrier, restoreStatus),
+            relayService,
+            streamService,
+            statusService,
+            handoverPolicy,
+            forkDetector);
+  }
+
+  /** Returns whether a reply, a request timer or a stream waits for the next verified proof. */
+  boolean isProofAwaited() {
+    return !pool.isEmpty() || streamService.hasPolls() || resultForwarder.hasSubscribers();
+  }
+
+  private void onConfigApplied(ClusterConfig config) {
+    streamService.setConfig(config);
+    resultForwarder.setConfig(config);
+    pool.removeBatchesIf(batch -> !batch.hasValidSignature(environment.keyring()));
+    clients.closeIf(configService::isRevoked);
+  }
+
+  private @Nullable MacKey findSessionKey(Principal sender, long sessionId) {
+    return configService.isRevoked(sender) ? null : relayService.findKey(sender, sessionId);
+  }
+
+  void submitConfigVote() {
+    if (consensus.isActive()) {
+      configService.createVote().ifPresent(vote -> submitService.submitOwnRequests(List.of(vote)));
+    }
+  }
+
+  void synchronizeEpoch() {
+    if (epoch != consensus.getEpoch()) {
+      epoch = consensus.getEpoch();
+      speculationService.enterEpoch(epoch);
+      submitService.enterEpoch(epoch);
+    }
+  }
+
+  private void awaitExecution() {
+    chain.awaitExecution();
+  }
+
+  private void onExecutionFinished() {
+    chain.awaitExecution();
+    readBarrier.onBlockExecuted();
+    background.runDeferredTasks();
+    consensus.onExecutionFinished();
+  }
+
+  private void loadSnapshot() {
+    chain.loadSnapshot();
+    pool.clear();
+    restartWaiters();
+    consensus.onSnapshotInstalled(chain.getEngine().getLastReceipt());
+  }
+
+  /** Resumes in a later task, after consensus has executed the certified blocks again. */
+  void restartWaiters() {
+    readBarrier.suspendWaiters();
+    environment.scheduler().execute(this::resumeWaiters);
+  }
+
+  void resumeWaiters() {
+    if (consensus.isActive()) {
+      readBarrier.resumeWaiters();
+      speculationService.sendReplies();
+    }
+  }
+
+  private void sendLaunchReplies() {
+    speculationService.sendReplies();
+  }
+
+  private void raiseAlarm(Fork fork) {
+    LOGGER.error("{}", fork.formatAlarm());
+    observer.onEvidence(fork.evidence());
+    clients.broadcastEvidence(fork);
+  }
+}

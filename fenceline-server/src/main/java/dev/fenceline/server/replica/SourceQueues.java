@@ -1,0 +1,173 @@
+package dev.fenceline.server.replica;
+
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.SharedCapacity;
+import dev.fenceline.protocol.wire.ErrorCode;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * The batches that no block of this leader holds, in one bounded queue per source. Blocks take from
+ * the queues in turn, so a source that floods delays only itself.
+ */
+final class SourceQueues {
+  /**
+   * The queue of a member of this group has its own limit, which an honest follower never reaches.
+   * Otherwise others could make the leader refuse forwarded batches, and so depose it.
+   */
+  static final int MAX_MEMBER_QUEUE_BYTES = 2 * RequestForwarder.MAX_FORWARDED_BYTES;
+
+  private static final int MAX_QUEUE_BATCHES = 1024;
+
+  /** The leader refuses new work from a source whose oldest queued batch has waited this long. */
+  private static final long MAX_QUEUE_DELAY_NANOS = 100_000_000;
+
+  /** A shorter queue is never refused for its delay, which then comes from a stall. */
+  private static final int MIN_REFUSED_QUEUE_REQUESTS = 128;
+
+  /** One source's batches, oldest first. */
+  private static final class SourceQueue {
+    final LinkedHashSet<PendingBatch> batches = new LinkedHashSet<>();
+    long byteCount;
+    int requestCount;
+  }
+
+  private final int group;
+  private final SharedCapacity<Principal> sharedBytes;
+
+  /** Non-empty queues, in the order in which they are served. */
+  private final LinkedHashMap<Principal, SourceQueue> queues = new LinkedHashMap<>();
+
+  /** The batches of sources outside {@code group} count against them in {@code sharedBytes}. */
+  SourceQueues(int group, SharedCapacity<Principal> sharedBytes) {
+    this.group = group;
+    this.sharedBytes = sharedBytes;
+  }
+
+  boolean isEmpty() {
+    return queues.isEmpty();
+  }
+
+  void clear() {
+    queues.clear();
+  }
+
+  /** Returns the oldest batch of the source whose turn it is. */
+  PendingBatch getNextBatch() {
+    return queues.firstEntry().getValue().batches.getFirst();
+  }
+
+  /** Removes the result of {@link #getNextBatch}, and ends its source's turn. */
+  void removeNextBatch() {
+    Map.Entry<Principal, SourceQueue> first = queues.firstEntry();
+    queues.putLast(first.getKey(), first.getValue());
+    dequeueBatch(first.getValue().batches.getFirst());
+  }
+
+  /** Returns whether a queued batch should start a block. */
+  boolean hasDueBatches() {
+    for (SourceQueue queue : queues.values()) {
+      for (PendingBatch pending : queue.batches) {
+        if (!pending.isLingering) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Throws if the batch's source is over its limits. */
+  void checkCapacity(PendingBatch pending, boolean isLeader) throws RefusalException {
+    SourceQueue queue = queues.get(pending.source);
+    boolean isDelayed =
+        isLeader
+            && queue != null
+            && pending.source.role() != Principal.Role.REPLICA
+            && queue.requestCount >= MIN_REFUSED_QUEUE_REQUESTS
+            && pending.arrivalNanos - queue.batches.getFirst().arrivalNanos > MAX_QUEUE_DELAY_NANOS
+            && pending.hasNewWork();
+    if (isDelayed || !hasRoom(pending.source)) {
+      throw new RefusalException(
+          ErrorCode.RESOURCE_EXHAUSTED,
+          pending.source
+              + " has "
+              + (queue == null ? 0 : queue.requestCount)
+              + " requests queued in group="
+              + group
+              + ", whose request pool holds "
+              + sharedBytes.getTotalUsage()
+              + " bytes");
+    }
+  }
+
+  void enqueueBatch(PendingBatch pending, Principal source) {
+    pending.queuedSources.add(source);
+    SourceQueue queue = queues.computeIfAbsent(source, _ -> new SourceQueue());
+    queue.batches.add(pending);
+    addBytes(source, queue, pending.byteCount);
+    queue.requestCount += pending.batch.requests().size();
+  }
+
+  /**
+   * Puts a queued batch in the queue of a follower that has forwarded it, too. Otherwise a source
+   * could have followers time the last batch of its long queue, and so depose the leader.
+   */
+  void addSource(PendingBatch pending, Principal follower) {
+    if (!pending.queuedSources.isEmpty()
+        && !pending.queuedSources.contains(follower)
+        && hasRoom(follower)) {
+      enqueueBatch(pending, follower);
+    }
+  }
+
+  void dequeueBatch(PendingBatch pending) {
+    for (Principal source : pending.queuedSources) {
+      SourceQueue queue = Objects.requireNonNull(queues.get(source));
+      queue.batches.remove(pending);
+      addBytes(source, queue, -pending.byteCount);
+      queue.requestCount -= pending.batch.requests().size();
+      if (queue.batches.isEmpty()) {
+        queues.remove(source);
+      }
+    }
+    pending.queuedSources.clear();
+  }
+
+  /** Lists up to {@code depth} of each source's oldest queued batches, the first of each first. */
+  List<PendingBatch> listOldestBatches(int depth) {
+    List<Iterator<PendingBatch>> iterators =
+        queues.values().stream().map(queue -> queue.batches.iterator()).toList();
+    List<PendingBatch> oldest = new ArrayList<>();
+    for (int rank = 0; rank < depth; rank++) {
+      for (Iterator<PendingBatch> iterator : iterators) {
+        if (iterator.hasNext()) {
+          oldest.add(iterator.next());
+        }
+      }
+    }
+    return oldest;
+  }
+
+  private boolean hasRoom(Principal source) {
+    SourceQueue queue = queues.get(source);
+    if (queue != null && queue.batches.size() >= MAX_QUEUE_BATCHES) {
+      return false;
+    }
+    return source.isReplicaOf(group)
+        ? queue == null || queue.byteCount < MAX_MEMBER_QUEUE_BYTES
+        : sharedBytes.hasRoom(source);
+  }
+
+  private void addBytes(Principal source, SourceQueue queue, int byteCount) {
+    queue.byteCount += byteCount;
+    if (!source.isReplicaOf(group)) {
+      sharedBytes.addUsage(source, byteCount);
+    }
+  }
+}
