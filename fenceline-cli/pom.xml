@@ -52,8 +52,20 @@
             </goals>
             <configuration>
               <includeScope>runtime</includeScope>
-              <excludeArtifactIds>bcprov-jdk18on</excludeArtifactIds>
+              <excludeArtifactIds>bcprov-jdk18on,fenceline-testkit</excludeArtifactIds>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+          <execution>
+            <!-- Replicas, ledger shards and gateways run without this directory. -->
+            <id>testkit</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>fenceline-testkit</includeArtifactIds>
+              <outputDirectory>${project.build.directory}/lib/testkit</outputDirectory>
             </configuration>
           </execution>
         </executions>

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Starts a member's JVM with this JVM's class path and the option files in bin/jvm. */
 final class ProcessLauncher {
@@ -71,7 +72,7 @@ final class ProcessLauncher {
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(getJvmOptions(member));
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
+    command.addAll(List.of("-cp", getClassPath(arguments.getFirst()), Main.class.getName()));
     command.addAll(arguments);
     Files.createDirectories(directory.getLogRoot());
     var builder =
@@ -87,6 +88,14 @@ final class ProcessLauncher {
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
     builder.environment().putIfAbsent("MALLOC_MMAP_THRESHOLD_", "524288");
     return builder.start();
+  }
+
+  /** Only a faulty replica gets the testkit. */
+  private static String getClassPath(String command) {
+    return Pattern.compile(File.pathSeparator)
+        .splitAsStream(System.getProperty("java.class.path"))
+        .filter(entry -> command.equals("faulty-replica") || !entry.contains("/fenceline-testkit"))
+        .collect(Collectors.joining(File.pathSeparator));
   }
 
   private List<String> getJvmOptions(Principal member) throws IOException {

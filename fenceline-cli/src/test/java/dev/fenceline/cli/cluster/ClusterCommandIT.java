@@ -29,10 +29,16 @@ class ClusterCommandIT {
   }
 
   @Test
-  void startsOnlyWhatIsNotRunning() {
+  void startsOnlyWhatIsNotRunning() throws IOException {
     initializeCluster("--base-port=0");
     JsonNode started = startCluster(root, "--json").parseOutput();
     assertThat(started.get("replicas").findValuesAsText("state")).hasSize(7).containsOnly("ACTIVE");
+    assertThat(started.findValuesAsText("pid")).hasSizeGreaterThan(7);
+    for (String pid : started.findValuesAsText("pid")) {
+      assertThat(Files.readString(Path.of("/proc", pid, "cmdline")))
+          .contains("fenceline-protocol")
+          .doesNotContain("testkit");
+    }
 
     runClusterCommand("stop", root, "--force", "--only=replica-0-3").getOutput();
     JsonNode degraded = runClusterCommand("status", root, "--json").parseOutput();
