@@ -5,6 +5,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Principal.Role;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterFileReader;
+import dev.fenceline.protocol.config.ClusterLayout;
 import dev.fenceline.protocol.config.ConfigException;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -24,17 +25,33 @@ import java.util.regex.Pattern;
 
 /**
  * The machines of a cluster. Each line of the file has a host and then its roles: {@code replica}
- * (the default), {@code coordinator} or {@code ledger}. {@code #} starts a comment.
+ * (the default), {@code coordinator} or {@code ledger}. {@code site=NAME} names its site, and
+ * {@code #} starts a comment.
+ *
+ * @param sites the site of each host that has one
  */
 record HostList(
-    List<String> replicaHosts, List<String> coordinatorHosts, List<String> ledgerHosts) {
+    List<String> replicaHosts,
+    List<String> coordinatorHosts,
+    List<String> ledgerHosts,
+    Map<String, String> sites) {
   /** Nobody connects to a coordinator, so its bundle works on any machine under this name. */
   static final String DEFAULT_COORDINATOR_HOST = "localhost";
 
   /** No host or role contains a separator, so the quotes of CSV fields are separators too. */
   private static final Pattern SEPARATOR = Pattern.compile("[\\h,;\"]+");
 
-  private static final Set<String> ROLES = Set.of("replica", "coordinator", "ledger");
+  private static final Map<String, Function<HostList, List<String>>> ROLES =
+      Map.of(
+          "replica",
+          HostList::replicaHosts,
+          "coordinator",
+          HostList::coordinatorHosts,
+          "ledger",
+          HostList::ledgerHosts);
+  private static final String SITE_PREFIX = "site=";
+  private static final Pattern PADDED_SITE_PREFIX = Pattern.compile("site\\h*=[\\h\"]*");
+  private static final Pattern SITE_NAME = Pattern.compile("[a-z0-9._-]{1,63}");
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   private static final Set<String> HOST_COLUMN_TITLES =
@@ -54,10 +71,11 @@ record HostList(
 
   private static final Pattern WORD = Pattern.compile("[a-z_-]+");
 
-  private record Line(int number, String host, List<String> roles) {}
+  private record Line(int number, String host, List<String> fields) {}
 
   static HostList readFile(Path file) throws IOException {
-    var hosts = new HostList(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    var hosts =
+        new HostList(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new HashMap<>());
     Map<String, Integer> hostLines = new HashMap<>();
     for (Line line : skipHeader(file, parseLines(file))) {
       Integer firstLine = hostLines.putIfAbsent(line.host(), line.number());
@@ -66,7 +84,7 @@ record HostList(
             file, line.number(), "host " + line.host() + " is already on line " + firstLine);
       }
       try {
-        hosts.addHost(line.host(), line.roles());
+        hosts.addHost(line.host(), line.fields());
       } catch (IllegalArgumentException exception) {
         throw new ConfigException(file, line.number(), String.valueOf(exception.getMessage()));
       }
@@ -77,6 +95,16 @@ record HostList(
               + " lists "
               + DEFAULT_COORDINATOR_HOST
               + ", and so needs a host with the role coordinator");
+    }
+    if (hosts.replicaHosts.stream().anyMatch(hosts.sites::containsKey)) {
+      for (String host : hosts.replicaHosts) {
+        if (!hosts.sites.containsKey(host)) {
+          throw new ConfigException(
+              file,
+              Objects.requireNonNull(hostLines.get(host)),
+              "host " + host + " needs site=NAME, since other replica hosts have a site");
+        }
+      }
     }
     if (hosts.replicaHosts.size() < Quorums.GROUP_SIZE) {
       throw new ConfigException(
@@ -94,7 +122,10 @@ record HostList(
       String content = text.replace(BYTE_ORDER_MARK, "").split("#", -1)[0];
       List<String> fields =
           SEPARATOR
-              .splitAsStream(content.toLowerCase(Locale.ROOT))
+              .splitAsStream(
+                  PADDED_SITE_PREFIX
+                      .matcher(content.toLowerCase(Locale.ROOT))
+                      .replaceAll(SITE_PREFIX))
               .filter(field -> !field.isEmpty())
               .toList();
       if (!fields.isEmpty()) {
@@ -106,7 +137,9 @@ record HostList(
 
   /** A header that became a host would get keys, and leave its groups a member short. */
   private static List<Line> skipHeader(Path file, List<Line> lines) {
-    if (lines.isEmpty() || lines.getFirst().roles().stream().anyMatch(ROLES::contains)) {
+    if (lines.isEmpty()
+        || lines.getFirst().fields().stream()
+            .anyMatch(field -> ROLES.containsKey(field) || field.startsWith(SITE_PREFIX))) {
       return lines;
     }
     Line first = lines.getFirst();
@@ -139,29 +172,64 @@ record HostList(
     }
   }
 
-  private void addHost(String host, List<String> roles) {
+  private void addHost(String host, List<String> fields) {
     ClusterFileReader.checkHost(host);
-    for (String role : roles.isEmpty() ? Set.of("replica") : new LinkedHashSet<>(roles)) {
-      switch (role) {
-        case "replica" -> replicaHosts.add(host);
-        case "coordinator" -> coordinatorHosts.add(host);
-        case "ledger" -> ledgerHosts.add(host);
-        default ->
-            throw new IllegalArgumentException(
-                "unknown role " + Names.quote(role) + "; expected replica, coordinator or ledger");
+    Set<String> roles = new LinkedHashSet<>();
+    for (String field : fields) {
+      if (field.startsWith(SITE_PREFIX)) {
+        addSite(host, field.substring(SITE_PREFIX.length()));
+      } else {
+        roles.add(field);
       }
+    }
+    for (String role : roles.isEmpty() ? Set.of("replica") : roles) {
+      Function<HostList, List<String>> getHosts = ROLES.get(role);
+      if (getHosts == null) {
+        throw new IllegalArgumentException(
+            "unknown role "
+                + Names.quote(role)
+                + "; expected replica, coordinator, ledger or site=NAME");
+      }
+      getHosts.apply(this).add(host);
     }
   }
 
+  private void addSite(String host, String site) {
+    if (!SITE_NAME.matcher(site).matches()) {
+      throw new IllegalArgumentException(
+          "site=" + Names.quote(site) + " is not 1 to 63 ASCII letters, digits, '.', '_' or '-'");
+    }
+    if (ROLES.containsKey(site)) {
+      throw new IllegalArgumentException(
+          "site= is followed by the role " + site + "; expected a name");
+    }
+    if (sites.put(host, site) != null) {
+      throw new IllegalArgumentException("host " + host + " has two sites");
+    }
+  }
+
+  String getSite(String host) {
+    return sites.getOrDefault(host, Sites.UNKNOWN);
+  }
+
   /**
-   * Returns each member's host. Replica counts differ by at most one between hosts. Ledger shards
-   * with no host of their own share the replica hosts. Coordinators never do, since their keys can
-   * commit.
+   * Returns each member's host. Ledger shards with no host of their own share the replica hosts.
+   * Coordinators never do, since their keys can commit.
+   *
+   * @param grants the terminals of each coordinator that is limited to some
    */
-  Function<Principal, String> placeMembers(int groupCount) {
-    Map<Principal, String> replicas = ReplicaPlacement.placeReplicas(replicaHosts, groupCount);
+  Function<Principal, String> placeMembers(
+      ClusterLayout.Size size, Map<Integer, List<String>> grants) {
     List<String> coordinators =
         coordinatorHosts.isEmpty() ? List.of(DEFAULT_COORDINATOR_HOST) : coordinatorHosts;
+    Map<Integer, String> leaderSites =
+        Sites.selectLeaderSites(
+            size,
+            grants,
+            index -> getSite(coordinators.get(Math.floorMod(index, coordinators.size()))));
+    Map<Principal, String> replicas =
+        new ReplicaPlacement(replicaHosts, this::getSite)
+            .placeReplicas(size.groupCount(), leaderSites);
     List<String> ledgers = ledgerHosts.isEmpty() ? replicaHosts.reversed() : ledgerHosts;
     return principal -> {
       if (principal.role() == Role.REPLICA) {

@@ -80,7 +80,7 @@ final class InitCommand implements Callable<Integer> {
       names = "--hosts",
       paramLabel = "FILE",
       description =
-          "A host list, with lines `HOST [replica|coordinator|ledger]...`. Each host gets a bundle in D/hosts with only its own private keys. Default: everything on loopback.")
+          "A host list, with lines `HOST [replica|coordinator|ledger]... [site=NAME]`. Each host gets a bundle in D/hosts with only its own private keys. Default: everything on loopback.")
   @Nullable Path hostFile;
 
   @Mixin SettingsOption settingsOption;
@@ -94,10 +94,12 @@ final class InitCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     HostList hosts;
+    ClusterLayout layout;
     ClusterGenerator generator;
     try {
       hosts = hostFile == null ? null : HostList.readFile(hostFile);
-      generator = new ClusterGenerator(createLayout(hosts), settingsOption.parseSettings());
+      layout = createLayout(hosts);
+      generator = new ClusterGenerator(layout, settingsOption.parseSettings());
     } catch (IllegalArgumentException exception) {
       throw new ParameterException(spec.commandLine(), exception.getMessage(), exception);
     }
@@ -113,7 +115,8 @@ final class InitCommand implements Callable<Integer> {
         groupCount * Quorums.GROUP_SIZE,
         terminalCount,
         coordinatorCount);
-    if (hostFile != null) {
+    if (hosts != null) {
+      output.println(Sites.describeTolerance(layout, hosts));
       output.printf(
           "Copy each directory in %s to its host, and run `fenceline cluster start` on it there.%n",
           ClusterInitializer.getBundleRoot(directory.getRoot()));
@@ -137,17 +140,17 @@ final class InitCommand implements Callable<Integer> {
             Objects.requireNonNullElse(consumerCount, Math.max(1, ledgerHostCount)));
     int firstPort =
         basePort == 0 && hosts == null ? FreePorts.findRange(size.getLocalPortCount()) : basePort;
+    Map<Integer, List<String>> grantedTerminals = new LinkedHashMap<>();
+    grants.forEach((index, text) -> grantedTerminals.put(index, List.of(text.split(",", -1))));
     ClusterLayout layout =
         ClusterLayout.create(
             size,
             firstPort,
             hosts == null
                 ? principal -> ClusterLayout.LOOPBACK_HOST
-                : hosts.placeMembers(groupCount));
-    for (var grant : grants.entrySet()) {
-      layout =
-          layout.withGrants(
-              Principal.ofCoordinator(grant.getKey()), List.of(grant.getValue().split(",", -1)));
+                : hosts.placeMembers(size, grantedTerminals));
+    for (var grant : grantedTerminals.entrySet()) {
+      layout = layout.withGrants(Principal.ofCoordinator(grant.getKey()), grant.getValue());
     }
     return layout.withApplicationConsumers(size.consumerCount(), applicationConsumerCount);
   }

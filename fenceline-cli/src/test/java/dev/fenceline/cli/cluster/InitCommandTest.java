@@ -10,6 +10,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.ClusterLayout;
 import dev.fenceline.server.storage.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,7 +41,8 @@ class InitCommandTest {
   void spreadsReplicasAndLeaders(int groupCount, int hostCount) {
     List<String> hosts = IntStream.range(0, hostCount).mapToObj(index -> "host-" + index).toList();
     Function<Principal, String> placement =
-        new HostList(hosts, List.of(), List.of()).placeMembers(groupCount);
+        new HostList(hosts, List.of(), List.of(), Map.of())
+            .placeMembers(new ClusterLayout.Size(groupCount, 1, 1, 1), Map.of());
     Map<String, Integer> replicaCounts = new HashMap<>();
     Map<String, Integer> leaderCounts = new HashMap<>();
     for (int group = 0; group < groupCount; group++) {
@@ -92,6 +94,10 @@ class InitCommandTest {
       value = {
         "host-3|already on line 4",
         "extra relpica|unknown role",
+        "extra replica east|or site=NAME",
+        "extra site=a site=b|two sites",
+        "extra site=|ASCII letters",
+        "extra site= ledger|followed by the role ledger",
         "extra:22|not a host name",
         "../extra|not a host name"
       })
@@ -142,7 +148,8 @@ class InitCommandTest {
 
     assertThat(hosts)
         .isEqualTo(
-            new HostList(REPLICA_HOSTS.lines().toList(), List.of("planner"), List.of("planner")));
+            new HostList(
+                REPLICA_HOSTS.lines().toList(), List.of("planner"), List.of("planner"), Map.of()));
   }
 
   @ParameterizedTest
@@ -153,6 +160,31 @@ class InitCommandTest {
     assertThat(result.errors()).contains("line 1", "may be a header");
 
     assertThat(initializeWithHosts(word + " replica\n" + REPLICA_HOSTS).exitCode()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"h%d site=s%d", "\"h%d\";\"Site = S%d\";replica", "h%d,site=\"s%d\""})
+  void spreadsEachGroupOverSitesAndPutsItsLeaderNearItsCoordinator(String format)
+      throws IOException {
+    String hosts = formatSiteHosts(format, 16, 4) + "p0 coordinator site=s2";
+    assertThat(initializeWithHosts(hosts).getOutput()).contains("tolerates the loss of one site");
+    for (int group = 0; group < 2; group++) {
+      List<Integer> sites = listSites(group, 4);
+      assertThat(sites).startsWith(2).allMatch(site -> Collections.frequency(sites, site) <= 2);
+    }
+  }
+
+  @Test
+  void warnsThatThreeSitesDoNotTolerateTheLossOfOne() throws IOException {
+    assertThat(initializeWithHosts(formatSiteHosts("h%d site=s%d", 7, 3)).getOutput())
+        .contains("WARNING: this cluster does not tolerate the loss of site s0. ");
+  }
+
+  @Test
+  void refusesAReplicaHostWithoutASiteBesideOthersWithOne() throws IOException {
+    CommandResult result = initializeWithHosts(formatSiteHosts("h%d site=s%d", 8, 4) + "extra");
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.errors()).contains("line 9", "extra needs site=NAME");
   }
 
   @Test
@@ -207,6 +239,20 @@ class InitCommandTest {
         DataDirectory.open(moved.getDataDirectory(unused), clusterId, unused)) {
       assertThat(data.isNew()).isTrue();
     }
+  }
+
+  private static String formatSiteHosts(String format, int hostCount, int siteCount) {
+    return IntStream.range(0, hostCount)
+        .mapToObj(index -> format.formatted(index, index % siteCount) + "\n")
+        .collect(Collectors.joining());
+  }
+
+  private List<Integer> listSites(int group, int siteCount) {
+    ClusterConfig config = ClusterDirectory.open(root).getConfig();
+    return IntStream.range(0, Quorums.GROUP_SIZE)
+        .mapToObj(index -> config.getMember(Principal.ofReplica(group, index)).host())
+        .map(host -> Integer.parseInt(host.substring(1)) % siteCount)
+        .toList();
   }
 
   private CommandResult initializeWithHosts(String hosts) throws IOException {

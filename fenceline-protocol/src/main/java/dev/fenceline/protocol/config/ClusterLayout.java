@@ -127,7 +127,7 @@ public record ClusterLayout(
   }
 
   /** Gives terminals disjoint ranges of groups, or pairs if there are too few groups for that. */
-  private static Map<String, Terminal> assignTerminals(int groupCount, int terminalCount) {
+  public static Map<String, Terminal> assignTerminals(int groupCount, int terminalCount) {
     Map<String, Terminal> terminals = new LinkedHashMap<>();
     for (int index = 0; index < terminalCount; index++) {
       int firstGroup =
