@@ -29,4 +29,7 @@ public interface DecisionListener {
       List<Speculation> speculations) {}
 
   void onRerun(Rerun rerun);
+
+  /** Receives the stages of a commit call that has a certified outcome, just before it returns. */
+  default void onCommitTraced(CommitTrace trace) {}
 }

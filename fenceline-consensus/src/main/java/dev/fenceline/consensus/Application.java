@@ -78,6 +78,9 @@ public interface Application {
    */
   void commitBlocks(long sequence, CommitProof proof);
 
+  /** Tells the leader that the block which it proposed at {@code proposalNanos} is certified. */
+  default void onBlockPrepared(long sequence, long proposalNanos) {}
+
   /** Adds MACs to this replica's commit vote for an executed block. */
   default BlockVote authenticateVote(BlockVote vote, ByteString receipt) {
     return vote;

@@ -23,6 +23,9 @@ final class ChainBlock {
   /** Empty until the block is executed. */
   ByteString receipt = ByteString.EMPTY;
 
+  /** When this replica proposed the block, if it did. */
+  long proposalNanos;
+
   private final @Nullable Body body;
 
   ChainBlock(ChainBlock parent, Body body) {

@@ -224,6 +224,7 @@ final class Proposer {
       ChainBlock parent = tip == null ? context.chain.getHighest() : tip;
       HashedBlock hashed = HashedBlock.fromBlock(createBlock(parent, content));
       tip = context.chain.appendBlock(parent, hashed, content);
+      tip.proposalNanos = context.getNowNanos();
       message.setProposal(createProposal(hashed));
       pacer.recordBlock(
           tip.getSequence(), context.application.hasPendingRequests(), context.getNowNanos());

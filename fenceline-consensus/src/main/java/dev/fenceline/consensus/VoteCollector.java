@@ -90,6 +90,11 @@ final class VoteCollector {
             Keyring.Domain.PREPARE,
             ConsensusEncoding.encodePrepareVote(context.group, id));
     if (quorum != null) {
+      for (ChainBlock covered : context.chain.getPath(block)) {
+        if (context.isLeader() && !covered.isCertified && covered.rank.epoch() == id.getEpoch()) {
+          context.application.onBlockPrepared(covered.getSequence(), covered.proposalNanos);
+        }
+      }
       PrepareCertificate certificate =
           PrepareCertificate.newBuilder().setBlock(id).addAllSignatures(quorum).build();
       context.chain.applyCertificate(

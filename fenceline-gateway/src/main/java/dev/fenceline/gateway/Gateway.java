@@ -11,6 +11,7 @@ import dev.fenceline.gateway.http.HttpServer;
 import dev.fenceline.gateway.http.Response;
 import dev.fenceline.gateway.http.Router;
 import dev.fenceline.gateway.status.BranchLog;
+import dev.fenceline.gateway.status.CommitMetrics;
 import dev.fenceline.gateway.status.MonitoringRoutes;
 import dev.fenceline.gateway.status.StatusRoutes;
 import dev.fenceline.protocol.Principal;
@@ -58,7 +59,7 @@ public final class Gateway implements AutoCloseable {
         new LedgerClient(
             directory, coordinator, ClientOptions.DEFAULTS.timeout(), client.getOperations());
     effectRoutes = new EffectRoutes(directory, coordinator, client.getOperations()::reportEvidence);
-    var branchLog = new BranchLog();
+    var branchLog = new BranchLog(new CommitMetrics(registry));
     var decisionRoutes = new DecisionRoutes(client, ledger, node, branchLog);
     decisionRoutes.addRoutes(router);
     statusRoutes =

@@ -3,6 +3,7 @@ package dev.fenceline.gateway.status;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.client.BranchId;
+import dev.fenceline.client.CommitTrace;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.DecisionListener;
@@ -31,6 +32,12 @@ public final class BranchLog implements DecisionListener {
   }
 
   private final LinkedHashMap<DecisionId, Entry> entries = new LinkedHashMap<>();
+  private final CommitMetrics metrics;
+
+  /** As the listener of all launches, it also passes their commits' traces to {@code metrics}. */
+  public BranchLog(CommitMetrics metrics) {
+    this.metrics = metrics;
+  }
 
   /** Records the launch's first results once they arrive. */
   public void addLaunch(Decision launch) {
@@ -64,6 +71,11 @@ public final class BranchLog implements DecisionListener {
   @Override
   public void onRerun(Rerun rerun) {
     addRun(rerun.decision(), rerun.cause().name(), rerun.speculations());
+  }
+
+  @Override
+  public void onCommitTraced(CommitTrace trace) {
+    metrics.recordTrace(trace);
   }
 
   synchronized List<ObjectNode> formatRecentDecisions() {

@@ -19,17 +19,23 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaMetrics {
   private static final String PREFIX = "fenceline_";
 
-  private final Principal replica;
+  final OrderMetrics orderMetrics;
+
+  private final Labels labels;
   private final ReplicaStorage storage;
 
   ReplicaMetrics(Principal replica, ReplicaStorage storage) {
-    this.replica = replica;
+    this.labels =
+        Labels.of(
+            "group", Integer.toString(replica.group()), "index", Integer.toString(replica.index()));
+    this.orderMetrics = new OrderMetrics(labels);
     this.storage = storage;
   }
 
   /** {@code status} is null if the event loop did not answer. */
   MetricSnapshots collectMetrics(@Nullable ReplicaStatus status) {
-    Scrape scrape = new Scrape(replica);
+    Scrape scrape = new Scrape(labels);
+    scrape.metrics.metricSnapshot(orderMetrics.collectMetric());
     boolean isActive = status != null && status.getState() == ReplicaState.ACTIVE;
     scrape.addFlag("active", "1 if the replica votes and answers clients.", isActive);
     if (status != null) {
@@ -130,13 +136,8 @@ final class ReplicaMetrics {
     final MetricSnapshots.Builder metrics = MetricSnapshots.builder();
     final Labels labels;
 
-    Scrape(Principal replica) {
-      labels =
-          Labels.of(
-              "group",
-              Integer.toString(replica.group()),
-              "index",
-              Integer.toString(replica.index()));
+    Scrape(Labels labels) {
+      this.labels = labels;
     }
 
     void addFlag(String name, String help, boolean value) {

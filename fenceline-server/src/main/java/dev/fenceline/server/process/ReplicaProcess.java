@@ -10,6 +10,7 @@ import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.FramePreparer;
 import dev.fenceline.protocol.wire.Evidence;
+import dev.fenceline.protocol.wire.OrderTimes;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.server.replica.Replica;
 import dev.fenceline.server.replica.ReplicaObserver;
@@ -49,7 +50,13 @@ public final class ReplicaProcess {
   /** A smaller block executes in less time than two thread wake-ups are worth. */
   private static final int MIN_BACKGROUND_REQUESTS = 24;
 
-  private record Observer(int group, EvidenceStore evidenceStore) implements ReplicaObserver {
+  private record Observer(int group, EvidenceStore evidenceStore, OrderMetrics orderMetrics)
+      implements ReplicaObserver {
+    @Override
+    public void onBatchOrdered(OrderTimes times) {
+      orderMetrics.recordBatch(times);
+    }
+
     @Override
     public void onEvidence(Evidence evidence) {
       evidenceStore.onEvidence(evidence);
@@ -106,8 +113,10 @@ public final class ReplicaProcess {
             network.getEnvironment(),
             hasSpareCore,
             ReplicaProcess::haltProcess);
+    ReplicaMetrics metrics = new ReplicaMetrics(principal, storage);
     ReplicaProcess process =
-        new ReplicaProcess(network, storage, startReplica(network, storage, factory, hasSpareCore));
+        new ReplicaProcess(
+            network, storage, startReplica(network, storage, metrics, factory, hasSpareCore));
     if (hasSpareCore) {
       network.execute(
           () ->
@@ -121,7 +130,7 @@ public final class ReplicaProcess {
       MonitoringServer.start(
           NettyNode.getListenAddress(member.host(), member.metricsPort()),
           process::requestStatus,
-          new ReplicaMetrics(principal, storage));
+          metrics);
     }
     Runtime.getRuntime().addShutdownHook(new Thread(process::stopGracefully, "shutdown"));
     WarmUpGroup.runHandovers();
@@ -129,7 +138,11 @@ public final class ReplicaProcess {
   }
 
   private static Replica startReplica(
-      NettyNode network, ReplicaStorage storage, NodeFactory factory, boolean hasSpareCore)
+      NettyNode network,
+      ReplicaStorage storage,
+      ReplicaMetrics metrics,
+      NodeFactory factory,
+      boolean hasSpareCore)
       throws IOException {
     EvidenceStore evidence =
         new EvidenceStore(storage.directory().getEvidencePath(), network.getEnvironment());
@@ -143,7 +156,10 @@ public final class ReplicaProcess {
                   environment,
                   storage.log(),
                   storage.store(),
-                  new Observer(environment.keyring().getPrincipal().group(), evidence));
+                  new Observer(
+                      environment.keyring().getPrincipal().group(),
+                      evidence,
+                      metrics.orderMetrics));
           if (node.endpoint instanceof FramePreparer preparer && hasSpareCore) {
             network.enableWorker(preparer);
           }

@@ -9,6 +9,7 @@ import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.IncludedResult;
+import dev.fenceline.protocol.wire.OrderTimes;
 import dev.fenceline.protocol.wire.ReplicaSignature;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.SubmitReply;
@@ -57,13 +58,16 @@ record CommittedBlock(
   }
 
   /** Returns null if there is no proof; the client then submits the batch again. */
-  @Nullable Frame createReply(BatchRange range) {
+  @Nullable Frame createReply(BatchRange range, @Nullable OrderTimes times) {
     CommitProof proof = createProof();
     if (proof == null) {
       return null;
     }
     SubmitReply.Builder reply =
         SubmitReply.newBuilder().setBatchDigest(range.digest()).setProof(proof);
+    if (times != null) {
+      reply.setOrderTimes(times);
+    }
     for (int index = range.firstIndex(); index < range.firstIndex() + range.count(); index++) {
       reply.addResults(createIncludedResult(index));
     }

@@ -107,6 +107,11 @@ final class ConsensusListener implements Application {
   }
 
   @Override
+  public void onBlockPrepared(long sequence, long proposalNanos) {
+    services.orderTimer.recordPreparedBlock(sequence, proposalNanos);
+  }
+
+  @Override
   public BlockVote authenticateVote(BlockVote vote, ByteString receipt) {
     return services.voteAuthenticators.authenticateVote(
         vote, receipt, services.chain.listRoutes(vote.getSequence()));

@@ -19,6 +19,8 @@ final class PendingBatch {
   /** The principals whose queues hold it now: {@link #source}, and followers that time it. */
   final List<Principal> queuedSources = new ArrayList<>(1);
 
+  final long receivedNanos;
+
   /** When it arrived, or when its wait for votes ended. */
   long arrivalNanos;
 
@@ -60,6 +62,7 @@ final class PendingBatch {
       Map<ByteString, byte[]> suppliedParts) {
     this.batch = batch;
     this.source = source;
+    this.receivedNanos = arrivalNanos;
     this.arrivalNanos = arrivalNanos;
     this.suppliedParts = suppliedParts;
   }

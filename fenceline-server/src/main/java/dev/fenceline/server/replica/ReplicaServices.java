@@ -46,6 +46,7 @@ final class ReplicaServices {
   final BlockValidator validator;
   final Consensus consensus;
   final ReadBarrier readBarrier;
+  final OrderTimer orderTimer;
   final SubmitService submitService;
   final SpeculationService speculationService;
   final StreamService streamService;
@@ -94,8 +95,10 @@ final class ReplicaServices {
     consensus = new ConsensusNode(environment, log, new ConsensusListener(this));
     clients = new ClientConnections(consensus, forkDetector);
     readBarrier = new ReadBarrier(environment, chain, background, this::sendLaunchReplies);
+    orderTimer = new OrderTimer(environment.scheduler(), observer);
     submitService =
-        new SubmitService(environment, parser, foreignProofs, consensus, pool, chain, store);
+        new SubmitService(
+            environment, parser, foreignProofs, consensus, pool, chain, store, orderTimer);
     speculationService =
         new SpeculationService(
             environment, consensus, chain, background, readBarrier, provisional, restoreStatus);

@@ -16,28 +16,25 @@ import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.CertifiedResults;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.OrderTimes;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Submit;
 import dev.fenceline.protocol.wire.SubmitReply;
 import dev.fenceline.protocol.wire.Vote;
 import dev.fenceline.server.storage.StateStore;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Admits submitted batches to the pool, and replies to their senders once they commit. */
 final class SubmitService {
   private static final int MAX_VERDICT_DIGESTS = 256;
   private static final int MAX_WAITERS_PER_BATCH = 8;
-  private static final int LATENCY_SAMPLE_COUNT = 1024;
-  private static final long MAX_LATENCY_SAMPLE_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final Environment environment;
   private final InputParser parser;
@@ -48,13 +45,11 @@ final class SubmitService {
   private final ExecutionChain chain;
   private final StateStore store;
   private final RequestForwarder forwarder;
-  private final int[] latencySamplesMicros = new int[LATENCY_SAMPLE_COUNT];
-  private final long[] latencySampleTimesNanos = new long[LATENCY_SAMPLE_COUNT];
+  private final OrderTimer orderTimer;
 
   /** By the digest of their verdicts without MACs, which only the copy of the home's leader has. */
   private final LinkedHashMap<ByteString, ByteString> verdictBatchDigests = new LinkedHashMap<>();
 
-  private long latencySampleCount;
   private long refusalCount;
   private boolean isDispatchScheduled;
   private Scheduler.@Nullable Timer lingerTimer;
@@ -66,7 +61,9 @@ final class SubmitService {
       Consensus consensus,
       RequestPool pool,
       ExecutionChain chain,
-      StateStore store) {
+      StateStore store,
+      OrderTimer orderTimer) {
+    this.orderTimer = orderTimer;
     this.environment = environment;
     this.parser = parser;
     this.foreignProofs = foreignProofs;
@@ -103,7 +100,7 @@ final class SubmitService {
       if (isForwarded
           ? committed.block().sequence() >= submit.getForwardedAtSequence()
           : committed.range().sender().equals(connection.getPeer())
-              && sendReply(connection, committed.block(), committed.range())) {
+              && sendReply(connection, committed.block(), committed.range(), null)) {
         return;
       }
     }
@@ -204,25 +201,23 @@ final class SubmitService {
     for (CommittedBlock.BatchRange range : block.batches()) {
       PendingBatch pending = pool.removeBatch(range.digest());
       if (pending != null) {
+        OrderTimes times = orderTimer.recordCommittedBatch(block.sequence(), pending);
         if (!consensus.isLeader()
             || pending.isTimedByFollower
             || isReplyNeeded(pending.batch, block, range)) {
-          pending.waiters.forEach(connection -> sendReply(connection, block, range));
+          pending.waiters.forEach(connection -> sendReply(connection, block, range, times));
         }
         forwarder.onBatchCommitted(pending);
-        long nowNanos = environment.scheduler().getMonotonicNanos();
-        int slot = (int) (latencySampleCount++ % LATENCY_SAMPLE_COUNT);
-        latencySampleTimesNanos[slot] = nowNanos;
-        latencySamplesMicros[slot] =
-            Math.clamp((nowNanos - pending.arrivalNanos) / 1000, 1, Integer.MAX_VALUE);
       }
     }
+    orderTimer.removeBlocks(block.sequence());
     if (pool.hasQueuedBatches() && !consensus.isLeader()) {
       scheduleDispatch();
     }
   }
 
   void enterEpoch(long epoch) {
+    orderTimer.removeBlocks(Long.MAX_VALUE);
     pool.enterEpoch(
         epoch,
         (pending, exception) ->
@@ -245,18 +240,7 @@ final class SubmitService {
   }
 
   void addLatencies(ReplicaStatus.Builder status) {
-    long nowNanos = environment.scheduler().getMonotonicNanos();
-    int[] samples =
-        IntStream.range(0, (int) Math.min(latencySampleCount, LATENCY_SAMPLE_COUNT))
-            .filter(slot -> nowNanos - latencySampleTimesNanos[slot] < MAX_LATENCY_SAMPLE_AGE_NANOS)
-            .map(slot -> latencySamplesMicros[slot])
-            .toArray();
-    if (samples.length > 0) {
-      Arrays.sort(samples);
-      status
-          .setOrderLatencyP50Us(samples[samples.length / 2])
-          .setOrderLatencyP99Us(samples[samples.length * 99 / 100]);
-    }
+    orderTimer.addLatencies(status);
   }
 
   private PendingBatch admitBatch(
@@ -340,8 +324,11 @@ final class SubmitService {
   }
 
   private static boolean sendReply(
-      Connection connection, CommittedBlock block, CommittedBlock.BatchRange range) {
-    Frame reply = block.createReply(range);
+      Connection connection,
+      CommittedBlock block,
+      CommittedBlock.BatchRange range,
+      @Nullable OrderTimes times) {
+    Frame reply = block.createReply(range, times);
     if (reply != null) {
       connection.send(reply);
     }

@@ -3,6 +3,7 @@ package dev.fenceline.testkit.bench;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.BranchId;
+import dev.fenceline.client.CommitTrace;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.DecisionListener;
@@ -36,6 +37,7 @@ final class DecisionDriver implements DecisionListener {
   private boolean hasExpectation;
   private @Nullable Decision decision;
   private @Nullable FencelineException launchRefusal;
+  private @Nullable CommitTrace commitTrace;
   private long launchStartNanos;
   private boolean hasChosen;
   private int winnerIndex;
@@ -100,6 +102,11 @@ final class DecisionDriver implements DecisionListener {
     Counter counter =
         rerun.cause() == RerunCause.EPOCH_CHANGED ? Counter.FENCED_RERUNS : Counter.EXPIRED_RERUNS;
     run.measurements().recordEvent(plan, counter, run.clock().getNanos());
+  }
+
+  @Override
+  public void onCommitTraced(CommitTrace trace) {
+    commitTrace = trace;
   }
 
   private CompletableFuture<Outcome> sendChoice(@Nullable Decision launched) {
@@ -170,6 +177,9 @@ final class DecisionDriver implements DecisionListener {
         outcome instanceof Outcome.Committed committed ? committed.groups() : listGroups(false);
     boolean isMultiGroup = groups.size() > 1 || groups.getFirst() != homeGroup;
     run.measurements().recordCommitCall(plan, homeGroup, isMultiGroup, outcome, endNanos);
+    if (commitTrace != null) {
+      run.measurements().recordTrace(plan, isMultiGroup, commitTrace, endNanos);
+    }
     if (outcome instanceof Outcome.Committed committed) {
       run.deliveries()
           .addCommit(plan, committed.branchId(), hasExpectation ? listGroups(true) : groups);

@@ -3,6 +3,7 @@ package dev.fenceline.testkit.bench;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.fenceline.client.CommitTrace;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.testkit.bench.Figures.Counter;
 import dev.fenceline.testkit.bench.Figures.Series;
@@ -29,10 +30,12 @@ public final class Measurements {
   @JsonProperty final List<String> hotResources;
   @JsonProperty final long startUnixMicros;
 
-  // These four omit the warm-up. Only `coordinators` includes disruptive decisions.
+  // These six omit the warm-up. Only `coordinators` includes disruptive decisions.
   @JsonProperty final Figures total = new Figures(3);
   @JsonProperty final Figures hot = new Figures(2);
   @JsonProperty final Map<Integer, Figures> coordinators = new TreeMap<>();
+  @JsonProperty final StageBreakdown singleGroupStages = new StageBreakdown();
+  @JsonProperty final StageBreakdown multiGroupStages = new StageBreakdown();
   @JsonProperty final Map<String, Long> errorCounts = new TreeMap<>();
 
   /** By the second of the scheduled choice, except for the counters that say otherwise. */
@@ -75,6 +78,8 @@ public final class Measurements {
     }
     total.addFigures(other.total);
     hot.addFigures(other.hot);
+    singleGroupStages.addBreakdown(other.singleGroupStages);
+    multiGroupStages.addBreakdown(other.multiGroupStages);
     coordinators.putAll(other.coordinators);
     other.errorCounts.forEach((error, count) -> errorCounts.merge(error, count, Long::sum));
     other.timeline.forEach((second, figures) -> openSecond(second).addFigures(figures));
@@ -154,6 +159,14 @@ public final class Measurements {
     if (isTimed(decision)) {
 
       recordProgress(openStallTracker(homeGroup), outcome, nowNanos);
+    }
+  }
+
+  synchronized void recordTrace(
+      PlannedDecision decision, boolean isMultiGroup, CommitTrace trace, long nowNanos) {
+    if (description.isMeasured(decision) && decision.category() != Category.DISRUPTIVE) {
+      (isMultiGroup ? multiGroupStages : singleGroupStages)
+          .recordCommit(nowNanos - decision.getChoiceNanos(), trace);
     }
   }
 

@@ -33,6 +33,10 @@ public final class Report {
         "longest_commit_gap_ms", roundValue((double) measurements.longestCommitGapNanos / 1e6));
     report.put("longest_stall_ms", roundValue((double) measurements.longestStallNanos / 1e6));
     report.set("commit_latency_ms", formatCommitLatency(total));
+    report
+        .putObject("commit_stages_ms")
+        .<ObjectNode>set("single_group", measurements.singleGroupStages.formatQuantiles())
+        .set("multi_group", measurements.multiGroupStages.formatQuantiles());
     for (Series series :
         List.of(Series.LAUNCH, Series.DELIVERY, Series.READ, Series.REFUSAL, Series.DRIVER_LAG)) {
       report.set(formatKey(series) + "_latency_ms", formatLatency(total.getLatency(series)));

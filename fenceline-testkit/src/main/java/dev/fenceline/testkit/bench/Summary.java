@@ -2,8 +2,11 @@ package dev.fenceline.testkit.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The compact text form of a report. */
@@ -43,6 +46,7 @@ public final class Summary {
     for (String name : List.of("launch", "delivery", "read", "refusal", "driver_lag")) {
       addRow(lines, name.replace('_', ' '), report.path(name + "_latency_ms"));
     }
+    addStageRows(lines, report.path("commit_stages_ms"));
     lines.add(
         formatText(
             "longest commit gap %.0f ms, longest stall %.0f ms, %d fenced reruns",
@@ -111,6 +115,30 @@ public final class Summary {
       row.append(formatText("%9s", formatQuantile(latency, quantile)));
     }
     return lines.add(row + formatText("%10d", latency.path("count").asLong()));
+  }
+
+  /** Adds a row for each stage, with a column for each kind of commit and quantile that has one. */
+  private static void addStageRows(List<String> lines, JsonNode kinds) {
+    Map<String, StringBuilder> cellsByLabel = new LinkedHashMap<>();
+    BiConsumer<String, String> addCell =
+        (label, cell) ->
+            cellsByLabel
+                .computeIfAbsent(label, _ -> new StringBuilder())
+                .append(formatText("%12s", cell));
+    for (Map.Entry<String, JsonNode> kind : kinds.properties()) {
+      for (Map.Entry<String, JsonNode> quantile : kind.getValue().properties()) {
+        if (quantile.getValue().isObject()) {
+          addCell.accept("stage, ms", kind.getKey().replace("_group", " ") + quantile.getKey());
+          quantile
+              .getValue()
+              .forEachEntry(
+                  (stage, millis) ->
+                      addCell.accept(
+                          " " + stage.replace('_', ' '), formatMillis(millis.asDouble())));
+        }
+      }
+    }
+    cellsByLabel.forEach((label, cells) -> lines.add(formatText("%-15s%s", label, cells)));
   }
 
   private static String formatQuantiles(JsonNode latency) {

@@ -202,6 +202,11 @@ final class AttemptRun {
     return hasAllVotes() && votes.findImpliedRelease(candidates.size(), isLast) == null;
   }
 
+  /** Returns the request whose result was the verdict. */
+  Submission getHomeRequest() {
+    return Objects.requireNonNull(homeRequest);
+  }
+
   boolean isNamedBy(DecisionOutcome outcome) {
     return outcome.getAttemptId().equals(id);
   }

@@ -36,6 +36,10 @@ final class Attempts {
     Arrays.setAll(windowsByHomeGroup, group -> new TimestampWindow());
   }
 
+  long getNowNanos() {
+    return environment.scheduler().getMonotonicNanos();
+  }
+
   long createCallId() {
     return sessions.createMessageId();
   }

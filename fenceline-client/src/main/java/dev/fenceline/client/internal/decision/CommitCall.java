@@ -7,6 +7,7 @@ import dev.fenceline.client.Infeasibility;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.client.internal.call.PendingCall;
 import dev.fenceline.client.internal.call.Timing;
+import dev.fenceline.client.internal.group.Submission;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Certificate;
@@ -56,6 +57,8 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
 
   private long backoffNanos;
   private long callId;
+  private long startNanos;
+  private long firstAttemptNanos;
   private int attemptCount;
   private int invalidAttemptCount;
   private boolean areStalledGroupsProbed;
@@ -78,6 +81,7 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
 
   @Override
   protected void onStart() {
+    startNanos = attempts.getNowNanos();
     callId = attempts.createCallId();
     decision.addCommit(this, ranking);
     startAttemptIfReady();
@@ -149,7 +153,9 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
       boolean isLast = lastIndex == ranking.size() - 1 && !isReleaseCheck;
       boolean isLate = attemptCount > 0 || missingLaunch != null || selection.hasExtraRound();
       missingLaunch = null;
-      attemptCount++;
+      if (attemptCount++ == 0) {
+        firstAttemptNanos = attempts.getNowNanos();
+      }
 
       // Only the home group knows whether this decision has itself released the missing lease.
       boolean needsHome = isReleaseCheck || isBlockedAtHome;
@@ -175,6 +181,14 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
     } else {
       failures.clear();
     }
+    Submission request = ended.getHomeRequest();
+    decision.reportTrace(
+        new CallTrace(
+            startNanos,
+            firstAttemptNanos,
+            request.getQueuedNanos(),
+            request.getRoundTrip(),
+            attempts.getNowNanos()));
     complete(
         Outcomes.createOutcome(decision.id, outcome, certificate, failures, attemptCount)
             .applyRanking(listBranchIds()));

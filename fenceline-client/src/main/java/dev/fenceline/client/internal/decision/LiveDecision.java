@@ -1,5 +1,6 @@
 package dev.fenceline.client.internal.decision;
 
+import dev.fenceline.client.CommitTrace;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.DecisionListener;
 import dev.fenceline.client.internal.call.Listeners;
@@ -165,6 +166,10 @@ final class LiveDecision {
       reportRerun(launch, cause, previousEpoch);
     }
     notifyCalls();
+  }
+
+  void reportTrace(CommitTrace trace) {
+    Listeners.notifyListener(() -> listener.onCommitTraced(trace));
   }
 
   private void notifyCalls() {

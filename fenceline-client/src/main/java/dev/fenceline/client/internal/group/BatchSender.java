@@ -118,6 +118,9 @@ final class BatchSender {
       onRefusal(replicaIndex, batch, reply.getRefusal());
       return List.of();
     }
+    var trip =
+        new RoundTrip(batch.sentAtNanos, scheduler.getMonotonicNanos(), reply.getOrderTimes());
+    batch.submissions.forEach(submission -> submission.roundTrip = trip);
     try {
       Receipt receipt = authenticator.verifyReceipt(group, reply);
       List<Result> results = authenticator.verifyResults(batch, receipt, reply);

@@ -9,7 +9,9 @@ import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Result;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** One request on its way through a group's log. It gets at most one callback. */
 public final class Submission {
@@ -40,6 +42,8 @@ public final class Submission {
   final List<? extends Attachment> parts;
 
   BitSet awaitedGroups = NO_GROUPS;
+  long queuedNanos;
+  @Nullable RoundTrip roundTrip;
 
   private final Predicate<Result> matcher;
   private final ResultHandler resultHandler;
@@ -75,6 +79,15 @@ public final class Submission {
 
   public boolean isPending() {
     return isPending;
+  }
+
+  public long getQueuedNanos() {
+    return queuedNanos;
+  }
+
+  /** Requires that the request has a result. */
+  public RoundTrip getRoundTrip() {
+    return Objects.requireNonNull(roundTrip);
   }
 
   int countPartBytes() {

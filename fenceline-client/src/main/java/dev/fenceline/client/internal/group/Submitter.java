@@ -54,6 +54,7 @@ public final class Submitter implements Batcher.Queue {
    * the next flush, and asks the leader for an early block, unless the client is saturated.
    */
   public void submitRequest(Submission submission, boolean isUrgent) {
+    submission.queuedNanos = scheduler.getMonotonicNanos();
     queuesByAwaitedGroups
         .computeIfAbsent(submission.awaitedGroups, groups -> new ArrayDeque<>())
         .add(submission);
