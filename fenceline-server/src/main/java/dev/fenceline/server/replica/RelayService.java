@@ -8,6 +8,8 @@ import dev.fenceline.protocol.crypto.MacKey;
 import dev.fenceline.protocol.crypto.RelayAuthenticator;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.runtime.TokenBucket;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.RelayKey;
 import dev.fenceline.protocol.wire.RelayRefusal;
@@ -27,8 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class RelayService {
   // These limits keep relayed traffic from delaying votes. The excess goes to each replica
   // directly.
-  private static final int MAX_BYTES_PER_TICK = 1 << 20;
-  private static final int MAX_SESSION_BYTES_PER_TICK = 256 << 10;
+  private static final int BYTES_PER_SECOND = 10 << 20;
+  private static final int SESSION_BYTES_PER_SECOND = 3 << 20;
+  private static final int BURST_BYTES = 1 << 20;
   private static final int MAX_REPLY_BYTES_PER_TICK = 64 << 10;
   private static final int MIN_CHARGED_BYTES = 4 << 10;
 
@@ -48,11 +51,12 @@ final class RelayService {
     /** By sender, so that a faulty member cannot fill the client's queue. */
     final int[] forwardedByteCounts = new int[Quorums.GROUP_SIZE];
 
+    final TokenBucket requestBytes;
     long replySequence;
-    int requestByteCount;
     int replyByteCount;
 
-    Session(SessionId id, Connection client, ByteString key) {
+    Session(SessionId id, Connection client, ByteString key, Scheduler clock) {
+      this.requestBytes = new TokenBucket(clock, SESSION_BYTES_PER_SECOND, BURST_BYTES);
       this.id = id;
       this.client = client;
       this.authenticator = new RelayAuthenticator(key, false);
@@ -75,7 +79,7 @@ final class RelayService {
   private final BiConsumer<Connection, Frame> requestHandler;
   private final Map<SessionId, Session> sessionsById = new HashMap<>();
   private final Map<Connection, Session> sessionsByClient = new LinkedHashMap<>();
-  private int requestByteCount;
+  private final TokenBucket requestBytes;
 
   RelayService(
       Environment environment, Consensus consensus, BiConsumer<Connection, Frame> requestHandler) {
@@ -83,6 +87,7 @@ final class RelayService {
     this.environment = environment;
     this.self = environment.keyring().getPrincipal();
     this.requestHandler = requestHandler;
+    this.requestBytes = new TokenBucket(environment.scheduler(), BYTES_PER_SECOND, BURST_BYTES);
   }
 
   void onKey(Connection client, RelayKey key) {
@@ -90,7 +95,7 @@ final class RelayService {
         && key.getKey().size() == RelayAuthenticator.KEY_BYTES
         && !sessionsByClient.containsKey(client)) {
       SessionId id = new SessionId(client.getPeer().index(), key.getSessionId());
-      Session session = new Session(id, client, key.getKey());
+      Session session = new Session(id, client, key.getKey(), environment.scheduler());
       sessionsByClient.put(client, session);
       sessionsById.put(id, session);
     }
@@ -111,9 +116,7 @@ final class RelayService {
   }
 
   void onTick() {
-    requestByteCount = 0;
     for (Session session : sessionsByClient.values()) {
-      session.requestByteCount = 0;
       session.replyByteCount = 0;
       Arrays.fill(session.forwardedByteCounts, 0);
     }
@@ -164,13 +167,9 @@ final class RelayService {
 
   private boolean chargeRequest(Session session, int size) {
     int byteCount = Math.max(size, MIN_CHARGED_BYTES);
-    if (session.requestByteCount + byteCount > MAX_SESSION_BYTES_PER_TICK
-        || requestByteCount + byteCount > MAX_BYTES_PER_TICK) {
-      return false;
-    }
-    session.requestByteCount += byteCount;
-    requestByteCount += byteCount;
-    return true;
+    return requestBytes.hasTokens(byteCount)
+        && session.requestBytes.tryTakeTokens(byteCount)
+        && requestBytes.tryTakeTokens(byteCount);
   }
 
   private void acceptRequest(int relayIndex, RelayRequest request) {

@@ -2,9 +2,12 @@ package dev.fenceline.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fenceline.client.Branch;
 import dev.fenceline.client.Decision;
+import dev.fenceline.client.FencelineClient;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.testkit.byzantine.Behavior;
 import dev.fenceline.testkit.byzantine.FaultyBehavior;
@@ -15,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -96,6 +100,42 @@ final class RelayScenarioTest {
     assertThat(frames).as("direct launches after the late timer").isEmpty();
     stopHolding.run();
     scenario.awaitResult(launch);
+  }
+
+  /** The counts give one frame of every size up to the largest, and then several frames. */
+  @Test
+  void relaysABurstOfAnySizeWithoutADirectLaunch() {
+    startCluster(Map.of());
+    recordFrames(Frame::hasLaunch);
+    for (int count = 40; count <= 140; count += 10) {
+      scenario.awaitResult(launchDecisions("burst-" + count, count).getLast().awaitSpeculations());
+      scenario.cluster.runFor(Duration.ofMillis(100));
+    }
+    assertThat(frames).isEmpty();
+  }
+
+  @Test
+  void repeatsOnlyTheAwaitedLaunchesOfASlowRelayAndLimitsTheirRate() {
+    startCluster(Map.of(LEADER, FaultyBehavior.of(Behavior.DELAY_RELAYED)));
+    List<Decision> decisions = launchDecisions("slow", 40);
+    scenario.cluster.runFor(Duration.ofMillis(100));
+    recordFrames(Frame::hasLaunch);
+    decisions.stream().map(Decision::commit).toList().forEach(scenario::awaitResult);
+    assertThat(frames)
+        .hasSizeBetween(7, 7 * 24)
+        .first()
+        .matches(held -> held.frame().getLaunch().getLaunchesCount() == 1);
+  }
+
+  /** Each launch has about 1 kB. */
+  private List<Decision> launchDecisions(String prefix, int count) {
+    FencelineClient client = scenario.cluster.getCoordinator(0).getClient();
+    String resource = Scenario.createLease(prefix, 0).effects().getFirst().resource();
+    List<Branch> branches =
+        List.of(Branch.of(new Effect.ExternalCommand(resource, "x".repeat(900))));
+    return IntStream.range(0, count)
+        .mapToObj(index -> client.launch(Scenario.createId(prefix + "-" + index), branches))
+        .toList();
   }
 
   private void pauseClient(Duration duration) {

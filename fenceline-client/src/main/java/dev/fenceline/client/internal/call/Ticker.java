@@ -16,6 +16,7 @@ public final class Ticker {
   private final List<Listener> listeners = new ArrayList<>();
   private long dueNanos;
   private long smoothedLagNanos;
+  private long totalLagNanos;
   private boolean isScheduled;
   private boolean isStopped;
 
@@ -30,6 +31,15 @@ public final class Ticker {
   /** Returns the mean lateness of the ticks, which grows as the client's thread saturates. */
   public long getLagNanos() {
     return smoothedLagNanos;
+  }
+
+  /**
+   * Returns the time on a clock that stops while a tick is overdue. Retransmissions use it, since a
+   * client that is paused or saturated has not read the replies that have arrived.
+   */
+  public long getResponsiveNanos() {
+    long nowNanos = getNowNanos();
+    return (isScheduled && nowNanos - dueNanos > 0 ? dueNanos : nowNanos) - totalLagNanos;
   }
 
   public void addListener(Listener listener) {
@@ -51,6 +61,7 @@ public final class Ticker {
   private void runTick() {
     isScheduled = false;
     long nowNanos = getNowNanos();
+    totalLagNanos += nowNanos - dueNanos;
     // The cap keeps one pause from counting as sustained load.
     smoothedLagNanos += (Math.min(nowNanos - dueNanos, Timing.TICK_NANOS) - smoothedLagNanos) / 16;
     // A callback may add a listener, so this loop cannot use an iterator.

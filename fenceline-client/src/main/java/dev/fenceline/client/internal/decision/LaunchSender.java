@@ -7,6 +7,8 @@ import dev.fenceline.client.internal.group.GroupSession;
 import dev.fenceline.client.internal.group.ReplicaHealth;
 import dev.fenceline.client.internal.group.Route;
 import dev.fenceline.client.internal.group.Router;
+import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.runtime.TokenBucket;
 import dev.fenceline.protocol.wire.Frame;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,6 +17,14 @@ import java.util.List;
 /** Sends one group's launches and withdrawals, and chooses their route and who computes hints. */
 final class LaunchSender {
   private record Withdrawal(ByteString branchId, long dueNanos) {}
+
+  // A leader sends 6 copies of what it relays, so launches above this rate go directly. The burst
+  // covers those that accumulate while the client is paused. Both are below the leader's limits.
+  private static final int RELAYED_BYTES_PER_SECOND = 2 << 20;
+  private static final int RELAYED_BURST_BYTES = 768 << 10;
+
+  /** Direct frames count too, so that a rate above the limit stays off the relay. */
+  private final TokenBucket relayBytes;
 
   private final Ticker ticker;
   private final GroupSession session;
@@ -26,10 +36,15 @@ final class LaunchSender {
    */
   private final long assignedHintLaunchCount;
 
-  LaunchSender(Ticker ticker, GroupSession session, long assignedHintLaunchCount) {
+  LaunchSender(Scheduler clock, Ticker ticker, GroupSession session, long assignedHintLaunchCount) {
+    this.relayBytes = new TokenBucket(clock, RELAYED_BYTES_PER_SECOND, RELAYED_BURST_BYTES);
     this.ticker = ticker;
     this.session = session;
     this.assignedHintLaunchCount = assignedHintLaunchCount;
+  }
+
+  boolean canRelay() {
+    return relayBytes.hasTokens(0) && session.router.isRelayAvailable();
   }
 
   void addWithdrawal(ByteString branchId) {
@@ -65,10 +80,14 @@ final class LaunchSender {
     launches.forEach(launch -> launch.assignHints(hintMask));
     List<Frame> frames =
         LaunchFrames.packFrames(launches, withdrawnIds, Router.ALL_REPLICAS & ~hintMask);
-    boolean isRelayed =
-        mayRelay && frames.size() == 1 && router.relayFrame(Router.ALL_REPLICAS, frames.get(0));
-    if (!isRelayed) {
-      frames.forEach(router::broadcastFrame);
+    frames.forEach(frame -> relayBytes.takeTokens(frame.getSerializedSize()));
+    boolean isRelayed = false;
+    for (Frame frame : frames) {
+      if (mayRelay && canRelay() && router.relayFrame(Router.ALL_REPLICAS, frame)) {
+        isRelayed = true;
+      } else {
+        router.broadcastFrame(frame);
+      }
     }
     if (!launches.isEmpty()) {
       var request = new SentLaunches(session, launches);

@@ -50,7 +50,6 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
   private final List<PartLaunch> queued = new ArrayList<>();
   private final List<PartLaunch> urgent = new ArrayList<>();
   private long lastFlushNanos;
-  private long queuedByteCount;
 
   Launcher(
       Environment environment,
@@ -65,7 +64,8 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
     this.launchIds = sessions::createMessageId;
     this.liveDecisionCount = liveDecisionCount;
     this.sender =
-        new LaunchSender(ticker, session, config.getSetting(Setting.ASSIGNED_HINT_LAUNCHES));
+        new LaunchSender(
+            scheduler, ticker, session, config.getSetting(Setting.ASSIGNED_HINT_LAUNCHES));
     this.maxLingerNanos = Timing.toNanos(config.getSetting(Setting.LAUNCH_LINGER_MS));
     this.renewalAgeNanos = Timing.toNanos(config.getSetting(Setting.PROVISIONAL_TTL_MS)) / 10 * 9;
     this.lastFlushNanos = ticker.getNowNanos() - maxLingerNanos;
@@ -77,7 +77,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
   /** Runs a launch, unless it is running. An urgent one does not wait for the linger. */
   void requestRun(PartLaunch launch, boolean isUrgent) {
     if (launch.request != null && isUrgent) {
-      launch.request.bypassLateRelay(scheduler.getMonotonicNanos());
+      launch.request.bypassLateRelay();
     }
     if (launch.state == PartLaunch.State.SENT || launch.state == PartLaunch.State.ENDED) {
       return;
@@ -85,7 +85,6 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
     if (launch.state != PartLaunch.State.QUEUED) {
       launch.state = PartLaunch.State.QUEUED;
       launch.failure = null;
-      queuedByteCount = (queued.isEmpty() ? 0 : queuedByteCount) + launch.countBytes();
       queued.add(launch);
     }
     if (isUrgent) {
@@ -114,31 +113,27 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
     sender.flushWithdrawals();
   }
 
-  void finishRun(PartLaunch launch, long previousEpoch, long nowNanos) {
+  void finishRun(PartLaunch launch, long previousEpoch) {
     launch.request = null;
     launch.state = PartLaunch.State.IDLE;
     if (launch.failure == null) {
-      session.requests.recordAnswers(1, nowNanos);
+      session.requests.recordAnswers(1, scheduler.getMonotonicNanos());
     } else if (launch.failure.getCode() == FencelineException.Code.RESOURCE_EXHAUSTED) {
       session.admission.recordRefusal();
     }
     launch.decision.onRunFinished(launch, previousEpoch);
   }
 
+  /** A relayed frame needs no packet of its own, so it lingers for one tick at most. */
   @Override
   public long computeLingerNanos(long nowNanos) {
-    return urgent.isEmpty() ? computeQueueLingerNanos(nowNanos) : 0;
-  }
-
-  /** A relayed frame needs no packet of its own, so it lingers for one tick at most. */
-  private long computeQueueLingerNanos(long nowNanos) {
-    if (queued.size() >= MAX_LINGERING_LAUNCHES) {
+    if (!urgent.isEmpty() || queued.size() >= MAX_LINGERING_LAUNCHES) {
       return 0;
     }
     long lingerNanos =
         Math.min(
             maxLingerNanos, liveDecisionCount.getAsInt() * Timing.LAUNCH_LINGER_NANOS_PER_DECISION);
-    if (queuedByteCount < LaunchFrames.FRAME_TARGET_BYTES && session.router.isRelayAvailable()) {
+    if (sender.canRelay()) {
       lingerNanos = Math.min(lingerNanos, Timing.TICK_NANOS);
     }
     return lastFlushNanos + lingerNanos - nowNanos;
@@ -146,11 +141,13 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
 
   @Override
   public OptionalLong flushMessages() {
-    if (!urgent.isEmpty()) {
+    if (!urgent.isEmpty() && (!sender.canRelay() || session.router.tryBypassRelay())) {
       flushUrgentLaunches();
     }
     long nowNanos = scheduler.getMonotonicNanos();
-    if (!queued.isEmpty() && computeQueueLingerNanos(nowNanos) <= 0) {
+    boolean isDue = computeLingerNanos(nowNanos) <= 0;
+    urgent.clear();
+    if (!queued.isEmpty() && isDue) {
       lastFlushNanos = nowNanos;
       sendLaunches(queued, true);
     } else if (!queued.isEmpty()) {
@@ -169,7 +166,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
         session.health.recordAnswer(replicaIndex, launch.id, nowNanos);
         long previousEpoch = launch.getEpoch();
         if (launch.addAnswer(replicaIndex, reply.getEpoch(), answer)) {
-          finishRun(launch, previousEpoch, nowNanos);
+          finishRun(launch, previousEpoch);
         }
       }
     }
@@ -187,7 +184,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
 
   private void failRun(PartLaunch launch, FencelineException failure) {
     launch.failRun(failure);
-    finishRun(launch, launch.getEpoch(), scheduler.getMonotonicNanos());
+    finishRun(launch, launch.getEpoch());
   }
 
   /** Reruns the fenced launches: at once those of a running commit, and the others gradually. */

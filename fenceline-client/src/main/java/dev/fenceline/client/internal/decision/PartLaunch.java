@@ -64,6 +64,9 @@ final class PartLaunch {
   /** The request that holds the launch while it is {@code SENT}. */
   @Nullable SentLaunches request;
 
+  /** Whether the current run was repeated directly, because the relay was late. */
+  boolean isHedged;
+
   /** The cause of the rerun that is due or running, if the planner must learn of it. */
   DecisionListener.@Nullable RerunCause rerunCause;
 
@@ -134,6 +137,7 @@ final class PartLaunch {
     state = State.SENT;
     sentAtNanos = nowNanos;
 
+    isHedged = false;
     answers = new Answers();
     sentParts = new ArrayList<>(branches.size());
     for (EncodedBranch branch : branches) {
@@ -160,15 +164,6 @@ final class PartLaunch {
     Answers run = Objects.requireNonNull(answers);
     run.acknowledgedMask &= run.hintedMask;
     run.assignedMask = Router.ALL_REPLICAS;
-  }
-
-  int countBytes() {
-    int byteCount = 0;
-    for (EncodedBranch branch : branches) {
-      EncodedBranch.Part part = Objects.requireNonNull(branch.findPart(session.group));
-      byteCount += PartRecords.computePartOffset(part.getEffectCount()) + part.getByteCount();
-    }
-    return byteCount;
   }
 
   Launch createMessage() {

@@ -4,6 +4,7 @@ import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.client.internal.group.GroupSession;
 import dev.fenceline.client.internal.group.PendingRequest;
 import dev.fenceline.client.internal.group.ReplicaHealth;
+import dev.fenceline.client.internal.group.Route;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.wire.Frame;
 import java.util.ArrayList;
@@ -19,10 +20,21 @@ final class SentLaunches extends PendingRequest {
     this.launches = launches;
   }
 
-  /** Repeats the launches directly if the relay is late, since a commit is waiting for one. */
-  void bypassLateRelay(long nowNanos) {
-    if (computeLatenessNanos(nowNanos) > Timing.HEDGE_DELAY_NANOS) {
-      switchToDirectRoute();
+  /** Repeats directly the launches that a commit is waiting for, if the relay is late. */
+  void bypassLateRelay() {
+    if (getRoute() != Route.RELAY
+        || computeLatenessNanos(session.requests.getAgeNanos(this)) <= Timing.HEDGE_DELAY_NANOS) {
+      return;
+    }
+    List<PartLaunch> awaited =
+        getRunningLaunches().stream()
+            .filter(launch -> launch.decision.isAwaited() && !launch.isHedged)
+            .toList();
+    if (!awaited.isEmpty() && session.router.tryBypassRelay()) {
+      awaited.forEach(launch -> launch.isHedged = true);
+      for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
+        resendLaunches(index, awaited);
+      }
     }
   }
 
@@ -56,8 +68,8 @@ final class SentLaunches extends PendingRequest {
 
   /** Asks all replicas for the hints that the assigned ones delay or dispute. */
   @Override
-  protected void onTick(long nowNanos) {
-    boolean areHintsLate = computeLatenessNanos(nowNanos) >= Timing.QUORUM_TIMEOUT_NANOS;
+  protected void onTick(long ageNanos) {
+    boolean areHintsLate = computeLatenessNanos(ageNanos) >= Timing.QUORUM_TIMEOUT_NANOS;
     List<PartLaunch> repeated = new ArrayList<>();
     for (PartLaunch launch : new ArrayList<>(launches)) {
       if (!equals(launch.request)) {
@@ -65,19 +77,31 @@ final class SentLaunches extends PendingRequest {
       }
       long previousEpoch = launch.getEpoch();
       if (launch.tryFinishRun()) {
-        launch.launcher.finishRun(launch, previousEpoch, nowNanos);
+        launch.launcher.finishRun(launch, previousEpoch);
       } else if (launch.isAwaitingHints() && (areHintsLate || launch.getMissingHintMask() == 0)) {
         session.health.suspectReplicas(ReplicaHealth.Duty.HINTS, launch.getMissingHintMask());
         if (hasMaxTimeout() || !areHintsQueued(launch)) {
-          launch.requireAllHints();
           repeated.add(launch);
         }
-      } else if (launch.decision.isAwaited()) {
-        bypassLateRelay(nowNanos);
       }
     }
-    for (int index = 0; index < Quorums.GROUP_SIZE && !repeated.isEmpty(); index++) {
-      resendLaunches(index, repeated);
+    if (!repeated.isEmpty()) {
+      requestAllHints(repeated);
+    }
+    bypassLateRelay();
+  }
+
+  /** Repeats {@code repeated} to the replicas that have sent no hints, on the request's route. */
+  private void requestAllHints(List<PartLaunch> repeated) {
+    int recipientMask = 0;
+    for (PartLaunch launch : repeated) {
+      launch.requireAllHints();
+      recipientMask |= launch.getMissingHintMask();
+    }
+    for (Frame frame : LaunchFrames.packFrames(repeated, List.of(), 0)) {
+      if (getRoute() != Route.RELAY || !session.router.relayFrame(recipientMask, frame)) {
+        session.router.multicastFrame(recipientMask, frame);
+      }
     }
   }
 
@@ -93,10 +117,8 @@ final class SentLaunches extends PendingRequest {
   }
 
   /** The read barrier takes about two rounds, and a repeated launch would wait for it again. */
-  private long computeLatenessNanos(long nowNanos) {
-    long expectedNanos =
-        2 * session.health.getLatencyNanos() + session.health.computeLagMarginNanos();
-    return nowNanos - getSentAtNanos() - expectedNanos;
+  private long computeLatenessNanos(long ageNanos) {
+    return ageNanos - 2 * session.health.getLatencyNanos();
   }
 
   private List<PartLaunch> getRunningLaunches() {

@@ -14,7 +14,6 @@ import dev.fenceline.protocol.wire.RelayReply;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +49,7 @@ public final class GroupSession {
       Batcher batcher,
       BatchAuthenticator authenticator,
       AdmissionWindow admission,
-      BooleanSupplier isRelayEnabled) {
+      RelayPolicy relayPolicy) {
     List<Connection> connections =
         IntStream.range(0, Quorums.GROUP_SIZE)
             .mapToObj(
@@ -63,8 +62,8 @@ public final class GroupSession {
     this.view = new GroupView(ticker);
     this.health = new ReplicaHealth(ticker, connections);
     this.relay = new Relay(environment.random());
-    this.router = new Router(connections, view, health, relay, isRelayEnabled);
-    this.requests = new RequestTable(ticker, view, health, admission);
+    this.router = new Router(connections, view, health, relay, relayPolicy);
+    this.requests = new RequestTable(ticker, view, health, router, admission);
     var sender = new BatchSender(group, environment, authenticator, view, health, router, requests);
     this.submitter = new Submitter(group, environment.scheduler(), batcher, authenticator, sender);
     view.addEpochListener(sender::onEpochChanged);

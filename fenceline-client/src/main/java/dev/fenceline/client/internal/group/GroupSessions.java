@@ -31,7 +31,7 @@ public final class GroupSessions implements Endpoint {
   private final AdmissionWindow[] admissionWindows;
   private final @Nullable GroupSession[] sessionsByGroup;
   private final AtomicLong lastMessageId;
-  private boolean isRelayEnabled;
+  private final RelayPolicy relayPolicy;
   private boolean isClosed;
 
   public GroupSessions(Environment environment, Ticker ticker, Consumer<Fork> forkListener) {
@@ -39,6 +39,7 @@ public final class GroupSessions implements Endpoint {
     this.ticker = ticker;
     this.forkListener = forkListener;
     this.batcher = new Batcher(environment.scheduler(), ticker::getLagNanos);
+    this.relayPolicy = new RelayPolicy(environment.scheduler());
     this.sessionsByGroup = new GroupSession[environment.config().groupCount()];
     this.admissionWindows = new AdmissionWindow[sessionsByGroup.length];
     Arrays.setAll(admissionWindows, group -> new AdmissionWindow());
@@ -58,7 +59,7 @@ public final class GroupSessions implements Endpoint {
               batcher,
               authenticator,
               admissionWindows[group],
-              () -> isRelayEnabled);
+              relayPolicy);
       sessionsByGroup[group] = session;
     }
     return session;
@@ -81,7 +82,7 @@ public final class GroupSessions implements Endpoint {
   }
 
   public void setRelayEnabled(boolean isEnabled) {
-    isRelayEnabled = isEnabled;
+    relayPolicy.isEnabled = isEnabled;
   }
 
   public void observeEvidence(Evidence evidence) {

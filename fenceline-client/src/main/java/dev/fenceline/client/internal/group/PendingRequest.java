@@ -10,7 +10,11 @@ public abstract class PendingRequest {
   Route route = Route.DIRECT;
   long sentAtNanos;
   long timeoutNanos;
+
+  // These two are on the clock of Ticker.getResponsiveNanos.
+  long addedAtNanos;
   long retryAtNanos;
+
   boolean hasTimedOut;
 
   /** Up to this age, a batch does not time out behind earlier ones that are being committed. */
@@ -18,10 +22,6 @@ public abstract class PendingRequest {
 
   public final Route getRoute() {
     return route;
-  }
-
-  public final long getSentAtNanos() {
-    return sentAtNanos;
   }
 
   public final boolean hasTimedOut() {
@@ -69,7 +69,8 @@ public abstract class PendingRequest {
     return true;
   }
 
-  protected void onTick(long nowNanos) {}
+  /** {@code ageNanos} excludes the client's own lag. */
+  protected void onTick(long ageNanos) {}
 
   /** Runs before each retransmission, while the request still has its previous route. */
   protected void onTimeout(long nowNanos) {}

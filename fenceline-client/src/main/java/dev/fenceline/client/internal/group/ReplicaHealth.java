@@ -28,8 +28,6 @@ public final class ReplicaHealth {
     HINTS
   }
 
-  private static final int LAG_MULTIPLE = 32;
-
   private final Ticker ticker;
   private final List<Connection> connections;
   private final Map<Duty, long[]> suspicionEndNanos = new EnumMap<>(Duty.class);
@@ -90,14 +88,6 @@ public final class ReplicaHealth {
   /** Returns the mean time from sending a batch to its reply. */
   public long getLatencyNanos() {
     return latencyNanos;
-  }
-
-  /**
-   * Returns the time by which the client's own lag extends a quorum's timeouts. A direct request
-   * costs it 14 packets, so a saturated client that bypassed the relay would stay saturated.
-   */
-  public long computeLagMarginNanos() {
-    return LAG_MULTIPLE * ticker.getLagNanos();
   }
 
   /**

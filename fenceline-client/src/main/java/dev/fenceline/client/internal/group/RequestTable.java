@@ -14,17 +14,26 @@ import org.jspecify.annotations.Nullable;
  * goes directly to all 7 replicas, and its timeout doubles.
  */
 public final class RequestTable {
+  private static final int RELAY_LATENCY_MULTIPLE = 4;
+
   private final Ticker ticker;
   private final GroupView view;
   private final ReplicaHealth health;
+  private final Router router;
   private final AdmissionWindow admission;
   private final Map<Object, PendingRequest> requestsById = new LinkedHashMap<>();
   private int deferredResendMask;
 
-  RequestTable(Ticker ticker, GroupView view, ReplicaHealth health, AdmissionWindow admission) {
+  RequestTable(
+      Ticker ticker,
+      GroupView view,
+      ReplicaHealth health,
+      Router router,
+      AdmissionWindow admission) {
     this.ticker = ticker;
     this.view = view;
     this.health = health;
+    this.router = router;
     this.admission = admission;
   }
 
@@ -36,16 +45,28 @@ public final class RequestTable {
 
   /** Tracks a request for the replicas' own answers, which the caller has sent on {@code route}. */
   public void addRequest(long id, PendingRequest request, Route route) {
-    addRequest(id, request, route, Timing.QUORUM_TIMEOUT_NANOS);
+    // A group that is slow for all requests would be no faster without the relay.
+    long marginNanos = route == Route.RELAY ? RELAY_LATENCY_MULTIPLE * health.getLatencyNanos() : 0;
+    addRequest(
+        id,
+        request,
+        route,
+        Math.min(Timing.QUORUM_TIMEOUT_NANOS + marginNanos, Timing.MAX_TIMEOUT_NANOS));
   }
 
   void addRequest(Object id, PendingRequest request, Route route, long timeoutNanos) {
     request.route = route;
     request.sentAtNanos = ticker.getNowNanos();
     request.timeoutNanos = timeoutNanos;
-    request.retryAtNanos = request.sentAtNanos + timeoutNanos;
+    request.addedAtNanos = ticker.getResponsiveNanos();
+    request.retryAtNanos = request.addedAtNanos + timeoutNanos;
     requestsById.put(id, request);
     ticker.requestTick();
+  }
+
+  /** Returns the time since {@code request} was sent, without the client's own lag. */
+  public long getAgeNanos(PendingRequest request) {
+    return ticker.getResponsiveNanos() - request.addedAtNanos;
   }
 
   public void removeRequest(Object id) {
@@ -72,7 +93,7 @@ public final class RequestTable {
     for (PendingRequest request : requestsById.values()) {
       if (request.route == failedRoute) {
         request.switchToDirectRoute();
-        request.retryAtNanos = ticker.getNowNanos() + request.timeoutNanos;
+        request.retryAtNanos = ticker.getResponsiveNanos() + request.timeoutNanos;
       }
     }
   }
@@ -106,23 +127,27 @@ public final class RequestTable {
     }
     int unansweredCount = 0;
     long oldestAgeNanos = 0;
+    long responsiveNanos = ticker.getResponsiveNanos();
     for (PendingRequest request : listRequests()) {
-      request.onTick(nowNanos);
+      long ageNanos = responsiveNanos - request.addedAtNanos;
+      request.onTick(ageNanos);
       int count = request.isSingleRound() ? request.countUnanswered() : 0;
       if (count > 0) {
         unansweredCount += count;
-        oldestAgeNanos = Math.max(oldestAgeNanos, nowNanos - request.sentAtNanos);
+        oldestAgeNanos = Math.max(oldestAgeNanos, ageNanos);
       }
-      if (nowNanos - request.sentAtNanos < request.maxQueueingNanos
+      if (ageNanos < request.maxQueueingNanos
           && health.isLeaderBacklogged(request.sentAtNanos, nowNanos)) {
         continue;
       }
-      boolean isRelayed = request.route == Route.RELAY;
-      if (nowNanos - request.retryAtNanos >= (isRelayed ? health.computeLagMarginNanos() : 0)) {
+      if (responsiveNanos - request.retryAtNanos < 0) {
+        continue;
+      }
+      if (request.route == Route.RELAY && count > 0) {
         retransmitRequest(request, nowNanos);
-        if (isRelayed && count > 0) {
-          suspendRelay();
-        }
+        suspendRelay();
+      } else if (request.route != Route.RELAY || router.tryBypassRelay()) {
+        retransmitRequest(request, nowNanos);
       }
     }
     health.checkProgress(nowNanos, unansweredCount, oldestAgeNanos);
@@ -130,11 +155,11 @@ public final class RequestTable {
     return hasWindow || !requestsById.isEmpty();
   }
 
-  private static void retransmitRequest(PendingRequest request, long nowNanos) {
+  private void retransmitRequest(PendingRequest request, long nowNanos) {
     request.onTimeout(nowNanos);
     request.hasTimedOut = true;
     request.timeoutNanos = Math.min(2 * request.timeoutNanos, Timing.MAX_TIMEOUT_NANOS);
-    request.retryAtNanos = nowNanos + request.timeoutNanos;
+    request.retryAtNanos = ticker.getResponsiveNanos() + request.timeoutNanos;
     for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
       if (request.route != Route.DIRECT || request.mayBeLost(index)) {
         request.sendToReplica(index);

@@ -6,7 +6,6 @@ import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.wire.Frame;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
 /** Sends frames to one group's replicas: directly, to the leader, or through the leader. */
 public final class Router {
@@ -19,7 +18,7 @@ public final class Router {
   private final GroupView view;
   private final ReplicaHealth health;
   private final Relay relay;
-  private final BooleanSupplier isRelayEnabled;
+  private final RelayPolicy policy;
   private int lastFollowerIndex;
 
   Router(
@@ -27,12 +26,12 @@ public final class Router {
       GroupView view,
       ReplicaHealth health,
       Relay relay,
-      BooleanSupplier isRelayEnabled) {
+      RelayPolicy policy) {
     this.connections = connections;
     this.view = view;
     this.health = health;
     this.relay = relay;
-    this.isRelayEnabled = isRelayEnabled;
+    this.policy = policy;
   }
 
   public boolean sendFrame(int replicaIndex, Frame frame) {
@@ -40,14 +39,25 @@ public final class Router {
   }
 
   public void broadcastFrame(Frame frame) {
-    connections.forEach(connection -> connection.send(frame));
+    multicastFrame(ALL_REPLICAS, frame);
+  }
+
+  public void multicastFrame(int recipientMask, Frame frame) {
+    for (int mask = recipientMask; mask != 0; mask &= mask - 1) {
+      sendFrame(Integer.numberOfTrailingZeros(mask), frame);
+    }
   }
 
   public boolean isRelayAvailable() {
     int leaderIndex = view.getLeaderIndex();
-    return isRelayEnabled.getAsBoolean()
+    return policy.isEnabled
         && leaderIndex != GroupView.NO_REPLICA
         && isReliable(ReplicaHealth.Duty.RELAY, leaderIndex);
+  }
+
+  /** Returns whether a request may go directly to save time, and if so counts it. */
+  public boolean tryBypassRelay() {
+    return !isRelayAvailable() || policy.bypasses.tryTakeTokens(1);
   }
 
   /**
