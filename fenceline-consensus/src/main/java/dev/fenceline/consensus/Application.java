@@ -52,6 +52,14 @@ public interface Application {
   Validation validateBlock(Block block, @Nullable List<ByteString> attachments, boolean isTrusted);
 
   /**
+   * Returns whether this replica has the data to execute a valid block. If not, the block stays out
+   * of the chain, as if it were lost. A true result holds until a snapshot is installed.
+   */
+  default boolean canExecute(Content content) {
+    return true;
+  }
+
+  /**
    * Starts to execute the next block in the background, or returns false if that is not worthwhile.
    * {@link Consensus#onExecutionFinished} follows. Unless a snapshot is installed first, {@link
    * #executeBlock} is called for this block before any rollback and any other block.

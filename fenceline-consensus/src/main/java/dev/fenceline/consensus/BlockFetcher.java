@@ -222,6 +222,9 @@ final class BlockFetcher {
       tip = context.chain.findBlock(hashed.hash());
       if (tip == null && parent != null) {
         Application.Content content = context.validateTrustedBlock(hashed, page.getBlocks(index));
+        if (!context.application.canExecute(content)) {
+          return false;
+        }
         tip = context.chain.appendBlock(parent, hashed, content);
       }
     }

@@ -182,6 +182,12 @@ final class Chain {
     executedPath.clear();
     startedBlock = null;
     log.clearIndex();
+    uncommittedBlocks
+        .values()
+        .removeIf(
+            block ->
+                block.getSequence() > base.getSequence()
+                    && !application.canExecute(block.getBody().content()));
     moveRoot(root);
     state.raiseLock(root.rank);
   }

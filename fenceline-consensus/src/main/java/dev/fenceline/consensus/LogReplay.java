@@ -138,6 +138,9 @@ final class LogReplay {
     try {
       HashedBlock hashed = HashedBlock.parseBlock(record.getBlock().getBlock(), logged.digest());
       Application.Content content = context.validateTrustedBlock(hashed, record.getBlock());
+      if (!context.application.canExecute(content)) {
+        return null;
+      }
       ChainBlock block =
           context.chain.insertBlock(
               parent, new ChainBlock.Body(hashed, content, logged.location()));

@@ -178,7 +178,10 @@ final class ProposalQueue {
       monitor.onBlockSeen(block.getSequence());
       validateProposal(pending, null);
     }
-    if (pending.content == null || parent == null || (isFirst && !parent.isCertified)) {
+    if (pending.content == null
+        || parent == null
+        || (isFirst && !parent.isCertified)
+        || !context.application.canExecute(pending.content)) {
       return false;
     }
 

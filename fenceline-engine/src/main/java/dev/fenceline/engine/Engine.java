@@ -17,6 +17,7 @@ import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.ConsumerPosition;
 import dev.fenceline.protocol.wire.EffectFailure;
+import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Receipt;
@@ -41,6 +42,7 @@ public final class Engine implements StateMachine {
   private final GroupState state;
   private final Queries queries;
   private final BlockExecutor executor;
+  private final MissingResults missingResults;
   private final long checkpointIntervalMs;
   private long checkpointClockMs;
   private long checkpointSequence;
@@ -61,6 +63,7 @@ public final class Engine implements StateMachine {
     state = new GroupState(config, group, verifier, reader, hashSeed);
     queries = new Queries(state);
     executor = new BlockExecutor(state, queries);
+    missingResults = new MissingResults(state, reader);
     checkpointIntervalMs = config.getSetting(Setting.CHECKPOINT_INTERVAL_MS);
     checkpointClockMs = state.clock.getNowMs();
     checkpointSequence = state.lastReceipt.getSequence();
@@ -131,7 +134,18 @@ public final class Engine implements StateMachine {
   @Override
   public Barrier createBarrier(Principal reader, Query query) throws RefusalException {
     state.cache.evictEntries();
-    return queries.createBarrier(reader, query);
+    Barrier barrier = queries.createBarrier(reader, query);
+    if (missingResults.lacksResults(query)) {
+      throw new RefusalException(
+          ErrorCode.UNAVAILABLE, "the replica is still fetching the history that the query reads");
+    }
+    return barrier;
+  }
+
+  @Override
+  public boolean lacksResults(Query query) {
+    state.cache.evictAfterGrowth();
+    return missingResults.lacksResults(query);
   }
 
   @Override

@@ -211,6 +211,9 @@ final class GroupState {
             .setRetention(retention.captureState())
             .build();
     checkpoint.addChange(writer -> writer.put(KeySpace.ENGINE.createKey(0), row.toByteArray()));
+    if (rules.isAtLeast(RulesVersion.V2)) {
+      checkpoint.indexChanges(retention.getChangeIntervalBlockCount());
+    }
     return checkpoint;
   }
 
@@ -220,7 +223,7 @@ final class GroupState {
     outbox.onCheckpointStored(storedSequence);
   }
 
-  private static EngineRow loadEngineRow(StateReader reader) {
+  static EngineRow loadEngineRow(StateReader reader) {
     byte[] value = reader.get(KeySpace.ENGINE.createKey(0));
     return value == null
         ? EngineRow.getDefaultInstance()

@@ -28,6 +28,9 @@ final class Retention {
   private static final int MAX_MARK_COUNT = 1024;
   private static final long MIN_FUTURE_SECONDS = 86_400;
 
+  /** At the default retention, an interval has 9,450 blocks: a few minutes under load. */
+  private static final long RETENTION_SECONDS_PER_INDEXED_BLOCK = 64;
+
   private final long retentionSeconds;
   private final long granularitySeconds;
   private final long forwardJumpMs;
@@ -155,6 +158,11 @@ final class Retention {
     return prunedSequence;
   }
 
+  /** Returns the blocks in one interval of the change index, which is pruned as a whole. */
+  long getChangeIntervalBlockCount() {
+    return Math.ceilDiv(retentionSeconds, RETENTION_SECONDS_PER_INDEXED_BLOCK);
+  }
+
   long getPausedAtSequence() {
     return pausedAtSequence;
   }
@@ -252,6 +260,10 @@ final class Retention {
             StateReader.createSequenceKey(space, fromSequence),
             StateReader.createSequenceKey(space, prunedSequence + 1));
       }
+      deleteRange(
+          checkpoint,
+          KeySpace.CHANGE_INDEX.createKey(fromSequence),
+          KeySpace.CHANGE_INDEX.createKey(prunedSequence + 1));
     }
   }
 

@@ -22,6 +22,11 @@ public final class Checkpoint {
   private long retainedByteCount;
   private long flushedByteCount;
 
+  /** The last sequence of this checkpoint's interval in the {@link ChangeIndex}. */
+  private long indexedSequence;
+
+  private int indexedChangeCount;
+
   public Checkpoint(long sequence) {
     this.sequence = sequence;
   }
@@ -53,7 +58,16 @@ public final class Checkpoint {
     flushedByteCount += byteCount;
   }
 
+  /** Adds the changes so far to the {@link ChangeIndex}, in intervals of this many blocks. */
+  public void indexChanges(long intervalBlockCount) {
+    indexedSequence = Math.ceilDiv(sequence, intervalBlockCount) * intervalBlockCount;
+    indexedChangeCount = changes.size();
+  }
+
   public void writeTo(Writer writer) {
-    changes.forEach(change -> change.accept(writer));
+    Writer indexingWriter = ChangeIndex.createIndexingWriter(writer, indexedSequence);
+    for (int index = 0; index < changes.size(); index++) {
+      changes.get(index).accept(index < indexedChangeCount ? indexingWriter : writer);
+    }
   }
 }

@@ -40,7 +40,9 @@ public enum KeySpace {
    * By date and result location. The value is a serialized Applied result. From a commit's third
    * result on, it has only the versions and the released lease ends.
    */
-  APPLIED_COPY(20);
+  APPLIED_COPY(20),
+  /** By the last sequence of an interval of blocks, and a key. See {@link ChangeIndex}. */
+  CHANGE_INDEX(32);
 
   private final byte prefix;
 

@@ -2,6 +2,7 @@ package dev.fenceline.server.replica;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.consensus.Application;
+import dev.fenceline.engine.StoredHistory;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.evidence.EvidenceVerifier;
 import dev.fenceline.protocol.wire.Block;
@@ -48,6 +49,18 @@ final class ConsensusListener implements Application {
       Block block, @Nullable List<ByteString> attachments, boolean isTrusted) {
     services.configService.synchronizeConfig();
     return services.validator.validateBlock(block, attachments, isTrusted);
+  }
+
+  /** The changes up to a later checkpoint take the place of a block that cannot be executed. */
+  @Override
+  public boolean canExecute(Content content) {
+    if (StoredHistory.isComplete(services.store)
+        || ((BlockContent) content)
+            .batches().listBatches().stream().allMatch(services.chain::canExecute)) {
+      return true;
+    }
+    services.snapshots.requestSnapshot(services.chain.getCommittedSequence());
+    return false;
   }
 
   @Override

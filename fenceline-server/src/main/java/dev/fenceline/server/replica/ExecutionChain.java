@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.engine.Engine;
 import dev.fenceline.engine.StateMachine;
+import dev.fenceline.engine.StoredHistory;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.RulesVersion;
@@ -174,6 +175,28 @@ final class ExecutionChain {
 
   long getStaleEpochCount() {
     return staleEpochCount;
+  }
+
+  /** Returns false if {@code batch} may read results that this replica has yet to fetch. */
+  boolean canExecute(ParsedBatch batch) {
+    for (ParsedBatch.ParsedRequest parsed : batch.requests()) {
+      boolean lacksResults =
+          switch (parsed.getKind()) {
+            case READ ->
+                !StoredHistory.isComplete(store)
+                    && getEngine().lacksResults(parsed.request().getRead().getQuery());
+            case RESTORE -> !StoredHistory.isComplete(store);
+            default -> false;
+          };
+      if (lacksResults) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  long countMissingHistoryBlocks() {
+    return StoredHistory.countMissingBlocks(store);
   }
 
   /** Starts the next block in the background, or returns false. */

@@ -129,6 +129,11 @@ final class OwnedStateMachine implements StateMachine {
   }
 
   @Override
+  public boolean lacksResults(Query query) {
+    return getDelegate().lacksResults(query);
+  }
+
+  @Override
   public Answer answerQuery(Principal reader, Query query) {
     return getDelegate().answerQuery(reader, query);
   }

@@ -74,6 +74,7 @@ final class StatusService {
             .setIsLeader(consensus.isLeader())
             .setCommittedSequence(chain.getCommittedSequence())
             .setExecutedSequence(chain.getExecutedSequence())
+            .setMissingHistoryBlockCount(chain.countMissingHistoryBlocks())
             .setProvisionalEntryCount(provisional.getEntryCount())
             .setProvisionalByteCount(provisional.getByteCount())
             .setFencedEntryCount(provisional.getFencedEntryCount())

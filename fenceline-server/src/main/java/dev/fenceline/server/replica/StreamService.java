@@ -158,9 +158,13 @@ final class StreamService {
           return byteCount[0] < MAX_PAGE_BYTES;
         });
     if (blocks.isEmpty()) {
-      return createRefusal(
-              ErrorCode.DATE_OUT_OF_RETENTION, "sequence=" + fromSequence + " is pruned")
-          .setPrunedSequence(chain.getEngine().getPrunedSequence());
+      long prunedSequence = chain.getEngine().getPrunedSequence();
+      return fromSequence > prunedSequence
+          ? createRefusal(
+              ErrorCode.UNAVAILABLE, "the replica is still fetching sequence=" + fromSequence)
+          : createRefusal(
+                  ErrorCode.DATE_OUT_OF_RETENTION, "sequence=" + fromSequence + " is pruned")
+              .setPrunedSequence(prunedSequence);
     }
     long[] provenSequence = {0};
     store.scan(

@@ -261,6 +261,10 @@ final class SubmitService {
     if (store.isNearlyFull() && pending.hasNewWork()) {
       throw new RefusalException(ErrorCode.DISK_FULL, "the disk of " + self + " is nearly full");
     }
+    if (!chain.canExecute(batch)) {
+      throw new RefusalException(
+          ErrorCode.UNAVAILABLE, self + " is still fetching the history that the batch reads");
+    }
     pool.checkCapacity(pending, consensus.isLeader());
     pool.attachParts(pending);
     if (!source.equals(self) && !batch.hasValidSignature(environment.keyring())) {

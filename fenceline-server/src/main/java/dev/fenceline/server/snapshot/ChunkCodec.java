@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Fragments;
 import dev.fenceline.protocol.Limits;
@@ -46,7 +45,7 @@ final class ChunkCodec {
   }
 
   /** Reads the chunk that starts at {@code fromKey}, which must not be empty. */
-  static EncodedChunk readChunk(StateReader view, ByteString fromKey, int chunkBytes) {
+  static EncodedChunk readChunk(ScopedRows view, ByteString fromKey, int chunkBytes) {
     ChunkPosition position = ChunkPosition.decodeKey(fromKey);
     ChunkCodec codec = new ChunkCodec(chunkBytes, position.offset());
     byte[] lowerBound = position.key().toByteArray();
@@ -72,7 +71,7 @@ final class ChunkCodec {
       ByteString expectedDigest,
       CertificateVerifier verifier,
       PartialRows partialRows,
-      Checkpoint.Writer writer) {
+      ScopedWriter writer) {
     if (!computeDigest(chunk).equals(expectedDigest)) {
       return false;
     }
@@ -122,7 +121,7 @@ final class ChunkCodec {
   }
 
   private static void attachProofs(
-      StateReader view, SnapshotRows rows, SnapshotChunk.Builder chunk) {
+      ScopedRows view, SnapshotRows rows, SnapshotChunk.Builder chunk) {
     NavigableMap<Long, ByteString> blocks = collectBlocks(rows);
     if (blocks.isEmpty()) {
       return;

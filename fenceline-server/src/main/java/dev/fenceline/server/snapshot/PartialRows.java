@@ -1,7 +1,6 @@
 package dev.fenceline.server.snapshot;
 
 import com.google.protobuf.ByteString;
-import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.protocol.wire.Fragment;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,7 +19,7 @@ final class PartialRows {
   private final Map<ByteString, Row> rows = new HashMap<>();
 
   /** Writes the row if {@code fragment} completes it. */
-  void addFragment(ByteString key, Fragment fragment, Checkpoint.Writer writer) {
+  void addFragment(ByteString key, Fragment fragment, ScopedWriter writer) {
     Row row = rows.computeIfAbsent(key, _ -> new Row(fragment.getTotalBytes()));
     fragment.getData().copyTo(row.value, fragment.getOffset());
     row.receivedBytes += fragment.getData().size();

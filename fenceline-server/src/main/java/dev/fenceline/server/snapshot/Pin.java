@@ -22,7 +22,7 @@ final class Pin {
   /** Each byte of the manifest extends the deadline by this much: a minimum rate of 1 MB/s. */
   private static final long NANOS_PER_BYTE = 1000;
 
-  private final long sequence;
+  private final SnapshotScope scope;
   private final long startNanos;
   private final LinkedHashSet<ByteString> queuedChunkKeys = new LinkedHashSet<>();
   private long deadlineNanos;
@@ -35,8 +35,8 @@ final class Pin {
   /** The next chunk of the page under construction; empty if there is none. */
   private ByteString manifestCursor = ByteString.EMPTY;
 
-  Pin(long sequence, long nowNanos) {
-    this.sequence = sequence;
+  Pin(SnapshotScope scope, long nowNanos) {
+    this.scope = scope;
     startNanos = nowNanos;
     lastRequestNanos = nowNanos;
     deadlineNanos = nowNanos + IDLE_TIMEOUT_NANOS;
@@ -47,13 +47,17 @@ final class Pin {
     return IDLE_TIMEOUT_NANOS + 2 * transferNanos;
   }
 
+  SnapshotScope getScope() {
+    return scope;
+  }
+
   long getSequence() {
-    return sequence;
+    return scope.sequence();
   }
 
   /** Returns the sequence after which the requester needs blocks. */
   long getRetainedSequence() {
-    return Math.max(sequence, executedSequence);
+    return Math.max(getSequence(), executedSequence);
   }
 
   boolean needsView() {
@@ -88,6 +92,12 @@ final class Pin {
       manifestCursor = fromKey;
       manifest = SnapshotManifest.newBuilder();
     }
+  }
+
+  /** Ends the page under construction, which gets no reply. */
+  void abandonPage() {
+    pageKey = ByteString.EMPTY;
+    manifestCursor = ByteString.EMPTY;
   }
 
   ByteString getManifestCursor() {

@@ -1,8 +1,10 @@
 package dev.fenceline.server.snapshot;
 
+import dev.fenceline.engine.StoredHistory;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.SnapshotOffer;
 import dev.fenceline.server.storage.StateStore;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -20,6 +22,7 @@ final class RetainedCheckpoints {
   private final Deque<Long> recentSequences = new ArrayDeque<>();
   private final Map<Long, StateStore.View> views = new TreeMap<>();
   private final Map<Integer, Pin> pins = new TreeMap<>();
+  private long firstStoredSequence;
 
   RetainedCheckpoints(Environment environment, StateStore store) {
     scheduler = environment.scheduler();
@@ -34,14 +37,19 @@ final class RetainedCheckpoints {
     }
     recentSequences.add(sequence);
     views.put(sequence, view);
+    firstStoredSequence =
+        Math.max(StoredHistory.readFirstRetainedSequence(view), StoredHistory.readBoundary(view));
     if (recentSequences.size() > recentLimit) {
       recentSequences.remove();
     }
     releaseUnused();
   }
 
-  List<Long> listRecentSequences() {
-    return List.copyOf(recentSequences);
+  SnapshotOffer createOffer() {
+    return SnapshotOffer.newBuilder()
+        .addAllSequences(recentSequences)
+        .setFirstSequence(firstStoredSequence)
+        .build();
   }
 
   long getOldestSequence() {
@@ -57,16 +65,16 @@ final class RetainedCheckpoints {
   }
 
   /**
-   * Returns the requester's pin of {@code sequence}. Only a recent checkpoint gets a new pin, so
-   * two requesters cannot keep an old one by taking turns.
+   * Returns the requester's pin for {@code scope}. Only a recent checkpoint gets a new pin, so two
+   * requesters cannot keep an old one by taking turns.
    */
-  @Nullable Pin acquirePin(int requesterIndex, long sequence) {
+  @Nullable Pin acquirePin(int requesterIndex, SnapshotScope scope) {
     Pin pin = pins.get(requesterIndex);
-    if (pin == null || pin.getSequence() != sequence || !pin.needsView()) {
-      if (!recentSequences.contains(sequence)) {
+    if (pin == null || !pin.getScope().equals(scope) || !pin.needsView()) {
+      if (!recentSequences.contains(scope.sequence())) {
         return null;
       }
-      pin = new Pin(sequence, scheduler.getMonotonicNanos());
+      pin = new Pin(scope, scheduler.getMonotonicNanos());
       pins.put(requesterIndex, pin);
     }
     pin.recordRequest(scheduler.getMonotonicNanos());

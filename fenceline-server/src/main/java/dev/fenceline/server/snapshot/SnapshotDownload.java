@@ -15,16 +15,20 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One attempt to download one checkpoint. It collects the manifest page by page, ahead of the
- * chunks, so its memory does not depend on the size of the state.
+ * One attempt to download one scope into a target of type {@code T}. It collects the manifest page
+ * by page, ahead of the chunks, so its memory does not depend on the size of the state.
  */
-final class SnapshotDownload {
+final class SnapshotDownload<T extends StateStore.RowWriter> {
+  static final long RESEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  static final long MIN_STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotDownload.class);
   private static final long CHUNK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_WRITING_CHUNKS = 8;
@@ -48,11 +52,12 @@ final class SnapshotDownload {
     }
   }
 
-  private final long sequence;
+  private final SnapshotScope scope;
   private final Scheduler scheduler;
   private final StateStore store;
   private final SnapshotPeers peers;
-  private final Consumer<StateStore.Replacement> onComplete;
+  private final Supplier<T> openTarget;
+  private final BiConsumer<T, ScopedWriter> onComplete;
   private final ChunkSources sources;
   private final long startNanos;
   private final Map<ByteString, PendingChunk> pendingChunks = new LinkedHashMap<>();
@@ -65,31 +70,40 @@ final class SnapshotDownload {
 
   private ManifestPage page = new ManifestPage(ChunkCodec.FIRST_KEY);
   private @Nullable ManifestPage previousPage;
-  private StateStore.@Nullable Replacement replacement;
+  private @Nullable T target;
+  private @Nullable ScopedWriter writer;
+  private long receivedByteCount;
   private long lastProgressNanos;
   private int writingCount;
   private long writingByteCount;
   private boolean isEnded;
 
   SnapshotDownload(
-      long sequence,
+      SnapshotScope scope,
       Environment environment,
       StateStore store,
       SnapshotPeers peers,
-      Consumer<StateStore.Replacement> onComplete) {
-    this.sequence = sequence;
+      ChunkSources sources,
+      Supplier<T> openTarget,
+      BiConsumer<T, ScopedWriter> onComplete) {
+    this.scope = scope;
+    this.openTarget = openTarget;
     scheduler = environment.scheduler();
     this.store = store;
     this.peers = peers;
     this.onComplete = onComplete;
-    sources = new ChunkSources(scheduler);
+    this.sources = sources;
     verifier = new CertificateVerifier(environment.config(), environment.keyring());
     startNanos = scheduler.getMonotonicNanos();
     lastProgressNanos = startNanos;
   }
 
-  long getSequence() {
-    return sequence;
+  SnapshotScope getScope() {
+    return scope;
+  }
+
+  long getReceivedByteCount() {
+    return receivedByteCount;
   }
 
   /** Returns the time from the start to the last progress. */
@@ -119,12 +133,24 @@ final class SnapshotDownload {
 
   void abortDownload() {
     isEnded = true;
-    if (replacement != null) {
-      store.runInBackground(replacement::close, () -> {});
+    if (target != null) {
+      store.runInBackground(target::close, () -> {});
     }
   }
 
-  void onManifest(int senderIndex, SnapshotManifest manifest) {
+  /** Handles a manifest or a chunk, unless it belongs to another scope. */
+  void onReply(int senderIndex, SnapshotMessage message) {
+    if (!scope.equals(SnapshotScope.fromMessage(message))) {
+      return;
+    }
+    if (message.hasManifest()) {
+      onManifest(senderIndex, message.getManifest());
+    } else {
+      onChunk(senderIndex, message.getChunk());
+    }
+  }
+
+  private void onManifest(int senderIndex, SnapshotManifest manifest) {
     if (previousPage != null) {
       previousPage.addManifest(senderIndex, manifest);
     }
@@ -140,7 +166,7 @@ final class SnapshotDownload {
   }
 
   /** Also accepts a reply that arrives after its timeout, so that a slow link makes progress. */
-  void onChunk(int senderIndex, SnapshotChunk reply) {
+  private void onChunk(int senderIndex, SnapshotChunk reply) {
     PendingChunk chunk = pendingChunks.get(reply.getFromKey());
     if (chunk == null
         || chunk.isWriting
@@ -156,10 +182,11 @@ final class SnapshotDownload {
     writingByteCount += reply.getSerializedSize();
     chunk.isWriting = true;
     writingCount++;
-    if (replacement == null) {
-      replacement = store.createReplacement();
+    if (writer == null) {
+      target = openTarget.get();
+      writer = new ScopedWriter(scope, target);
     }
-    StateStore.Replacement target = replacement;
+    ScopedWriter openWriter = writer;
     boolean hasAllProofs =
         reply.getProofsCount() == chunk.page.getProofCount(senderIndex, chunk.index);
     AtomicBoolean isValid = new AtomicBoolean();
@@ -167,7 +194,8 @@ final class SnapshotDownload {
         () ->
             isValid.set(
                 hasAllProofs
-                    && ChunkCodec.writeChunk(reply, chunk.digest, verifier, partialRows, target)),
+                    && ChunkCodec.writeChunk(
+                        reply, chunk.digest, verifier, partialRows, openWriter)),
         () -> onChunkChecked(senderIndex, reply, chunk, isValid.get()));
   }
 
@@ -181,9 +209,10 @@ final class SnapshotDownload {
     }
     if (isValid) {
       pendingChunks.remove(reply.getFromKey());
+      receivedByteCount += reply.getSerializedSize();
       lastProgressNanos = scheduler.getMonotonicNanos();
     } else {
-      LOGGER.warn("replica index={} sent an invalid chunk of snapshot {}", source, sequence);
+      LOGGER.warn("replica index={} sent an invalid chunk of {}", source, scope);
       sources.excludeSource(source);
     }
     advanceDownload();
@@ -193,7 +222,7 @@ final class SnapshotDownload {
     SnapshotManifestPage accepted = page.getAccepted();
     if (accepted != null && accepted.getNextKey().isEmpty() && pendingChunks.isEmpty()) {
       isEnded = true;
-      onComplete.accept(Objects.requireNonNull(replacement));
+      onComplete.accept(Objects.requireNonNull(target), Objects.requireNonNull(writer));
       return;
     }
     // Waiting for the page's first chunks gives slower peers the time to vouch for it too.
@@ -210,7 +239,7 @@ final class SnapshotDownload {
   private void requestPage() {
     for (int index : peers.listIndexes()) {
       if (!page.hasManifest(index)) {
-        peers.sendMessage(index, createMessage().setManifestRequest(page.getFromKey()));
+        peers.sendMessage(index, scope.createMessage().setManifestRequest(page.getFromKey()));
       }
     }
   }
@@ -227,7 +256,7 @@ final class SnapshotDownload {
         if (chunk.source != ChunkSources.NONE) {
           chunk.requestNanos = scheduler.getMonotonicNanos();
           chunk.requestedSources.set(chunk.source);
-          peers.sendMessage(chunk.source, createMessage().setChunkRequest(entry.getKey()));
+          peers.sendMessage(chunk.source, scope.createMessage().setChunkRequest(entry.getKey()));
         }
       }
     }
@@ -238,9 +267,5 @@ final class SnapshotDownload {
       sources.releaseSource(chunk.source);
       chunk.source = ChunkSources.NONE;
     }
-  }
-
-  private SnapshotMessage.Builder createMessage() {
-    return SnapshotMessage.newBuilder().setSequence(sequence);
   }
 }

@@ -1,18 +1,21 @@
 package dev.fenceline.server.snapshot;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.engine.StoredHistory;
+import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.SnapshotManifest;
 import dev.fenceline.protocol.wire.SnapshotMessage;
-import dev.fenceline.protocol.wire.SnapshotOffer;
 import dev.fenceline.server.storage.StateStore;
-import java.util.Objects;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers snapshot requests. It reads one chunk at a time in the background, takes requesters in
@@ -34,6 +37,10 @@ final class SnapshotServer {
   private final RetainedCheckpoints checkpoints;
   private final int chunkBytes;
   private final long bytesPerSecond;
+
+  /** The requesters whose latest request is for history, which needs no checkpoint and no block. */
+  private final Map<Integer, Pin> historyPins = new TreeMap<>();
+
   private int lastQueueIndex;
   private boolean isBusy;
 
@@ -50,16 +57,16 @@ final class SnapshotServer {
     bytesPerSecond = environment.config().getSetting(Setting.SNAPSHOT_BYTES_PER_SECOND);
   }
 
+  /** A recipient may discard its own history, so only a replica that has all of it makes offers. */
   void onOfferRequest(int requesterIndex) {
-    sendIfWritable(
-        requesterIndex,
-        SnapshotMessage.newBuilder()
-            .setOffer(
-                SnapshotOffer.newBuilder().addAllSequences(checkpoints.listRecentSequences())));
+    if (StoredHistory.isComplete(store)) {
+      sendIfWritable(
+          requesterIndex, SnapshotMessage.newBuilder().setOffer(checkpoints.createOffer()));
+    }
   }
 
-  void onManifestRequest(int requesterIndex, long sequence, ByteString fromKey) {
-    Pin pin = isValidKey(fromKey) ? checkpoints.acquirePin(requesterIndex, sequence) : null;
+  void onManifestRequest(int requesterIndex, SnapshotScope scope, ByteString fromKey) {
+    Pin pin = acquirePin(requesterIndex, scope, fromKey);
     if (pin != null) {
       pin.requestPage(fromKey);
       sendManifestIfComplete(requesterIndex, pin);
@@ -67,8 +74,8 @@ final class SnapshotServer {
     }
   }
 
-  void onChunkRequest(int requesterIndex, long sequence, ByteString fromKey) {
-    Pin pin = isValidKey(fromKey) ? checkpoints.acquirePin(requesterIndex, sequence) : null;
+  void onChunkRequest(int requesterIndex, SnapshotScope scope, ByteString fromKey) {
+    Pin pin = acquirePin(requesterIndex, scope, fromKey);
     if (pin != null) {
       pin.requestChunk(fromKey);
       startIfIdle();
@@ -83,8 +90,21 @@ final class SnapshotServer {
     }
   }
 
-  private static boolean isValidKey(ByteString key) {
-    return !key.isEmpty() && key.size() <= MAX_KEY_BYTES;
+  private @Nullable Pin acquirePin(int requesterIndex, SnapshotScope scope, ByteString fromKey) {
+    if (!scope.isValid() || fromKey.isEmpty() || fromKey.size() > MAX_KEY_BYTES) {
+      return null;
+    }
+    if (!scope.isHistory()) {
+      historyPins.remove(requesterIndex);
+      return checkpoints.acquirePin(requesterIndex, scope);
+    }
+    Pin pin = historyPins.get(requesterIndex);
+    if (pin == null || !pin.getScope().equals(scope)) {
+      pin = new Pin(scope, scheduler.getMonotonicNanos());
+      historyPins.put(requesterIndex, pin);
+    }
+    pin.recordRequest(scheduler.getMonotonicNanos());
+    return pin;
   }
 
   private void startIfIdle() {
@@ -100,7 +120,7 @@ final class SnapshotServer {
       lastQueueIndex = (lastQueueIndex + 1) % QUEUE_COUNT;
       int requesterIndex = lastQueueIndex / 2;
       boolean isManifestQueue = lastQueueIndex % 2 == 0;
-      Pin pin = checkpoints.getPin(requesterIndex);
+      Pin pin = historyPins.getOrDefault(requesterIndex, checkpoints.getPin(requesterIndex));
       if (pin == null || pin.isIdle(scheduler.getMonotonicNanos())) {
         continue;
       }
@@ -141,26 +161,30 @@ final class SnapshotServer {
         pin.takeChunkKey(),
         read ->
             peers.sendMessage(
-                requesterIndex,
-                SnapshotMessage.newBuilder()
-                    .setSequence(pin.getSequence())
-                    .setChunk(read.encoded.chunk())));
+                requesterIndex, pin.getScope().createMessage().setChunk(read.encoded.chunk())));
   }
 
   private void readChunk(Pin pin, ByteString fromKey, Consumer<ChunkRead> onRead) {
-    StateStore.View view = checkpoints.getView(pin);
+    SnapshotScope scope = pin.getScope();
+    StateReader state = scope.isHistory() ? store : checkpoints.getView(pin);
     long startNanos = scheduler.getMonotonicNanos();
     AtomicReference<ChunkRead> result = new AtomicReference<>();
     store.runInBackground(
         () -> {
-          ChunkCodec.EncodedChunk encoded = ChunkCodec.readChunk(view, fromKey, chunkBytes);
-          result.set(new ChunkRead(encoded, ChunkCodec.computeDigest(encoded.chunk())));
+          ChunkCodec.EncodedChunk encoded = ScopedRows.readChunk(state, scope, fromKey, chunkBytes);
+          if (encoded != null) {
+            result.set(new ChunkRead(encoded, ChunkCodec.computeDigest(encoded.chunk())));
+          }
         },
         () -> {
-          ChunkRead read = Objects.requireNonNull(result.get());
-          onRead.accept(read);
-          long intervalNanos =
-              TimeUnit.SECONDS.toNanos(read.encoded.chunk().getRows().size()) / bytesPerSecond;
+          ChunkRead read = result.get();
+          if (read == null) {
+            pin.abandonPage();
+          } else {
+            onRead.accept(read);
+          }
+          int readBytes = read == null ? chunkBytes : read.encoded.chunk().getRows().size();
+          long intervalNanos = TimeUnit.SECONDS.toNanos(readBytes) / bytesPerSecond;
           long elapsedNanos = scheduler.getMonotonicNanos() - startNanos;
           scheduler.schedule(
               Math.max(0, Math.max(intervalNanos, MIN_READ_INTERVAL_NANOS) - elapsedNanos),
@@ -171,9 +195,7 @@ final class SnapshotServer {
   private void sendManifestIfComplete(int requesterIndex, Pin pin) {
     SnapshotManifest manifest = pin.getManifest();
     if (manifest != null) {
-      sendIfWritable(
-          requesterIndex,
-          SnapshotMessage.newBuilder().setSequence(pin.getSequence()).setManifest(manifest));
+      sendIfWritable(requesterIndex, pin.getScope().createMessage().setManifest(manifest));
     }
   }
 

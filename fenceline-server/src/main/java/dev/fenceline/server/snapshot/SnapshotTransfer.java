@@ -1,18 +1,15 @@
 package dev.fenceline.server.snapshot;
 
+import dev.fenceline.engine.StoredHistory;
 import dev.fenceline.engine.state.Checkpoint;
-import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.SnapshotMessage;
 import dev.fenceline.protocol.wire.SnapshotOffer;
 import dev.fenceline.protocol.wire.SnapshotOfferRequest;
 import dev.fenceline.server.storage.StateStore;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +25,6 @@ public final class SnapshotTransfer {
   public static final int MAX_HELD_BYTES = SnapshotDownload.MAX_WRITING_BYTES + (10 << 20);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotTransfer.class);
-  private static final long RESEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final long MIN_STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
-  private static final int MAX_OFFERED_SEQUENCES = 1024;
 
   private final Environment environment;
   private final Scheduler scheduler;
@@ -40,12 +34,16 @@ public final class SnapshotTransfer {
   private final SnapshotPeers peers;
   private final RetainedCheckpoints checkpoints;
   private final SnapshotServer server;
-  private final Map<Integer, Set<Long>> offers = new TreeMap<>();
+  private final HistoryBackfill backfill;
+  private final SnapshotOffers offers = new SnapshotOffers();
   private long committedSequence;
-  private long stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
+  private long stallTimeoutNanos = SnapshotDownload.MIN_STALL_TIMEOUT_NANOS;
   private long installedSequence;
   private long catchUpDeadlineNanos;
-  private @Nullable SnapshotDownload download;
+  private @Nullable SnapshotDownload<StateStore.Replacement> download;
+
+  /** Set if the group's chain does not extend the stored checkpoint, as after a lossy restore. */
+  private boolean isBaseForeign;
 
   /** Set while a snapshot is requested. */
   private Scheduler.@Nullable Timer resendTimer;
@@ -65,7 +63,9 @@ public final class SnapshotTransfer {
     peers = new SnapshotPeers(environment);
     checkpoints = new RetainedCheckpoints(environment, store);
     server = new SnapshotServer(environment, store, peers, checkpoints);
+    backfill = new HistoryBackfill(environment, store, peers);
     retainDurableCheckpoint();
+    backfill.resumeBackfill();
   }
 
   /** Takes ownership of {@code view}. */
@@ -80,25 +80,20 @@ public final class SnapshotTransfer {
   }
 
   public void onMessage(int senderIndex, SnapshotMessage message) {
-    long sequence = message.getSequence();
-    SnapshotDownload matching =
-        download != null && download.getSequence() == sequence ? download : null;
+    SnapshotScope scope = SnapshotScope.fromMessage(message);
     switch (message.getKindCase()) {
       case OFFER_REQUEST -> server.onOfferRequest(senderIndex);
       case MANIFEST_REQUEST ->
-          server.onManifestRequest(senderIndex, sequence, message.getManifestRequest());
-      case CHUNK_REQUEST -> server.onChunkRequest(senderIndex, sequence, message.getChunkRequest());
+          server.onManifestRequest(senderIndex, scope, message.getManifestRequest());
+      case CHUNK_REQUEST -> server.onChunkRequest(senderIndex, scope, message.getChunkRequest());
       case EXECUTED_SEQUENCE ->
-          server.onExecuted(senderIndex, sequence, message.getExecutedSequence());
+          server.onExecuted(senderIndex, scope.sequence(), message.getExecutedSequence());
       case OFFER -> onOffer(senderIndex, message.getOffer());
-      case MANIFEST -> {
-        if (matching != null) {
-          matching.onManifest(senderIndex, message.getManifest());
-        }
-      }
-      case CHUNK -> {
-        if (matching != null) {
-          matching.onChunk(senderIndex, message.getChunk());
+      case MANIFEST, CHUNK -> {
+        if (download == null) {
+          backfill.onReply(senderIndex, message);
+        } else {
+          download.onReply(senderIndex, message);
         }
       }
       case KIND_NOT_SET -> {}
@@ -110,11 +105,11 @@ public final class SnapshotTransfer {
    */
   public void requestSnapshot(long newCommittedSequence) {
     committedSequence = newCommittedSequence;
-    if (download != null && download.getSequence() <= committedSequence) {
+    if (download != null && download.getScope().sequence() <= committedSequence) {
       abortDownload();
     }
     if (resendTimer == null) {
-      stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
+      stallTimeoutNanos = SnapshotDownload.MIN_STALL_TIMEOUT_NANOS;
       resendRequests();
     }
   }
@@ -141,11 +136,11 @@ public final class SnapshotTransfer {
   }
 
   private void resendRequests() {
-    resendTimer = scheduler.schedule(RESEND_INTERVAL_NANOS, this::resendRequests);
+    resendTimer = scheduler.schedule(SnapshotDownload.RESEND_INTERVAL_NANOS, this::resendRequests);
     if (download == null) {
       startDownload();
     } else if (download.isStalled(stallTimeoutNanos)) {
-      LOGGER.warn("the download of snapshot {} stalled; restarting it", download.getSequence());
+      LOGGER.warn("the download of {} stalled; restarting it", download.getScope());
       stallTimeoutNanos = Math.min(2 * stallTimeoutNanos, Pin.IDLE_TIMEOUT_NANOS);
       abortDownload();
     } else {
@@ -158,32 +153,41 @@ public final class SnapshotTransfer {
   }
 
   private void onOffer(int senderIndex, SnapshotOffer offer) {
-    if (resendTimer != null
-        && download == null
-        && offer.getSequencesCount() <= MAX_OFFERED_SEQUENCES) {
-      offers.put(senderIndex, new TreeSet<>(offer.getSequencesList()));
-      if (offers.size() >= Quorums.QUORUM) {
-        startDownload();
-      }
+    if (resendTimer != null && download == null && offers.addOffer(senderIndex, offer)) {
+      startDownload();
     }
   }
 
-  /** Starts with the highest useful checkpoint that 3 peers offer, if there is one. */
   private void startDownload() {
-    long sequence =
-        offers.values().stream()
-            .flatMap(Set::stream)
-            .filter(candidate -> countOffers(candidate) >= Quorums.WEAK_QUORUM)
-            .reduce(committedSequence, Math::max);
-    if (sequence > committedSequence) {
-      LOGGER.info("downloading the snapshot at sequence={}", sequence);
-      download = new SnapshotDownload(sequence, environment, store, peers, this::installSnapshot);
-      download.resendRequests();
+    Receipt base = isBaseForeign ? null : StoredHistory.readIndexedBase(store);
+    SnapshotScope scope =
+        offers.selectScope(base == null ? 0 : base.getSequence(), committedSequence);
+    if (scope == null || !backfill.tryPause()) {
+      return;
     }
-  }
-
-  private long countOffers(long sequence) {
-    return offers.values().stream().filter(offer -> offer.contains(sequence)).count();
+    LOGGER.info("downloading {}", scope);
+    download =
+        new SnapshotDownload<>(
+            scope,
+            environment,
+            store,
+            peers,
+            new ChunkSources(scheduler),
+            scope.isChanges() ? store::cloneState : store::createReplacement,
+            (replacement, writer) -> {
+              isBaseForeign =
+                  scope.isChanges() && !writer.extendsReceipt(Objects.requireNonNull(base));
+              if (isBaseForeign) {
+                LOGGER.warn("{} do not extend this replica's state; replacing all of it", scope);
+                abortDownload();
+                return;
+              }
+              if (scope.isLiveState() && writer.getFirstSequence() > 1) {
+                StoredHistory.writeBoundary(replacement, writer.getFirstSequence());
+              }
+              installSnapshot(replacement);
+            });
+    download.resendRequests();
   }
 
   private void abortDownload() {
@@ -191,23 +195,26 @@ public final class SnapshotTransfer {
     if (download != null) {
       download.abortDownload();
       download = null;
+      backfill.resumeBackfill();
     }
   }
 
   private void installSnapshot(StateStore.Replacement replacement) {
-    SnapshotDownload finished = Objects.requireNonNull(download);
+    SnapshotDownload<?> finished = Objects.requireNonNull(download);
     download = null;
     cancelRequest();
-    installedSequence = finished.getSequence();
+    installedSequence = finished.getScope().sequence();
     catchUpDeadlineNanos =
         scheduler.getMonotonicNanos() + Pin.getCatchUpTimeoutNanos(finished.getProgressNanos());
     onInstalling.run();
     store.installReplacement(replacement, installedSequence);
     retainDurableCheckpoint();
     LOGGER.info(
-        "installed the snapshot at sequence={} after {} ms",
-        installedSequence,
+        "installed {}: {} bytes in {} ms",
+        finished.getScope(),
+        finished.getReceivedByteCount(),
         TimeUnit.NANOSECONDS.toMillis(finished.getProgressNanos()));
+    backfill.resumeBackfill();
     onInstalled.accept(installedSequence);
   }
 }

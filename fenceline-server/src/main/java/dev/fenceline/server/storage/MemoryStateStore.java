@@ -3,7 +3,9 @@ package dev.fenceline.server.storage;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.protocol.runtime.Scheduler;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -19,7 +21,8 @@ public final class MemoryStateStore implements StateStore {
   private static final long MAX_DURABILITY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MAX_WORK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-  private record Version(long sequence, MemoryRows rows) {}
+  /** {@code number} orders the versions, since several can have one {@code sequence}. */
+  private record Version(long number, long sequence, MemoryRows rows) {}
 
   private record PendingCheckpoint(Version version, Consumer<View> onStored) {}
 
@@ -40,7 +43,7 @@ public final class MemoryStateStore implements StateStore {
 
   /** Creates an empty store whose delays come from {@code random}. */
   public MemoryStateStore(Scheduler scheduler, RandomGenerator random) {
-    this(scheduler, random, new Version(0, new MemoryRows()));
+    this(scheduler, random, new Version(0, 0, new MemoryRows()));
   }
 
   private MemoryStateStore(Scheduler scheduler, RandomGenerator random, Version initial) {
@@ -83,22 +86,25 @@ public final class MemoryStateStore implements StateStore {
   public void storeCheckpoint(Checkpoint checkpoint, Consumer<View> onStored) {
     MemoryRows rows = latest.rows.copyRows();
     checkpoint.writeTo(rows);
-    latest = new Version(checkpoint.getSequence(), rows);
+    latest = new Version(latest.number + 1, checkpoint.getSequence(), rows);
     pendingCheckpoints.add(new PendingCheckpoint(latest, onStored));
     scheduleUnlessCrashed(MAX_VISIBILITY_DELAY_NANOS, this::publishCheckpoint);
   }
 
   private void publishCheckpoint() {
     PendingCheckpoint pending = pendingCheckpoints.remove();
-    Version version = pending.version;
+    publishVersion(pending.version);
+    pending.onStored.accept(pending.version.rows);
+  }
+
+  private void publishVersion(Version version) {
     visible = selectLater(visible, version);
     scheduleUnlessCrashed(
         MAX_DURABILITY_DELAY_NANOS, () -> durable = selectLater(durable, version));
-    pending.onStored.accept(version.rows);
   }
 
   private static Version selectLater(Version current, Version candidate) {
-    return candidate.sequence > current.sequence ? candidate : current;
+    return candidate.number > current.number ? candidate : current;
   }
 
   @Override
@@ -117,8 +123,42 @@ public final class MemoryStateStore implements StateStore {
   }
 
   @Override
+  public Replacement cloneState() {
+    return latest.rows.copyRows();
+  }
+
+  @Override
+  public RowWriter openWriter() {
+    List<Consumer<MemoryRows>> changes = new ArrayList<>();
+    return new RowWriter() {
+      @Override
+      public void put(byte[] key, byte[] value) {
+        changes.add(rows -> rows.put(key, value));
+      }
+
+      @Override
+      public void delete(byte[] key) {
+        changes.add(rows -> rows.delete(key));
+      }
+
+      @Override
+      public void deleteRange(byte[] fromKey, byte[] toKey) {
+        changes.add(rows -> rows.deleteRange(fromKey, toKey));
+      }
+
+      @Override
+      public void close() {
+        MemoryRows rows = latest.rows.copyRows();
+        changes.forEach(change -> change.accept(rows));
+        latest = new Version(latest.number + 1, latest.sequence, rows);
+        publishVersion(latest);
+      }
+    };
+  }
+
+  @Override
   public void installReplacement(Replacement replacement, long sequence) {
-    latest = new Version(sequence, (MemoryRows) replacement);
+    latest = new Version(latest.number + 1, sequence, (MemoryRows) replacement);
     visible = latest;
     durable = latest;
   }

@@ -12,12 +12,17 @@ public interface StateStore extends StateReader {
     void close();
   }
 
-  /** A new state under construction, which leaves the current one intact. Any thread may use it. */
-  interface Replacement extends Checkpoint.Writer, AutoCloseable {
-    /** Discards the rows unless they were installed. */
+  /** Receives the rows of a download. Any thread may use it. */
+  interface RowWriter extends Checkpoint.Writer, AutoCloseable {
     @Override
     void close();
   }
+
+  /**
+   * A new state under construction, which leaves the current one intact. Closing it discards the
+   * rows unless they were installed.
+   */
+  interface Replacement extends RowWriter {}
 
   /**
    * Applies a checkpoint atomically, in the background and in call order. Once reads return its
@@ -31,7 +36,18 @@ public interface StateStore extends StateReader {
   /** Returns the sequence of the last checkpoint that survives a power loss, or 0. */
   long getDurableSequence();
 
+  /** Returns an empty replacement. */
   Replacement createReplacement();
+
+  /** Returns a replacement with the rows of every checkpoint passed so far. It copies no data. */
+  Replacement cloneState();
+
+  /**
+   * Returns a writer to the current state, for background work on rows that no checkpoint puts.
+   * Reads return its changes once it is closed. They become durable in order, with a later
+   * checkpoint.
+   */
+  RowWriter openWriter();
 
   /** Durably and atomically makes {@code replacement} the state. Older views keep their rows. */
   void installReplacement(Replacement replacement, long sequence);

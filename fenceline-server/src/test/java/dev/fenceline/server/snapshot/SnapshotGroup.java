@@ -74,7 +74,9 @@ final class SnapshotGroup {
     long stored = ++sequence;
     Checkpoint checkpoint = new Checkpoint(stored);
     for (int row = 0; row < rowCount; row++) {
-      byte[] key = StateReader.createSequenceKey((byte) random.nextInt(0xf0), random.nextLong());
+      // A source parses the first redo row, so the random values stay in higher key spaces.
+      byte[] key =
+          StateReader.createSequenceKey((byte) random.nextInt(0x10, 0xf0), random.nextLong());
       byte[] value = new byte[random.nextInt(100)];
       random.nextBytes(value);
       checkpoint.addChange(writer -> writer.put(key, value));

@@ -138,7 +138,10 @@ final class LeaderChangeBehaviors {
     private Frame alterSnapshot(Frame frame) {
       SnapshotMessage.Builder message = frame.getSnapshot().toBuilder();
       if (message.hasOffer()) {
-        message.getOfferBuilder().addSequences(HUGE_SEQUENCE);
+        message
+            .getOfferBuilder()
+            .addSequences(HUGE_SEQUENCE)
+            .setFirstSequence(random.nextBoolean() ? 0 : HUGE_SEQUENCE);
       } else if (message.getManifest().getPage().getDigestsCount() > 0
           && message.getSequence() % 2 == 0) {
         // Two liars vouch for the same false manifest.

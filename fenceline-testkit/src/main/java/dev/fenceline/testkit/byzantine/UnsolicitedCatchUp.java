@@ -80,10 +80,15 @@ final class UnsolicitedCatchUp implements ByzantineBehavior {
       return archived;
     }
     SnapshotMessage.Builder message = SnapshotMessage.newBuilder().setSequence(sequence);
+    message.setContentValue(random.nextInt(4));
+    if (message.getContentValue() > 0) {
+      message.setFirstSequence(sequence - random.nextInt(-1, 20));
+    }
+    ByteString fromKey = ByteString.copyFrom(new byte[random.nextInt(2)]);
     switch (random.nextInt(4)) {
       case 0 -> message.getOfferBuilder().addSequences(sequence);
-      case 1 -> message.setManifestRequest(ByteString.EMPTY);
-      case 2 -> message.setChunkRequest(ByteString.EMPTY);
+      case 1 -> message.setManifestRequest(fromKey);
+      case 2 -> message.setChunkRequest(fromKey);
       default -> message.setExecutedSequence(sequence + random.nextInt(3));
     }
     return message.build();

@@ -44,6 +44,16 @@ final class ReadProber implements SimulatedNetwork.FrameFilter {
     cluster.getTrace().recordEvent(() -> "a probe reads " + resource + " at " + replica);
     Frame.Builder frame = Frame.newBuilder();
     frame.getReadBuilder().getQueryBuilder().getResourceBuilder().setResource(resource);
+    if (sampler.drawPercent(20)) {
+      // A replica that still fetches the history must refuse this, and not fail.
+      frame
+          .getReadBuilder()
+          .getQueryBuilder()
+          .getHistoryBuilder()
+          .setResource(resource)
+          .setFromVersion(1)
+          .setLimit(10);
+    }
     node.getReplica()
         .onFrame(
             new ProbeConnection(cluster.getMonitor().startReplicaRead(replica, resource)),

@@ -258,6 +258,10 @@ public final class SimulatedCluster {
                   headSequence,
                   status.getReservationCount());
         }
+        if (status.getMissingHistoryBlockCount() > 0) {
+          return "%s has missing_history_block_count=%d"
+              .formatted(replica.getPrincipal(), status.getMissingHistoryBlockCount());
+        }
       }
       if (consumer.getSequence(group) != headSequence) {
         return "the consumer of group=%d is at sequence=%d of %d"

@@ -27,16 +27,23 @@ final class BackupVerifier {
    * @param libraryDirectory where RocksDB's native library may be unpacked
    */
   static LogSummary verifyCopy(Path copy, String source, Path libraryDirectory) throws IOException {
+    StateVerifier.Summary state;
+    LogSummary summary;
     try {
-      long stateSequence =
+      state =
           StateVerifier.verifyState(copy.resolve(DataDirectory.STATE_DIRECTORY), libraryDirectory);
       Path log = copy.resolve(DataDirectory.LOG_DIRECTORY);
-      LogSummary summary = LogSummary.readSummary(log);
-      checkBlocks(log, stateSequence, summary.certified().getSequence());
-      return summary;
+      summary = LogSummary.readSummary(log);
+      checkBlocks(log, state.sequence(), summary.certified().getSequence());
     } catch (IOException | StorageException exception) {
       throw new IOException(source + " is damaged: " + exception.getMessage(), exception);
     }
+    if (!state.hasCompleteHistory()) {
+      throw new IOException(
+          source
+              + " lacks history that its replica is still fetching; back up another replica, or try again later");
+    }
+    return summary;
   }
 
   /** RocksDB takes a damaged end of its manifest for a torn write, and opens an older state. */

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
@@ -25,7 +26,7 @@ import org.rocksdb.WriteOptions;
 
 /**
  * One RocksDB instance, without RocksDB's write-ahead log: after a crash it holds the rows of its
- * last flush. It closes when its last reference is released. One thread at a time may write.
+ * last flush. It closes when its last reference is released.
  */
 final class Database {
   /** The empty key belongs to no key space. Its value is the checkpoint's sequence. */
@@ -111,7 +112,7 @@ final class Database {
   }
 
   /** Flushes first if the memtables would exceed their limit. */
-  void writeBatch(WriteBatch batch) {
+  synchronized void writeBatch(WriteBatch batch) {
     if (memtableBytes > 0 && memtableBytes + batch.getDataSize() > MAX_MEMTABLE_BYTES) {
       flushMemtables();
     }
@@ -125,14 +126,23 @@ final class Database {
     }
   }
 
-  long getUnflushedBytes() {
+  synchronized long getUnflushedBytes() {
     return unflushedBytes;
   }
 
   /** Makes every written row durable, atomically across the column families. */
-  void flushRows() {
+  synchronized void flushRows() {
     flushMemtables();
     unflushedBytes = 0;
+  }
+
+  /** Creates a database at {@code target} that shares this one's files through hard links. */
+  synchronized void linkFiles(Path target) {
+    try (Checkpoint files = Checkpoint.create(rocks)) {
+      files.createCheckpoint(target.toString());
+    } catch (RocksDBException exception) {
+      throw reportFailure("clone", exception);
+    }
   }
 
   private void flushMemtables() {

@@ -66,7 +66,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   private final StorageThread checkpointThread;
   private final StorageThread backgroundThread;
   private final Set<RocksView> openViews = ConcurrentHashMap.newKeySet();
-  private final List<RocksReplacement> replacements = new CopyOnWriteArrayList<>();
+  private final List<RocksRowWriter> rowWriters = new CopyOnWriteArrayList<>();
   private final Semaphore checkpointPermits = new Semaphore(CHECKPOINT_PERMIT_COUNT);
   private final AtomicInteger pendingCheckpointCount = new AtomicInteger();
   private volatile Database database;
@@ -203,13 +203,31 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   @Override
   public Replacement createReplacement() {
     try {
-      RocksReplacement replacement = new RocksReplacement(directory.createDatabase());
-      replacements.removeIf(RocksReplacement::isClosed);
-      replacements.add(replacement);
-      return replacement;
+      return trackWriter(new RocksReplacement(directory.createDatabase()));
     } catch (RocksDBException exception) {
       throw new StorageException("create a database for a snapshot", exception);
     }
+  }
+
+  @Override
+  public Replacement cloneState() {
+    flushCheckpoints();
+    try {
+      return trackWriter(new RocksReplacement(directory.cloneDatabase(database)));
+    } catch (RocksDBException exception) {
+      throw new StorageException("clone the database for a snapshot", exception);
+    }
+  }
+
+  @Override
+  public RowWriter openWriter() {
+    return trackWriter(new RocksRowWriter(database));
+  }
+
+  private <T extends RocksRowWriter> T trackWriter(T writer) {
+    rowWriters.removeIf(RocksRowWriter::isClosed);
+    rowWriters.add(writer);
+    return writer;
   }
 
   @Override
@@ -268,7 +286,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     checkpointThread.close();
     backgroundThread.close();
     openViews.forEach(RocksView::releaseSnapshot);
-    replacements.forEach(RocksReplacement::close);
+    rowWriters.forEach(RocksRowWriter::close);
     checkpointWriter.close();
     database.releaseReference();
     rocksOptions.close();

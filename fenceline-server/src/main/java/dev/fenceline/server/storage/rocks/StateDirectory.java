@@ -73,6 +73,13 @@ final class StateDirectory {
     return new Database(path.resolve(GENERATION_PREFIX + ++lastGeneration), options, true);
   }
 
+  /** Returns a new generation with the rows of {@code source}. */
+  synchronized Database cloneDatabase(Database source) throws RocksDBException {
+    Path target = path.resolve(GENERATION_PREFIX + ++lastGeneration);
+    source.linkFiles(target);
+    return new Database(target, options, false);
+  }
+
   /** Durably makes {@code database} the one that the next start opens. */
   void selectDatabase(Database database) throws IOException {
     DurableFiles.syncFile(path);

@@ -1,5 +1,6 @@
 package dev.fenceline.server.storage.rocks;
 
+import dev.fenceline.engine.StoredHistory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,13 +18,16 @@ public final class StateVerifier {
 
   private StateVerifier() {}
 
+  /** A state's checkpoint, and whether it has the results of every retained block. */
+  public record Summary(long sequence, boolean hasCompleteHistory) {}
+
   /**
-   * Returns the sequence of the state's checkpoint.
+   * Reads every row.
    *
    * @param libraryDirectory where RocksDB's native library may be unpacked
    * @throws IOException if a file is missing or fails a checksum
    */
-  public static long verifyState(Path stateDirectory, Path libraryDirectory) throws IOException {
+  public static Summary verifyState(Path stateDirectory, Path libraryDirectory) throws IOException {
     RocksOptions.loadLibrary(libraryDirectory);
     Path database = stateDirectory.resolve(StateFiles.readGeneration(stateDirectory));
     List<ColumnFamilyHandle> families = new ArrayList<>();
@@ -37,7 +41,8 @@ public final class StateVerifier {
       for (ColumnFamilyHandle family : families) {
         readValues(rocks, family);
       }
-      return Database.readSequence(rocks);
+      return new Summary(
+          Database.readSequence(rocks), rocks.get(StoredHistory.createBoundaryKey()) == null);
     } catch (RocksDBException exception) {
       throw new IOException("the state is unreadable: " + exception.getMessage(), exception);
     }

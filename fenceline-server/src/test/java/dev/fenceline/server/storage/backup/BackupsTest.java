@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.engine.StoredHistory;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.wire.BlockId;
@@ -171,6 +172,18 @@ class BackupsTest {
             HexFormat.of()
                 .formatHex(MessageDigest.getInstance("SHA-256").digest(Files.readAllBytes(file))));
     assertRestoreFails(manifest);
+  }
+
+  @Test
+  void refusesAStateThatLacksHistory() throws IOException {
+    try (DataDirectory data = openDirectory(path.resolve("source"));
+        RocksStateStore store = fixture.openStore(data, 0)) {
+      Checkpoint checkpoint = new Checkpoint(5);
+      checkpoint.addChange(writer -> StoredHistory.writeBoundary(writer, 5));
+      store.storeCheckpoint(checkpoint, StateStore.View::close);
+    }
+
+    assertBackupFails("lacks history");
   }
 
   @Test

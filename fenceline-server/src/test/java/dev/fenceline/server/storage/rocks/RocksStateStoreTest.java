@@ -135,6 +135,33 @@ class RocksStateStoreTest {
   }
 
   @Test
+  void installsACloneWithItsUnflushedRows() throws IOException {
+    try (RocksStateStore store = fixture.openStore(data, NO_TIMED_FLUSH)) {
+      storeRows(store, 1).close();
+      try (StateStore.Replacement discarded = store.cloneState()) {
+        writeRows(discarded, 9);
+      }
+      store.installReplacement(store.cloneState(), 1);
+      fixture.runUntil(() -> !Files.exists(data.getStatePath().resolve("generation-1")));
+    }
+
+    assertRestartsAt(1);
+  }
+
+  @Test
+  void flushesTheRowsOfAWriterWithTheNextCheckpoint() throws IOException {
+    try (RocksStateStore store = fixture.openStore(data, 0)) {
+      try (StateStore.RowWriter writer = store.openWriter()) {
+        writeRows(writer, 3);
+      }
+      assertThat(readRows(store)).isEqualTo(listRows(3));
+      store.storeCheckpoint(new Checkpoint(3), StateStore.View::close);
+    }
+
+    assertRestartsAt(3);
+  }
+
+  @Test
   void keepsTheLastStateWhenTheDiskFillsDuringAnInstallation() throws IOException {
     Path link = data.getStatePath().resolve("current.tmp");
     try (RocksStateStore store = fixture.openStore(data, 0)) {

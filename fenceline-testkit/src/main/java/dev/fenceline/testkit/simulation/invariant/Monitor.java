@@ -2,6 +2,7 @@ package dev.fenceline.testkit.simulation.invariant;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.engine.StoredHistory;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -131,16 +132,25 @@ public final class Monitor {
   public void observeState(
       Principal replica, long sequence, StateReader reader, boolean isSnapshot) {
     snapshotCount += isSnapshot ? 1 : 0;
-    if (sequence > 0
-        && reader.get(StateReader.createSequenceKey(StateReader.OUTBOX_SPACE, 1)) == null) {
+    long retainedSequence = StoredHistory.readFirstRetainedSequence(reader);
+    if (retainedSequence > 1) {
       prunedCheckpointCount++;
     }
     List<byte[]> rows = new ArrayList<>();
+    StateReader.RowVisitor addRow = (key, value) -> rows.add(key) && rows.add(value);
     // A memory store allows one scan across key spaces.
+    reader.scan(new byte[0], new byte[] {StateReader.OUTBOX_SPACE}, addRow);
+    // The committed chain stands in for the results that the replica declares missing.
+    long boundary = StoredHistory.readBoundary(reader);
+    for (long missing = retainedSequence; missing < boundary; missing++) {
+      addRow.visitRow(
+          StateReader.createSequenceKey(StateReader.OUTBOX_SPACE, missing),
+          state.getChain(replica.group()).get((int) missing - 1).toByteArray());
+    }
     reader.scan(
-        new byte[0],
+        StateReader.createSequenceKey(StateReader.OUTBOX_SPACE, boundary),
         new byte[] {StateReader.PROOF_SPACE},
-        (key, value) -> rows.add(key) && rows.add(value));
+        addRow);
     List<byte[]> expected =
         checkpointRows.putIfAbsent(new CheckpointId(replica.group(), sequence), rows);
     violations.check(

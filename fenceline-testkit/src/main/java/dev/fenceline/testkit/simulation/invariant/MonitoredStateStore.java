@@ -63,6 +63,16 @@ public final class MonitoredStateStore implements StateStore {
   }
 
   @Override
+  public Replacement cloneState() {
+    return store.cloneState();
+  }
+
+  @Override
+  public RowWriter openWriter() {
+    return store.openWriter();
+  }
+
+  @Override
   public boolean isNearlyFull() {
     return store.isNearlyFull();
   }

@@ -1,0 +1,58 @@
+package dev.fenceline.engine;
+
+import dev.fenceline.engine.state.Outbox;
+import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.HistoryQuery;
+import dev.fenceline.protocol.wire.Query;
+
+/**
+ * Finds the queries that may read a result below the store's {@linkplain StoredHistory backfill
+ * boundary}. A query that passes stays answerable in every later state, also after a rollback. So
+ * pruned results count as missing: the block that pruned them may be uncommitted.
+ */
+final class MissingResults {
+  private final GroupState state;
+  private final StateReader reader;
+
+  MissingResults(GroupState state, StateReader reader) {
+    this.state = state;
+    this.reader = reader;
+  }
+
+  boolean lacksResults(Query query) {
+    if (!query.hasHistory() && !query.hasAppliedEffects()) {
+      return false;
+    }
+    long boundary = StoredHistory.readBoundary(reader);
+    return boundary != StoredHistory.COMPLETE
+        && (query.hasHistory()
+            ? lacksHistory(query.getHistory(), boundary)
+            : lacksAppliedEffects(query.getAppliedEffects(), boundary));
+  }
+
+  private boolean lacksHistory(HistoryQuery query, long boundary) {
+    Resource resource;
+    try {
+      resource = state.resources.getResource(query.getResource());
+    } catch (IllegalArgumentException _) {
+      // A later configuration may accept the name.
+      return true;
+    }
+    if (resource.version == 0
+        || Long.compareUnsigned(query.getFromVersion(), resource.version) > 0) {
+      return false;
+    }
+    return Math.max(1, query.getFromVersion()) < resource.history.findFirstVersion(boundary - 1);
+  }
+
+  private boolean lacksAppliedEffects(DecisionKey decision, long boundary) {
+    RowKey decisionId = DecisionIndex.createDecisionId(decision);
+    // The row of a queued commit does not list its earlier results yet.
+    return state.retention.isPruned(decision.getDate())
+        || state.commitOrder.isQueued(decisionId)
+        || state.decisions.getRow(decisionId).getAppliedLocationsList().stream()
+            .anyMatch(location -> Outbox.getSequence(location) < boundary);
+  }
+}

@@ -1,0 +1,324 @@
+package dev.fenceline.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.engine.StoredHistory;
+import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.EngineRow;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.HistoryQuery;
+import dev.fenceline.protocol.wire.OrderedRead;
+import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.ReadRequest;
+import dev.fenceline.protocol.wire.ReplicaState;
+import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.SnapshotChunk;
+import dev.fenceline.protocol.wire.SnapshotContent;
+import dev.fenceline.protocol.wire.SnapshotMessage;
+import dev.fenceline.protocol.wire.SnapshotOfferRequest;
+import dev.fenceline.protocol.wire.StreamRequest;
+import dev.fenceline.server.storage.StateStore;
+import dev.fenceline.testkit.byzantine.Behavior;
+import dev.fenceline.testkit.byzantine.FaultyBehavior;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Catch-up by changes, and the backfill of history. The monitor compares every stored row. */
+final class CatchUpScenarioTest {
+  private static final ClusterPlan PLAN =
+      ClusterPlan.createDefault(1)
+          .withSetting(Setting.RETAINED_LOG_BYTES, 0)
+          .withSetting(Setting.RETENTION_SECONDS, 640)
+          .withSetting(Setting.CHECKPOINT_INTERVAL_MS, 100)
+          .withSetting(Setting.RESOURCE_FLUSH_INTERVAL_MS, 500)
+          .withSetting(Setting.SNAPSHOT_CHUNK_BYTES, 1_000);
+  private static final Duration PAUSE = Duration.ofMillis(200);
+  private static final Query HISTORY_QUERY =
+      Query.newBuilder()
+          .setHistory(
+              HistoryQuery.newBuilder()
+                  .setResource(Scenario.getBerth(0))
+                  .setFromVersion(1)
+                  .setLimit(10))
+          .build();
+  private static final Query EFFECTS_QUERY =
+      Query.newBuilder().setAppliedEffects(Scenario.createId("first").toKey()).build();
+
+  private Scenario scenario;
+  private ReplicaNode recipient;
+  private Outcome.Committed firstOutcome;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void downloadsOnlyWhatItHasMissed(boolean hasLiars) {
+    startGroup(hasLiars ? addLiars(PLAN) : PLAN, 400);
+    recipient.kill();
+    scenario.commitCommands(0, 40, PAUSE);
+    Map<ByteString, Integer> chunkSizes = new HashMap<>();
+    scenario.dropFrames(
+        (_, _, frame) -> {
+          SnapshotChunk chunk = frame.getSnapshot().getChunk();
+          chunkSizes.put(chunk.getFromKey(), chunk.getRows().size());
+          return false;
+        });
+
+    recipient.start();
+    scenario.awaitSettlement();
+
+    assertThat(chunkSizes.values().stream().mapToLong(size -> size).sum())
+        .isBetween(1L, sumStateBytes() / 4);
+  }
+
+  @Test
+  void appliesThePruningThatItHasMissed() {
+    startGroup(PLAN.withSetting(Setting.RETENTION_SECONDS, 30), 160);
+    recipient.kill();
+    long retainedSequence = StoredHistory.readFirstRetainedSequence(recipient.getStore());
+    scenario.commitCommands(0, 50, PAUSE);
+    dropHistory(_ -> true);
+
+    recipient.start();
+    scenario.awaitSettlement();
+
+    assertThat(scenario.cluster.getMonitor().getSnapshotCount()).isPositive();
+    assertThat(StoredHistory.readFirstRetainedSequence(recipient.getStore()))
+        .isGreaterThan(retainedSequence);
+  }
+
+  @Test
+  void replacesAStateWhoseLaterChangesArePruned() {
+    startGroup(addLiars(PLAN.withSetting(Setting.RETENTION_SECONDS, 4)), 20);
+    recipient.kill();
+    scenario.commitCommands(0, 100, PAUSE);
+    assertThat(
+            StoredHistory.readFirstRetainedSequence(scenario.cluster.getReplica(0, 0).getStore()))
+        .isGreaterThan(recipient.getStore().getDurableSequence() + 1);
+
+    recipient.start();
+    scenario.commitCommands(0, 20, PAUSE);
+
+    scenario.awaitSettlement();
+  }
+
+  @Test
+  void replacesAStateThatTheChangesDoNotExtend() throws InvalidProtocolBufferException {
+    startGroup(PLAN, 30);
+    scenario.cluster.runFor(Duration.ofSeconds(10));
+    Runnable reconnect =
+        scenario.dropFrames((_, receiver, _) -> receiver.equals(recipient.getPrincipal()));
+    scenario.cluster.runFor(Duration.ofSeconds(3));
+    byte[] key = KeySpace.ENGINE.createKey(0);
+    EngineRow.Builder row = EngineRow.parseFrom(recipient.getStore().get(key)).toBuilder();
+    row.getLastReceiptBuilder().setResultCount(99);
+    try (StateStore.RowWriter writer = recipient.getStore().openWriter()) {
+      writer.put(key, row.build().toByteArray());
+      writer.put(KeySpace.RELEASE.createKey(1), key);
+    }
+    scenario.commitCommands(0, 60, PAUSE);
+
+    reconnect.run();
+    scenario.awaitSettlement();
+
+    assertThat(recipient.getStore().get(KeySpace.RELEASE.createKey(1))).isNull();
+  }
+
+  @Test
+  void votesWithoutHistoryAndKeepsOldOutcomes() {
+    startGroup(PLAN, 60);
+    Runnable stopDropping = rejoinWithoutHistory();
+    // Every certificate now needs the recipient's vote.
+    List<ReplicaNode> stopped = scenario.cluster.listReplicas(0).subList(3, 5);
+    stopped.forEach(Node::kill);
+
+    Outcome repeated =
+        scenario.awaitResult(scenario.startCommit(1, "first", Scenario.createLease("a", 0)));
+    scenario.commitCommands(0, 5, PAUSE);
+
+    assertThat(((Outcome.Committed) repeated).commitTimestamp())
+        .isEqualTo(firstOutcome.commitTimestamp());
+    assertThat(recipient.getStatus().getMissingHistoryBlockCount()).isPositive();
+    stopDropping.run();
+    stopped.forEach(Node::start);
+    scenario.awaitSettlement();
+  }
+
+  @Test
+  void refusesReadsStreamsAndSnapshotsOfMissingHistory() {
+    startGroup(PLAN, 60);
+    rejoinWithoutHistory();
+    List<Scenario.HeldFrame> replies = new ArrayList<>();
+    scenario.holdFrames(
+        replies,
+        (sender, receiver, frame) ->
+            sender.equals(recipient.getPrincipal())
+                && receiver.role() != Principal.Role.CONSUMER
+                && (frame.hasReadReply()
+                    || frame.hasStreamPage()
+                    || frame.getSnapshot().hasOffer()
+                    || frame.getSnapshot().hasManifest()));
+
+    for (Query query : List.of(HISTORY_QUERY, EFFECTS_QUERY)) {
+      sendFrame(
+          scenario.cluster.getCoordinator(0),
+          Frame.newBuilder().setRead(ReadRequest.newBuilder().setQuery(query)));
+    }
+    sendFrame(
+        scenario.cluster.getCoordinator(0),
+        Frame.newBuilder().setStream(StreamRequest.newBuilder().setFromSequence(1)));
+    Node peer = scenario.cluster.getReplica(0, 3);
+    sendFrame(
+        peer,
+        Frame.newBuilder()
+            .setSnapshot(
+                SnapshotMessage.newBuilder()
+                    .setOfferRequest(SnapshotOfferRequest.getDefaultInstance())));
+    for (SnapshotContent content :
+        List.of(
+            SnapshotContent.SNAPSHOT_CONTENT_CHANGES, SnapshotContent.SNAPSHOT_CONTENT_HISTORY)) {
+      sendFrame(
+          peer,
+          Frame.newBuilder()
+              .setSnapshot(
+                  SnapshotMessage.newBuilder()
+                      .setContent(content)
+                      .setFirstSequence(2)
+                      .setSequence(recipient.getStore().getDurableSequence())
+                      .setManifestRequest(ByteString.copyFrom(new byte[1]))));
+    }
+
+    assertThat(replies)
+        .extracting(Scenario.HeldFrame::frame)
+        .extracting(
+            frame ->
+                (frame.hasReadReply()
+                        ? frame.getReadReply().getRefusal()
+                        : frame.getStreamPage().getRefusal())
+                    .getCode())
+        .containsExactly(ErrorCode.UNAVAILABLE, ErrorCode.UNAVAILABLE, ErrorCode.UNAVAILABLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void passesOrderedReadsOfMissingHistory(boolean isLeader) {
+    startGroup(PLAN, 60);
+    Runnable stopDropping = rejoinWithoutHistory();
+    while (isLeader && !recipient.getStatus().getIsLeader()) {
+      scenario.changeLeader(0);
+      scenario.commitCommands(0, 1, PAUSE);
+    }
+
+    for (Query query : List.of(HISTORY_QUERY, EFFECTS_QUERY)) {
+      Result result =
+          scenario.submitRequest(
+              scenario.cluster.getCoordinator(0),
+              0,
+              Request.newBuilder().setRead(OrderedRead.newBuilder().setQuery(query)).build());
+      scenario.commitCommands(0, 25, PAUSE);
+
+      Answer answer = result.getRead().getAnswer();
+      assertThat(
+              answer.getHistory().getRecordsCount() + answer.getAppliedEffects().getAppliedCount())
+          .isOne();
+      assertThat(recipient.getStatus().getCommittedSequence())
+          .isEqualTo(scenario.cluster.getLeader(0).getStatus().getCommittedSequence());
+    }
+
+    assertThat(recipient.getStatus().getMissingHistoryBlockCount()).isPositive();
+    stopDropping.run();
+    scenario.awaitSettlement();
+  }
+
+  @Test
+  void resumesTheBackfillAfterAPowerLossDespiteALiar() {
+    startGroup(
+        PLAN.withLiar(Principal.ofReplica(0, 3), FaultyBehavior.of(Behavior.FALSE_SNAPSHOTS)), 150);
+    Runnable stopDropping = dropHistory(message -> message.getFirstSequence() == 1);
+    rejoinOnEmptyDisk();
+    scenario.commitCommands(0, 50, PAUSE);
+    long missingCount = recipient.getStatus().getMissingHistoryBlockCount();
+    assertThat(missingCount).isBetween(1L, 100L);
+
+    recipient.cutPower();
+    recipient.start();
+
+    assertThat(recipient.getStatus().getMissingHistoryBlockCount()).isBetween(missingCount, 100L);
+    stopDropping.run();
+    scenario.awaitSettlement();
+    scenario.commitCommands(0, 3, PAUSE);
+    assertThat(scenario.cluster.getMonitor().getSnapshotCount()).isOne();
+  }
+
+  private static ClusterPlan addLiars(ClusterPlan plan) {
+    FaultyBehavior liar = FaultyBehavior.of(Behavior.FALSE_SNAPSHOTS);
+    return plan.withLiar(Principal.ofReplica(0, 3), liar).withLiar(Principal.ofReplica(0, 4), liar);
+  }
+
+  private void startGroup(ClusterPlan plan, int commandCount) {
+    scenario = new Scenario(plan);
+    recipient = scenario.cluster.getReplica(0, 2);
+    firstOutcome =
+        scenario.awaitCommit(scenario.startCommit(0, "first", Scenario.createLease("a", 0)));
+    scenario.commitCommands(0, commandCount, PAUSE);
+  }
+
+  /** Returns the action that lets the backfill proceed. */
+  private Runnable rejoinWithoutHistory() {
+    Runnable stopDropping = dropHistory(_ -> true);
+    rejoinOnEmptyDisk();
+    return stopDropping;
+  }
+
+  private void rejoinOnEmptyDisk() {
+    recipient.wipeDisk();
+    recipient.start();
+    scenario.cluster.runUntil(
+        Scenario.TIMEOUT,
+        "the recipient votes",
+        () -> recipient.getStatus().getState() == ReplicaState.ACTIVE);
+    // The clients replace the connections that the power loss has left open.
+    scenario.commitCommands(0, 40, PAUSE);
+  }
+
+  private Runnable dropHistory(Predicate<SnapshotMessage> isDropped) {
+    return scenario.dropFrames(
+        (_, receiver, frame) ->
+            receiver.equals(recipient.getPrincipal())
+                && frame.getSnapshot().getContent() == SnapshotContent.SNAPSHOT_CONTENT_HISTORY
+                && isDropped.test(frame.getSnapshot()));
+  }
+
+  private void sendFrame(Node sender, Frame.Builder frame) {
+    scenario.sendFrame(sender, List.of(recipient), frame.build());
+    scenario.cluster.runFor(Duration.ofSeconds(1));
+  }
+
+  private long sumStateBytes() {
+    long[] byteCount = {0};
+    recipient
+        .getStore()
+        .scan(
+            new byte[0],
+            new byte[] {StateReader.PROOF_SPACE},
+            (key, value) -> {
+              byteCount[0] += key.length + value.length;
+              return true;
+            });
+    return byteCount[0];
+  }
+}
