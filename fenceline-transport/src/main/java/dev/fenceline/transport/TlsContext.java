@@ -10,6 +10,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.security.PrivateKey;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLEngine;
@@ -72,6 +73,15 @@ final class TlsContext {
   private static String checkIdentity(
       String identity, X509Certificate authority, Principal principal) {
     X509Certificate certificate = Pem.parseCertificate(identity);
+    try {
+      certificate.checkValidity();
+    } catch (CertificateException exception) {
+      throw new IllegalArgumentException(
+          "the certificate is valid only from %s to %s"
+              .formatted(
+                  certificate.getNotBefore().toInstant(), certificate.getNotAfter().toInstant()),
+          exception);
+    }
     if (!certificate.getSubjectX500Principal().getName().equals(SUBJECT_PREFIX + principal)
         || !certificate.getIssuerX500Principal().equals(authority.getSubjectX500Principal())) {
       throw new IllegalArgumentException(

@@ -61,6 +61,25 @@ class AdmissionTest extends TransportFixture {
   }
 
   @Test
+  void namesAnExpiredCertificateAtTheStart() throws Exception {
+    Files.writeString(
+        directory.getTlsFile(REPLICA_0),
+        """
+        -----BEGIN CERTIFICATE-----
+        MIIBQjCB6qADAgECAgkA5NYBY/2WkHYwCgYIKoZIzj0EAwMwFjEUMBIGA1UEAxML
+        cmVwbGljYS0wLTAwHhcNMjAwMTAxMDAwMDAwWhcNMjAwMTAyMDAwMDAwWjAWMRQw
+        EgYDVQQDEwtyZXBsaWNhLTAtMDBZMBMGByqGSM49AgEGCCqGSM49AwEHA0IABMwz
+        mSk3yzdlKitDHKgEy5HTEPeDtO15ulZoEoVZHt8l4S/fVAXYRoPXTRH0Is8ZFwVw
+        z7iRLChMFx3ptrvT6XKjITAfMB0GA1UdDgQWBBTv0FHy4xp9y1u4+RkMk/QCjVy7
+        5DAKBggqhkjOPQQDAwNHADBEAiAun3ZOIu3g2VxA9d6qPvZhj4ZBEJ4G+xIApr9D
+        5RpEMAIgDQ5oPblPdc2mSzjPPyPh9e77sjr3zEBSaoumWwWWbFo=
+        -----END CERTIFICATE-----
+        """);
+    assertThatThrownBy(() -> startNode(REPLICA_0))
+        .hasMessageContainingAll("replica-0-0.tls.pem", "valid only", "to 2020-01-02T");
+  }
+
+  @Test
   void clientRefusesAnotherMemberAtTheExpectedAddress() throws Exception {
     TestNode otherMember = startNode(REPLICA_1);
     int port = getPort(REPLICA_1);

@@ -1,6 +1,5 @@
 package dev.fenceline.protocol.crypto;
 
-import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
 import java.io.IOException;
@@ -85,8 +84,7 @@ public final class CertificateAuthority {
       generator.setSubjectPublicKeyInfo(SubjectPublicKeyInfo.getInstance(publicKey.getEncoded()));
       generator.setExtensions(extensions.generate());
       TBSCertificate content = generator.generateTBSCertificate();
-      Signature signer =
-          Signature.getInstance("SHA256withECDSA", AmazonCorrettoCryptoProvider.INSTANCE);
+      Signature signer = Signature.getInstance("SHA256withECDSA", NativeCrypto.getProvider());
       signer.initSign(keyPair.getPrivate());
       signer.update(content.getEncoded());
       ASN1Encodable[] fields = {content, SIGNATURE_ALGORITHM, new DERBitString(signer.sign())};
@@ -98,8 +96,7 @@ public final class CertificateAuthority {
 
   private static KeyPair generateKeyPair() {
     try {
-      KeyPairGenerator generator =
-          KeyPairGenerator.getInstance("EC", AmazonCorrettoCryptoProvider.INSTANCE);
+      KeyPairGenerator generator = KeyPairGenerator.getInstance("EC", NativeCrypto.getProvider());
       generator.initialize(new ECGenParameterSpec("secp256r1"));
       return generator.generateKeyPair();
     } catch (GeneralSecurityException exception) {

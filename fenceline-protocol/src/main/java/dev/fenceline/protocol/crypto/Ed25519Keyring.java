@@ -1,6 +1,5 @@
 package dev.fenceline.protocol.crypto;
 
-import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fenceline.protocol.Principal;
@@ -57,7 +56,7 @@ public final class Ed25519Keyring implements Keyring {
   /** A null {@code privateKey} gives a keyring that only verifies. */
   public Ed25519Keyring(
       ClusterConfig config, Principal principal, @Nullable PrivateKey privateKey) {
-    AmazonCorrettoCryptoProvider.INSTANCE.assertHealthy();
+    NativeCrypto.getProvider().assertHealthy();
     config.members().forEach((member, entry) -> publicKeys.put(member, entry.publicKey()));
     this.principal = principal;
     this.signer = privateKey == null ? null : createSigner(privateKey);
@@ -86,8 +85,7 @@ public final class Ed25519Keyring implements Keyring {
 
   public static KeyPair generateKeyPair() {
     try {
-      return KeyPairGenerator.getInstance(ALGORITHM, AmazonCorrettoCryptoProvider.INSTANCE)
-          .generateKeyPair();
+      return KeyPairGenerator.getInstance(ALGORITHM, NativeCrypto.getProvider()).generateKeyPair();
     } catch (GeneralSecurityException exception) {
       throw new IllegalStateException("cannot generate an Ed25519 key", exception);
     }
@@ -180,7 +178,7 @@ public final class Ed25519Keyring implements Keyring {
 
   private static Signature createSigner(PrivateKey privateKey) {
     try {
-      Signature signature = Signature.getInstance(ALGORITHM, AmazonCorrettoCryptoProvider.INSTANCE);
+      Signature signature = Signature.getInstance(ALGORITHM, NativeCrypto.getProvider());
       signature.initSign(privateKey);
       return signature;
     } catch (GeneralSecurityException exception) {
@@ -192,7 +190,7 @@ public final class Ed25519Keyring implements Keyring {
     byte[] encoded =
         PUBLIC_KEY_PREFIX.concat(Objects.requireNonNull(publicKeys.get(member))).toByteArray();
     try {
-      Signature signature = Signature.getInstance(ALGORITHM, AmazonCorrettoCryptoProvider.INSTANCE);
+      Signature signature = Signature.getInstance(ALGORITHM, NativeCrypto.getProvider());
       signature.initVerify(
           KeyFactory.getInstance(ALGORITHM).generatePublic(new X509EncodedKeySpec(encoded)));
       return signature;

@@ -105,10 +105,18 @@ final class Segments implements RecordCodec.Source, AutoCloseable {
       throws IOException {
     for (long next = position; target.hasRemaining(); ) {
       FileChannel channel = source.findChannel(next / segmentBytes);
-      int count =
-          channel == null
-              ? -1
-              : channel.read(sliceToSegment(target, next, segmentBytes), next % segmentBytes);
+      if (channel == null) {
+        return false;
+      }
+      int count;
+      try {
+        count = channel.read(sliceToSegment(target, next, segmentBytes), next % segmentBytes);
+      } catch (IOException exception) {
+        throw new IOException(
+            "cannot read log segment %s at offset=%d: %s"
+                .formatted(getFileName(next / segmentBytes), next % segmentBytes, exception),
+            exception);
+      }
       if (count < 0) {
         return false;
       }
@@ -228,6 +236,10 @@ final class Segments implements RecordCodec.Source, AutoCloseable {
   }
 
   static Path getPath(Path directory, long index) {
-    return directory.resolve(HexFormat.of().toHexDigits(index) + SUFFIX);
+    return directory.resolve(getFileName(index));
+  }
+
+  private static String getFileName(long index) {
+    return HexFormat.of().toHexDigits(index) + SUFFIX;
   }
 }

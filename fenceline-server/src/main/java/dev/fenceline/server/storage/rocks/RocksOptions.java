@@ -75,7 +75,14 @@ final class RocksOptions implements AutoCloseable {
    * {@code directory} and unlinks it once it is mapped, so that killed processes leave no copies.
    */
   static void loadLibrary(Path directory) throws IOException {
-    NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
+    try {
+      NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
+    } catch (UnsatisfiedLinkError error) {
+      throw new IOException(
+          "cannot load RocksDB, which needs a data volume without the mount option noexec: "
+              + error.getMessage(),
+          error);
+    }
     RocksDB.loadLibrary();
     Files.deleteIfExists(directory.resolve(Environment.getJniLibraryFileName("rocksdb")));
   }

@@ -8,6 +8,7 @@ import static dev.fenceline.server.storage.StorageFixture.flipBit;
 import static dev.fenceline.server.storage.StorageFixture.formatDirectory;
 import static dev.fenceline.server.storage.StorageFixture.replayLog;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
@@ -15,6 +16,8 @@ import dev.fenceline.server.storage.DataDirectory;
 import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.server.storage.StorageFixture;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -51,6 +54,17 @@ class LogRecoveryTest {
   @AfterEach
   void closeDirectory() throws IOException {
     data.close();
+  }
+
+  @Test
+  void namesTheSegmentOfAFailedRead() throws IOException {
+    try (FileChannel unreadable = FileChannel.open(path)) {
+      assertThatThrownBy(
+              () ->
+                  Segments.readBytes(
+                      _ -> unreadable, PAGE_BYTES, PAGE_BYTES + 8, ByteBuffer.allocate(1)))
+          .hasMessageContaining("log segment 0000000000000001.segment at offset=8");
+    }
   }
 
   /** Records of one size make a surviving record line up with those that are appended later. */
