@@ -1,4 +1,4 @@
-# Prometheus alert rules. They assume that the scrape job of the replicas is named "fenceline-replica".
+# Prometheus alert rules. They assume the scrape jobs fenceline-replica, fenceline-ledger and fenceline-gateway.
 # docs/operations.md has the response to each alert.
 groups:
   - name: fenceline-safety
@@ -49,17 +49,30 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer."
+      - alert: FencelineLedgerDown
+        expr: up{job="fenceline-ledger"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The ledger shard at {{ $labels.instance }} does not answer, so delivery may have stopped."
+      - alert: FencelineGatewayDown
+        expr: up{job="fenceline-gateway"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The gateway at {{ $labels.instance }} does not answer."
       - alert: FencelineReplicaNotActive
         expr: fenceline_active == 0
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "Replica {{ $labels.index }} of group {{ $labels.group }} has not rejoined."
+      # Epochs can be skipped, so this counts changes. The median ignores 3 replicas that catch up or lie.
       - alert: FencelineFrequentLeaderChanges
-        expr: max by (group) (delta(fenceline_epoch[10m])) > 20
+        expr: quantile by (group) (0.5, changes(fenceline_epoch[15m])) > 10
         labels: {severity: warning}
         annotations:
-          summary: "Group {{ $labels.group }} changed its leader more than 20 times in 10 minutes."
+          summary: "Group {{ $labels.group }} changed its leader more than 10 times in 15 minutes."
       - alert: FencelineSlowOrdering
         expr: fenceline_order_latency_p99_seconds > 0.1 and fenceline_leader == 1
         for: 5m
@@ -93,6 +106,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A consumer of group {{ $labels.group }} is behind, which blocks pruning."
+      - alert: FencelineNoConsumer
+        expr: quantile by (group) (0.5, fenceline_consumers) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Group {{ $labels.group }} has no consumer, so it prunes nothing."
       - alert: FencelinePruningPaused
         expr: max by (group) (fenceline_pruning_paused) == 1
         labels: {severity: warning}

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -45,6 +46,7 @@ final class LedgerMetrics {
           .inetAddress(address.getAddress())
           .port(address.getPort())
           .registry(registry)
+          .executorService(Executors.newVirtualThreadPerTaskExecutor())
           .buildAndStart();
     } catch (IOException exception) {
       throw new IOException(

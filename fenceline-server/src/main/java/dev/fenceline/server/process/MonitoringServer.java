@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ final class MonitoringServer {
           .inetAddress(address.getAddress())
           .port(address.getPort())
           .registry(registry)
+          .executorService(Executors.newVirtualThreadPerTaskExecutor())
           .registerHealthHandler(false)
           .defaultHandler(server::answerProbe)
           .buildAndStart();

@@ -67,6 +67,10 @@ final class ReplicaMetrics {
         "restore_pending",
         "1 from a restore of the group until its acceptance.",
         status.hasPendingRestore());
+    scrape.addGauge(
+        "consumers",
+        "Registered consumers. With none, nothing is pruned.",
+        status.getConsumersCount());
     long acknowledgedSequence =
         status.getConsumersList().stream()
             .mapToLong(ConsumerPosition::getAcknowledgedSequence)
