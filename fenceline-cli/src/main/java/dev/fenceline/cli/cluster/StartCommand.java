@@ -25,6 +25,9 @@ final class StartCommand implements Callable<Integer> {
   @Option(names = "--no-gateway", description = "Do not start a gateway.")
   boolean skipsGateway;
 
+  @Option(names = "--dry-run", description = "Only list the selected members, one on each line.")
+  boolean isDryRun;
+
   @Option(
       names = "--move-data",
       description =
@@ -51,6 +54,10 @@ final class StartCommand implements Callable<Integer> {
           selection.selectMembers(cluster).stream()
               .filter(member -> !skipsGateway || member.role() != Principal.Role.COORDINATOR)
               .toList();
+      if (isDryRun) {
+        members.forEach(spec.commandLine().getOut()::println);
+        return 0;
+      }
       prepareData(directory, members);
       int startedCount = 0;
       for (Principal member : members) {

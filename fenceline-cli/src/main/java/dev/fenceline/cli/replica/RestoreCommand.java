@@ -8,10 +8,14 @@ import dev.fenceline.server.storage.DataDirectory;
 import dev.fenceline.server.storage.backup.BackupManifest;
 import dev.fenceline.server.storage.backup.Backups;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -43,6 +47,18 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ClusterDirectory directory = directoryOption.open();
     List<Principal> replicas = replicasOption.listReplicas(directory);
+    try {
+      restoreReplicas(directory, replicas);
+    } finally {
+      for (Principal replica : replicas) {
+        inheritOwner(directory.getDataRoot(), directory.getDataDirectory(replica));
+      }
+    }
+    return 0;
+  }
+
+  private void restoreReplicas(ClusterDirectory directory, List<Principal> replicas)
+      throws IOException {
     BackupManifest backup = BackupManifest.readManifest(input, directory.getConfig().clusterId());
     if (backup.group() != replicasOption.group) {
       throw new IOException(
@@ -83,7 +99,20 @@ public final class RestoreCommand implements Callable<Integer> {
               "Once started, the group is suspended until you run: fenceline group accept-restore --group %d%n",
               backup.group());
     }
-    return 0;
+  }
+
+  /** Gives what root has restored to the service's user, which is the owner of {@code dataRoot}. */
+  private static void inheritOwner(Path dataRoot, Path dataDirectory) throws IOException {
+    if (!"root".equals(System.getProperty("user.name")) || !Files.isDirectory(dataDirectory)) {
+      return;
+    }
+    UserPrincipal owner = Files.getOwner(dataRoot);
+    try (Stream<Path> paths = Files.walk(dataDirectory)) {
+      // A directory follows its content, so that its new owner cannot redirect the walk.
+      for (Path path : paths.toList().reversed()) {
+        Files.setAttribute(path, "posix:owner", owner, LinkOption.NOFOLLOW_LINKS);
+      }
+    }
   }
 
   private static DataDirectory openData(ClusterDirectory directory, Principal replica)

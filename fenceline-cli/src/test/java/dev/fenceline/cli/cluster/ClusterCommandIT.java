@@ -1,6 +1,7 @@
 package dev.fenceline.cli.cluster;
 
 import static dev.fenceline.cli.CommandResult.runCommand;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,6 +11,7 @@ import dev.fenceline.protocol.config.ClusterDirectory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,6 +33,9 @@ class ClusterCommandIT {
   @Test
   void startsOnlyWhatIsNotRunning() throws IOException {
     initializeCluster("--base-port=0");
+    assertThat(startCluster(root, "--dry-run").getOutput().lines())
+        .hasSize(9)
+        .contains("replica-0-6", "consumer-0", "coordinator-0");
     JsonNode started = startCluster(root, "--json").parseOutput();
     assertThat(started.get("replicas").findValuesAsText("state")).hasSize(7).containsOnly("ACTIVE");
     assertThat(started.findValuesAsText("pid")).hasSizeGreaterThan(7);
@@ -39,6 +44,9 @@ class ClusterCommandIT {
           .contains("fenceline-protocol")
           .doesNotContain("testkit");
     }
+
+    checkProbeBesideIdleConnections(Principal.ofReplica(0, 1), "/livez");
+    checkProbeBesideIdleConnections(Principal.ofConsumer(0), "/metrics");
 
     runClusterCommand("stop", root, "--force", "--only=replica-0-3").getOutput();
     JsonNode degraded = runClusterCommand("status", root, "--json").parseOutput();
@@ -120,6 +128,35 @@ class ClusterCommandIT {
     } finally {
       unrelated.destroy();
     }
+  }
+
+  /** The idle connections must still be open after the probe, so it did not wait for a timeout. */
+  private void checkProbeBesideIdleConnections(Principal member, String path) throws IOException {
+    int port = ClusterDirectory.open(root).getConfig().getMember(member).metricsPort();
+    try (Socket first = startRequest(port, path)) {
+      assertThat(finishRequest(first)).startsWith("HTTP/1.1 200");
+    }
+    List<Socket> sockets = new ArrayList<>();
+    for (int count = 0; count < 30; count++) {
+      sockets.add(startRequest(port, path));
+    }
+    for (Socket socket : List.of(sockets.getLast(), sockets.getFirst())) {
+      assertThat(finishRequest(socket)).startsWith("HTTP/1.1 200");
+    }
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  private static Socket startRequest(int port, String path) throws IOException {
+    var socket = new Socket(InetAddress.getLoopbackAddress(), port);
+    socket.getOutputStream().write(("GET " + path + " HTTP/1.0\r\n").getBytes(US_ASCII));
+    return socket;
+  }
+
+  private static String finishRequest(Socket socket) throws IOException {
+    socket.getOutputStream().write("\r\n".getBytes(US_ASCII));
+    return new String(socket.getInputStream().readAllBytes(), US_ASCII);
   }
 
   private void initializeCluster(String... options) {
