@@ -12,8 +12,10 @@
  * A replica's epoch is the synced one, so a power loss at any time changes nothing. Suspects,
  * reports and confirmations are sent as soon as the rules allow, because more of them only enable
  * more behavior. A recovery hears, at one instant, the peers that prove the lowest epochs.
+ * The suspects of an epoch prove all of the next 1 + MAX_SKIP_COUNT epochs. The code allows 6 skips.
  *
- * Broken variants: UNSYNCED_SUSPECT, UNCONFIRMED_EPOCH, REJOIN_IN_SAME_EPOCH, REJOIN_FROM_THREE.
+ * Broken variants: UNSYNCED_SUSPECT, UNCONFIRMED_EPOCH, REJOIN_IN_SAME_EPOCH, REJOIN_FROM_THREE,
+ * and with a MAX_SKIP_COUNT, REJOIN_IN_SKIPPED_EPOCH.
  * ROLLBACK_LOSES_VOTE and UNCOUNTED_ROLLBACKS show that the fault model's two bounds on undetected
  * rollbacks are needed.
  */
@@ -29,10 +31,15 @@
 #else
 #define REJOIN_PEER_COUNT 5
 #endif
+#ifndef MAX_SKIP_COUNT
+#define MAX_SKIP_COUNT 0
+#endif
 #ifdef REJOIN_IN_SAME_EPOCH
 #define REJOIN_EPOCH_GAP 0
-#else
+#elif defined(REJOIN_IN_SKIPPED_EPOCH)
 #define REJOIN_EPOCH_GAP 1
+#else
+#define REJOIN_EPOCH_GAP (1 + MAX_SKIP_COUNT)
 #endif
 #if defined(UNSYNCED_SUSPECT) || defined(UNCONFIRMED_EPOCH)
 #define IS_CONFIRMED(e) true
@@ -90,8 +97,10 @@ inline send_messages() {
     :: else
     fi
   }
-  COUNT_SIGNERS(OTHER.last_confirmed_epoch > confirmed_epoch);
-  confirmed_epoch = confirmed_epoch + (count >= QUORUM);
+  for (pass : 0 .. MAX_SKIP_COUNT) {
+    COUNT_SIGNERS(OTHER.last_confirmed_epoch > confirmed_epoch);
+    confirmed_epoch = confirmed_epoch + (count >= QUORUM)
+  }
   for (other : 0 .. GROUP_SIZE - 1) {
     if
     :: OTHER.kind == INTACT && IS_CONFIRMED(OTHER.epoch) ->
@@ -103,7 +112,7 @@ inline send_messages() {
   COUNT_SIGNERS(OTHER.last_signed_epoch > started_epoch);
   started_epoch = started_epoch + (count >= QUORUM);
   /* A marked replica also suspects, in any confirmed epoch. */
-  COUNT_SIGNERS(OTHER.last_signed_epoch == proven_epoch || (OTHER.kind == MARKED && IS_CONFIRMED(proven_epoch)));
+  COUNT_SIGNERS(OTHER.last_signed_epoch >= proven_epoch || (OTHER.kind == MARKED && IS_CONFIRMED(proven_epoch)));
 #ifdef UNSYNCED_SUSPECT
   count = QUORUM;
 #endif
@@ -219,7 +228,7 @@ active proctype group() {
        :: else
        fi;
        if
-       :: SELF.kind == INTACT && SELF.epoch < chosen_epoch && chosen_epoch <= proven_epoch ->
+       :: SELF.kind == INTACT && SELF.epoch < chosen_epoch && chosen_epoch <= proven_epoch + MAX_SKIP_COUNT ->
           SELF.epoch = chosen_epoch
        :: SELF.kind == INTACT && chosen_epoch == vote_epoch && SELF.epoch == vote_epoch && vote_epoch <= started_epoch ->
           SELF.is_locked = true;

@@ -37,8 +37,14 @@ public interface Consensus {
   /** Suspects the current leader for a short time; call it again while the cause persists. */
   void suspectLeader(String reason);
 
-  /** As leader, starts a planned handover. Otherwise does nothing. */
+  /** As leader, hands over, and declines the leadership for 10 minutes. Otherwise does nothing. */
   void startHandover();
+
+  /** For {@code durationNanos}, leads only while no other member is fit to. */
+  void declineLeadership(long durationNanos, String reason);
+
+  /** Returns whether this replica leads, or expects to after a failure or a handover. */
+  boolean isLeaderOrSuccessor();
 
   /** Signals that the application has replaced its state with a later, committed one. */
   void onSnapshotInstalled(Receipt base);

@@ -29,8 +29,18 @@ public final class ConsensusEncoding {
     return UnsafeByteOperations.unsafeWrap(buffer.flip());
   }
 
+  /** Encodes a suspect that names {@code epoch + 1}. */
   public static ByteString encodeSuspect(int group, long epoch) {
-    return UnsafeByteOperations.unsafeWrap(startStatement(group, epoch, 0).flip());
+    return encodeSuspect(group, epoch, 0);
+  }
+
+  /** Omits the target for a {@code skipCount} of 0, as do the proofs that release 0.1.0 logged. */
+  public static ByteString encodeSuspect(int group, long epoch, int skipCount) {
+    ByteBuffer buffer = startStatement(group, epoch, 8);
+    if (skipCount != 0) {
+      buffer.putLong(epoch + 1 + skipCount);
+    }
+    return UnsafeByteOperations.unsafeWrap(buffer.flip());
   }
 
   /** Encodes the rank in {@code report} as a report for the start of {@code epoch}. */

@@ -1,5 +1,6 @@
 package dev.fenceline.consensus;
 
+import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.ConsensusMessage;
@@ -22,6 +23,9 @@ public final class ConsensusNode implements Consensus {
    * A fork this many epochs old is dropped; it is fetched again if it turns out to be certified.
    */
   private static final int FORK_LIFETIME_EPOCHS = 3;
+
+  /** After a requested handover, the leadership does not return for this time. */
+  private static final long HANDOVER_DECLINE_NANOS = 600_000_000_000L;
 
   private final NodeContext context;
   private final WriteAheadLog writeAheadLog;
@@ -53,7 +57,11 @@ public final class ConsensusNode implements Consensus {
     recovery.start();
     countedSequence = context.chain.getCommitted().getSequence();
     isStarted = true;
-    beginEpoch(context.config.getSetting(Setting.LEADER_STARTUP_GRACE_MS) * 1_000_000);
+    context.uncommittedEpochCount = 1;
+    context.restartRank = isRestart ? new Rank(getEpoch(), countedSequence) : null;
+    // A leader that restarts ends its epoch, so only a new group gains by waiting for it.
+    beginEpoch(
+        isRestart ? 0 : context.config.getSetting(Setting.LEADER_STARTUP_GRACE_MS) * 1_000_000);
     if (isRestart && isLeader()) {
       // It may have sent a proposal that its log lost.
       epoch.stepDown("the leader restarted");
@@ -122,8 +130,7 @@ public final class ConsensusNode implements Consensus {
 
   @Override
   public long getRequestTimeoutNanos() {
-    long epochGap = getEpoch() - context.chain.getCommitted().rank.epoch();
-    return context.timeouts.getCommitTimeoutNanos(epochGap);
+    return context.timeouts.getCommitTimeoutNanos(context.countUncommittedEpochs());
   }
 
   @Override
@@ -143,7 +150,22 @@ public final class ConsensusNode implements Consensus {
 
   @Override
   public void startHandover() {
-    epoch.startHandover("the leader hands over");
+    if (isLeader()) {
+      declineLeadership(HANDOVER_DECLINE_NANOS, "the leader hands over");
+      epoch.startHandover("the leader hands over");
+    }
+  }
+
+  @Override
+  public void declineLeadership(long durationNanos, String reason) {
+    context.candidacy.declineLeadership(durationNanos, reason);
+    statusExchange.announceCandidacy();
+  }
+
+  @Override
+  public boolean isLeaderOrSuccessor() {
+    return context.ownIndex <= context.getLeaderIndex()
+        || context.ownIndex == context.ranking.selectSuccessor();
   }
 
   @Override
@@ -243,7 +265,13 @@ public final class ConsensusNode implements Consensus {
     }
     epoch.collector.addVotes(sender.index, message);
     if (!message.getSuspectSignature().isEmpty()) {
-      epoch.suspicion.addSuspect(sender.index, message.getSuspectSignature());
+      epoch.suspicion.addSuspect(
+          sender.index, message.getSuspectSkipCount(), message.getSuspectSignature());
+      if (sender.index == context.getLeaderIndex()
+          && message.getSuspectSkipCount() == Suspicion.RENEWAL_SKIP_COUNT
+          && statusExchange.admitRenewal(epoch.startNanos)) {
+        epoch.suspicion.allowRenewal();
+      }
     }
     if (message.hasReport() && isLeader()) {
       epoch.proposer.addReport(sender.index, message.getReport());
@@ -335,6 +363,8 @@ public final class ConsensusNode implements Consensus {
       peer.penaltyTicks = Math.max(0, peer.penaltyTicks - 1);
       peer.claimAgeTicks = Math.min(peer.claimAgeTicks + 1, PENALTY_TICKS);
     }
+    context.ranking.onTick();
+    context.candidacy.onTick();
     epoch.onTick();
     recovery.onTick();
     statusExchange.onTick();
@@ -364,11 +394,18 @@ public final class ConsensusNode implements Consensus {
   private void enterEpoch(EpochProof proof, String cause) {
     verifyAuthenticProof();
     context.application.onEnteringEpoch(proof.getEpoch(), cause);
+    context.ranking.recordEpochEnd(
+        epoch.suspicion.getEnding(), Quorums.getLeaderIndex(proof.getEpoch()));
+    context.uncommittedEpochCount = context.countUncommittedEpochs() + 1;
+    LeaderMonitor previousMonitor = epoch.monitor;
+    int previousLeaderIndex = context.getLeaderIndex();
     context.state.raiseEpoch(proof);
     context.chain.pruneForksBefore(proof.getEpoch() - FORK_LIFETIME_EPOCHS);
     inbox.clearDeferred();
     beginEpoch(0);
-
+    if (context.getLeaderIndex() == previousLeaderIndex) {
+      epoch.monitor.inheritScores(previousMonitor);
+    }
     if (isLeader()) {
       context.broadcast(context.createEnvelope());
     }

@@ -5,6 +5,7 @@ import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.EpochProof;
 import dev.fenceline.protocol.wire.EpochReport;
 import dev.fenceline.protocol.wire.SignedPrepareVote;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,9 @@ final class EpochState {
 
   /** The time that a leader's blocks in flight get to commit before it hands over. */
   private static final long DRAIN_TIMEOUT_NANOS = 20_000_000;
+
+  /** A younger epoch does not end merely because another member outranks its leader. */
+  private static final long MIN_EPOCH_NANOS = 5_000_000_000L;
 
   final EpochConfirmation confirmation;
   final VoteCollector collector;
@@ -25,7 +29,7 @@ final class EpochState {
   final long startNanos;
 
   private final NodeContext context;
-  private boolean isDraining;
+  private @Nullable String drainReason;
   private @Nullable String stepDownReason;
   private int ticksUntilReport;
   private int handoverRequestCount;
@@ -49,8 +53,8 @@ final class EpochState {
 
   /** As leader, lets the blocks in flight commit and then ends the epoch. */
   void startHandover(String reason) {
-    if (context.isLeader() && !isDraining) {
-      isDraining = true;
+    if (context.isLeader() && drainReason == null) {
+      drainReason = reason;
       proposer.stopProposing();
       context.scheduler.schedule(DRAIN_TIMEOUT_NANOS, () -> stepDown(reason));
       context.scheduleStep();
@@ -60,6 +64,7 @@ final class EpochState {
   /** Ends the epoch for a rejoining peer. Followers first leave the leader time to hand over. */
   void onHandoverRequest(String reason) {
     if (context.isLeader()) {
+      suspicion.allowRenewal();
       startHandover(reason);
     } else if (++handoverRequestCount > 2) {
       suspicion.addCause(reason);
@@ -109,6 +114,12 @@ final class EpochState {
     voter.onTick();
     if (context.isLeader()) {
       proposer.onTick();
+      if (context.getNowNanos() - startNanos > MIN_EPOCH_NANOS
+          && context.ranking.isLeaderOutranked()) {
+        startHandover(
+            Objects.requireNonNullElse(
+                context.candidacy.findDeclineReason(), "a preferred member is available"));
+      }
     } else {
       monitor.onTick();
       proposals.onTick();
@@ -116,8 +127,8 @@ final class EpochState {
   }
 
   private @Nullable String findOwnFault() {
-    if (isDraining && proposer.isDrained()) {
-      stepDown("the leader hands over");
+    if (drainReason != null && proposer.isDrained()) {
+      stepDown(drainReason);
     } else if (proposer.isFarBehind()) {
       stepDown("the leader is catching up");
     } else if (proposer.isSuperseded()) {

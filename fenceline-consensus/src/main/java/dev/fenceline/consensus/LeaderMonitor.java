@@ -6,8 +6,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A follower's failure detector for the leader of one epoch. */
 final class LeaderMonitor {
-  /** Peers send a status every second, so this much silence marks a next leader as down. */
-  private static final long PEER_DOWN_NANOS = 3_500_000_000L;
+  /** A leader is busy after this many ticks with a block, less those with only a heartbeat. */
+  private static final int BUSY_TICK_COUNT = 100;
+
+  private static final int IDLE_TICK_WEIGHT = 10;
 
   private static final int SLOW_SCORE_LIMIT = 80;
 
@@ -20,12 +22,15 @@ final class LeaderMonitor {
   private final long graceNanos;
   private final Deque<SeenBlock> uncommittedBlocks = new ArrayDeque<>();
   private final Deque<SeenProof> authenticProofs = new ArrayDeque<>();
-  private final DelayScore blockScore;
-  private final DelayScore requestScore;
+  private DelayScore blockScore;
+  private DelayScore requestScore;
   private boolean isBlockDelaySustained;
   private long startNanos;
   private long catchUpNanos;
   private int slowScore;
+  private int busyScore;
+  private long lastTickSequence;
+  private long lastTickHeardNanos;
 
   /** Creates a monitor that waits {@code graceNanos} for a leader that it has never heard. */
   LeaderMonitor(NodeContext context, long graceNanos) {
@@ -34,6 +39,13 @@ final class LeaderMonitor {
     blockScore = new DelayScore(context.getNowNanos());
     requestScore = new DelayScore(context.getNowNanos());
     startNanos = context.timeouts.getActiveNanos();
+  }
+
+  /** Continues the scores of the same leader's previous epoch, so that a renewal clears none. */
+  void inheritScores(LeaderMonitor previous) {
+    blockScore = previous.blockScore;
+    requestScore = previous.requestScore;
+    slowScore = previous.slowScore;
   }
 
   void onBlockSeen(long sequence) {
@@ -71,6 +83,7 @@ final class LeaderMonitor {
     onBlockSeen(context.chain.getHighest().getSequence());
     boolean isSlow = getOldestBlockAgeNanos() > context.timeouts.getSlowBlockNanos();
     slowScore = Math.clamp(slowScore + (isSlow ? 2 : -1), 0, SLOW_SCORE_LIMIT + 10);
+    updateBusyScore();
   }
 
   /** Returns why the leader is suspected, or null if it is not. */
@@ -85,12 +98,12 @@ final class LeaderMonitor {
       return "the connection to the leader is closed";
     }
     long silenceNanos = timeouts.getActiveNanos() - leader.lastHeardNanos;
-    long timeoutNanos = timeouts.getSilenceTimeoutNanos();
+    long timeoutNanos = timeouts.getSilenceTimeoutNanos(busyScore >= BUSY_TICK_COUNT);
     if (silenceNanos > timeoutNanos
-        && (epochAgeNanos > timeoutNanos || silenceNanos > PEER_DOWN_NANOS)) {
+        && (epochAgeNanos > timeoutNanos || silenceNanos > Peer.DOWN_SILENCE_NANOS)) {
       return "the leader is silent";
     }
-    long epochGap = context.getEpoch() - context.chain.getCommitted().rank.epoch();
+    long epochGap = context.countUncommittedEpochs();
     if (epochGap > 0) {
       long waitNanos = Math.min(epochAgeNanos, timeouts.getActiveNanos() - catchUpNanos);
       return waitNanos > timeouts.getCommitTimeoutNanos(epochGap - 1)
@@ -103,6 +116,18 @@ final class LeaderMonitor {
     return slowScore > SLOW_SCORE_LIMIT || isBlockDelaySustained
         ? "blocks are persistently slow"
         : null;
+  }
+
+  /** Leaves {@code busyScore} unchanged in a tick without a message from the leader. */
+  private void updateBusyScore() {
+    long sequence = context.chain.getHighest().getSequence();
+    long heardNanos = context.getPeer(context.getLeaderIndex()).lastHeardNanos;
+    if (heardNanos != lastTickHeardNanos) {
+      int change = sequence > lastTickSequence ? 1 : -IDLE_TICK_WEIGHT;
+      busyScore = Math.clamp(busyScore + change, 0, BUSY_TICK_COUNT + 2 * IDLE_TICK_WEIGHT);
+    }
+    lastTickSequence = sequence;
+    lastTickHeardNanos = heardNanos;
   }
 
   private boolean recordLatency(DelayScore score, long latencyNanos) {

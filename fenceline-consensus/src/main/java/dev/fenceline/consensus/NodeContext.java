@@ -11,6 +11,7 @@ import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.Frame;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The state and services that the parts of a {@link ConsensusNode} share. */
 final class NodeContext {
@@ -26,6 +27,8 @@ final class NodeContext {
   final Chain chain;
   final List<Peer> peers = new ArrayList<>();
   final Timeouts timeouts;
+  final LeaderRanking ranking;
+  final Candidacy candidacy;
 
   /** Whether the replica may vote, report and answer clients. */
   boolean isActive;
@@ -38,6 +41,12 @@ final class NodeContext {
 
   /** Whether the log may lack a restart of the group, which 3 peers have yet to name. */
   boolean isAwaitingRestarts;
+
+  /** The epochs entered since the last one with a commit. It is stale once the current has one. */
+  long uncommittedEpochCount;
+
+  /** After a restart, the epoch and the committed sequence that the log held. */
+  @Nullable Rank restartRank;
 
   private final Runnable step;
   private boolean isStepScheduled;
@@ -65,6 +74,8 @@ final class NodeContext {
       }
     }
     timeouts = new Timeouts(config, peers);
+    ranking = new LeaderRanking(this);
+    candidacy = new Candidacy(this);
   }
 
   long getEpoch() {
@@ -77,6 +88,19 @@ final class NodeContext {
 
   boolean isLeader() {
     return getLeaderIndex() == ownIndex;
+  }
+
+  /**
+   * Counts the consecutive epochs without a commit, up to the current one. Skipped ones are
+   * omitted.
+   */
+  long countUncommittedEpochs() {
+    return chain.getCommitted().rank.epoch() < getEpoch() ? uncommittedEpochCount : 0;
+  }
+
+  /** Returns whether this replica has restarted, and has seen no new epoch or commit since. */
+  boolean isResumingEpoch() {
+    return new Rank(getEpoch(), chain.getCommitted().getSequence()).equals(restartRank);
   }
 
   boolean mayConfirmEpoch() {

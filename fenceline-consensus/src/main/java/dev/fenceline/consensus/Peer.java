@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One of the other 6 replicas, and what this replica knows about it. */
 final class Peer {
+  /** Peers send a status every second, so one that is silent for this time is down. */
+  static final long DOWN_SILENCE_NANOS = 3_500_000_000L;
+
   final int index;
   final Connection connection;
 
@@ -15,6 +18,7 @@ final class Peer {
 
   boolean hasBeenHeard;
   long roundTripNanos;
+  long claimedQuorumRoundTripNanos;
 
   /** The unverified certificates in its latest message that had any. */
   BlockCertificate.@Nullable Prepared claimedPrepared;

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides when a replica that has started may vote. It needs fresh statuses from 4 intact peers and
  * the commits that they prove. If it may have forgotten votes, it needs 5 intact peers and a commit
- * in an epoch after theirs.
+ * in an epoch at least 7 above theirs.
  */
 final class Recovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
@@ -38,8 +38,8 @@ final class Recovery {
   private boolean hasCaughtUp;
   private boolean isClearingMarker;
 
-  /** No forgotten signature is from a later epoch. */
-  private long forgottenEpoch = UNKNOWN_EPOCH;
+  /** No forgotten report is from a later epoch, and every forgotten vote is from an earlier one. */
+  private long rejoinEpoch = UNKNOWN_EPOCH;
 
   Recovery(NodeContext context, WriteAheadLog log, long nonce) {
     this.context = context;
@@ -60,7 +60,7 @@ final class Recovery {
   }
 
   boolean needsHandover() {
-    return context.hasForgottenVotes && hasCaughtUp && forgottenEpoch == context.getEpoch();
+    return context.hasForgottenVotes && hasCaughtUp && context.getEpoch() < rejoinEpoch;
   }
 
   /** Counts the reply to a probe. The message's proof of its epoch has been applied. */
@@ -126,7 +126,7 @@ final class Recovery {
           .formatted(committed.getSequence(), targetRank.sequence());
     }
     return context.hasForgottenVotes
-        ? "it may have forgotten votes, and needs a commit after epoch=" + forgottenEpoch
+        ? "it may have forgotten votes, and needs a commit in or after epoch=" + rejoinEpoch
         : "it lacks the certified block at sequence=" + context.state.getLock().sequence();
   }
 
@@ -136,13 +136,15 @@ final class Recovery {
     hasCaughtUp |=
         intactPeers.cardinality() >= Quorums.QUORUM - 1 && !targetRank.isAbove(committed.rank);
     if (context.hasForgottenVotes
-        && forgottenEpoch == UNKNOWN_EPOCH
+        && rejoinEpoch == UNKNOWN_EPOCH
         && intactPeers.cardinality() >= Quorums.QUORUM) {
-      forgottenEpoch = context.getEpoch();
+      // Rolled-back peers may have lost their confirmations of an epoch that this one's suspects
+      // name.
+      rejoinEpoch = context.getEpoch() + Quorums.GROUP_SIZE;
     }
     if (context.hasForgottenVotes
-        && forgottenEpoch != UNKNOWN_EPOCH
-        && committed.rank.epoch() > forgottenEpoch) {
+        && rejoinEpoch != UNKNOWN_EPOCH
+        && committed.rank.epoch() >= rejoinEpoch) {
       clearMarker(committed.rank.epoch());
     }
     return hasCaughtUp
@@ -198,7 +200,7 @@ final class Recovery {
           "This replica does not vote until a block commits in a later epoch, because {}.", reason);
       log.setMayHaveLostRecords(true);
       context.hasForgottenVotes = true;
-      forgottenEpoch = UNKNOWN_EPOCH;
+      rejoinEpoch = UNKNOWN_EPOCH;
     }
   }
 

@@ -55,7 +55,10 @@ final class Signatures {
       throw new InvalidMessageException("epoch proof size=" + proof.getSerializedSize());
     }
     if (proof.getSuspectsCount() > 0) {
-      ByteString statement = ConsensusEncoding.encodeSuspect(group, proof.getEpoch() - 1);
+      int skipCount = proof.getSkipCount();
+      checkSkipCount(skipCount);
+      ByteString statement =
+          ConsensusEncoding.encodeSuspect(group, proof.getEpoch() - 1 - skipCount, skipCount);
       verifyQuorum(Domain.SUSPECT, statement, proof.getSuspectsList());
       return;
     }
@@ -68,6 +71,12 @@ final class Signatures {
           "a certificate of " + certificate.rank() + " does not prove epoch=" + proof.getEpoch());
     }
     verifyCertificate(certificate);
+  }
+
+  static void checkSkipCount(int skipCount) throws InvalidMessageException {
+    if (skipCount < 0 || skipCount >= Quorums.GROUP_SIZE) {
+      throw new InvalidMessageException("skip_count=" + skipCount + " is not between 0 and 6");
+    }
   }
 
   void verifyReport(long epoch, EpochReport report) throws InvalidMessageException {

@@ -27,6 +27,7 @@ final class StatusExchange {
     long sentActiveNanos;
     long replyNonce;
     boolean hasSentThisTick;
+    boolean needsNewEpoch;
     int handoverCount;
     long handoverEpoch = -1;
     long handoverNanos;
@@ -50,12 +51,18 @@ final class StatusExchange {
   void onStatus(Peer peer, PeerStatus status) {
     Link link = links[peer.index];
     link.receivedNanos = context.getNowNanos();
+    link.needsNewEpoch = status.getHasForgottenVotes() || status.getRequestsHandover();
     link.peerClockNanos = status.getClockNanos();
     // An echo from before the recipient's restart is on another clock; a probe discards it.
     if (status.getEchoedClockNanos() != 0 && recovery.getProbeNonce(peer) == 0) {
       peer.roundTripNanos =
           Math.clamp(link.receivedNanos - status.getEchoedClockNanos(), 0, 2 * INTERVAL_NANOS);
     }
+    peer.claimedQuorumRoundTripNanos = status.getQuorumRoundTripNanos();
+    long claimedSequence = peer.claimedProof == null ? 0 : peer.claimedProof.rank().sequence();
+    boolean isCaughtUp =
+        claimedSequence >= context.chain.getCommitted().getSequence() - BlockServer.MAX_PAGE_BLOCKS;
+    context.ranking.setAvailable(peer.index, status.getOffersToLead() && isCaughtUp);
     SignedPrepareVote vote = status.getLastVote();
     if (vote.getSerializedSize() <= MAX_VOTE_BYTES
         && Rank.fromBlockId(vote.getBlock()).isAbove(Rank.fromBlockId(link.lastVote.getBlock()))) {
@@ -73,6 +80,17 @@ final class StatusExchange {
     if (!links[peer.index].hasSentThisTick) {
       sendStatus(peer);
     }
+  }
+
+  /** Returns whether the leader may keep its role in a new epoch, because a follower needs one. */
+  boolean admitRenewal(long epochStartNanos) {
+    return context.hasForgottenVotes
+        || context.peers.stream()
+            .anyMatch(
+                peer ->
+                    peer.index != context.getLeaderIndex()
+                        && links[peer.index].needsNewEpoch
+                        && admitHandoverRequest(peer, epochStartNanos));
   }
 
   /** Returns whether to end the epoch for {@code peer}. Repeated requests wait ever longer. */
@@ -94,7 +112,17 @@ final class StatusExchange {
     return true;
   }
 
+  /** Tells the peers at once when this replica starts or stops offering to lead. */
+  void announceCandidacy() {
+    boolean isAvailable = context.candidacy.findDeclineReason() == null;
+    if (isAvailable != context.ranking.isAvailable(context.ownIndex)) {
+      context.ranking.setAvailable(context.ownIndex, isAvailable);
+      context.peers.forEach(this::sendStatus);
+    }
+  }
+
   void onTick() {
+    announceCandidacy();
     long intervalNanos =
         context.isActive
             ? INTERVAL_NANOS
@@ -118,6 +146,8 @@ final class StatusExchange {
             .setProbeNonce(recovery.getProbeNonce(peer))
             .setHasForgottenVotes(context.hasForgottenVotes)
             .setRequestsHandover(recovery.needsHandover())
+            .setOffersToLead(context.ranking.isAvailable(context.ownIndex))
+            .setQuorumRoundTripNanos(context.timeouts.getQuorumRoundTripNanos())
             .setLastVote(lastOwnVote)
             .setClockNanos(nowNanos);
     if (link.peerClockNanos != 0) {

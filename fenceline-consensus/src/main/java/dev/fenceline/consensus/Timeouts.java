@@ -13,6 +13,7 @@ import java.util.List;
  */
 final class Timeouts {
   private static final int TICKS_PER_TIMEOUT = 7;
+  private static final int TICKS_PER_BUSY_TIMEOUT = 3;
   private static final long MAX_SAMPLE_NANOS = 1_000_000_000;
 
   /** Until this many blocks have committed, hosts are assumed to be loading and compiling code. */
@@ -29,6 +30,7 @@ final class Timeouts {
   private long lastTickNanos;
   private long activeNanos;
   private long peakDelayNanos;
+  private long meanLagNanos;
   private long roundTripNanos;
   private long remainingWarmUpBlockCount = WARM_UP_BLOCK_COUNT;
 
@@ -76,6 +78,8 @@ final class Timeouts {
     activeNanos += Math.min(elapsedNanos, getTickNanos() * 3 / 2);
     peakDelayNanos -= peakDelayNanos / 16;
     recordDelay(elapsedNanos - getTickNanos());
+    meanLagNanos +=
+        (Math.clamp(elapsedNanos - getTickNanos(), 0, MAX_SAMPLE_NANOS) - meanLagNanos) / 16;
     // The third largest round trip is at most an honest peer's.
     long[] roundTrips = new long[peers.size()];
     Arrays.setAll(roundTrips, index -> peers.get(index).roundTripNanos);
@@ -92,8 +96,19 @@ final class Timeouts {
     remainingWarmUpBlockCount = Math.max(0, remainingWarmUpBlockCount - blockCount);
   }
 
-  long getSilenceTimeoutNanos() {
-    return Math.min(maximumNanos, scaleForWarmUp(baseNanos) + 2 * getRoundNanos());
+  /** Returns the mean lateness of this replica's timers. */
+  long getMeanLagNanos() {
+    return meanLagNanos;
+  }
+
+  long getQuorumRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  /** A leader that {@code isBusy} sends in every tick, so it needs no allowance for heartbeats. */
+  long getSilenceTimeoutNanos(boolean isBusy) {
+    long timeoutNanos = isBusy ? TICKS_PER_BUSY_TIMEOUT * getTickNanos() : baseNanos;
+    return Math.min(maximumNanos, scaleForWarmUp(timeoutNanos) + 2 * getRoundNanos());
   }
 
   /** Returns the time allowed for a commit after {@code failedEpochCount} epochs without one. */

@@ -74,6 +74,22 @@ final class ForgottenSignatureTests {
     group.commitRequest(5 * SECOND);
   }
 
+  /** It may have reported for any epoch that the suspects of epoch 0 can name. */
+  @Test
+  void doesNotRejoinInEpochThatSuspectsCouldHaveSkipped() {
+    group.filter = (_, _, message) -> message.getStatus().getRequestsHandover() ? null : message;
+    follower.restartOn(TestDisk.createWiped());
+    group.runFor(SECOND);
+    group.getReplica(0).node.startHandover();
+    group.runLoad(SECOND, 10 * MILLISECOND);
+    assertThat(follower.application.committed.getEpoch()).isEqualTo(1);
+    assertThat(follower.isActive()).isFalse();
+
+    group.healNetwork();
+    group.waitUntilAllActive();
+    assertThat(group.getHighestEpoch()).isEqualTo(8);
+  }
+
   @Test
   void countsNoStatusOfWipedPeerAfterRestart() {
     group.links = (sender, _) -> sender.index >= 2;

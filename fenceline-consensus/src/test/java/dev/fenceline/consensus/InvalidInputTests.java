@@ -14,6 +14,7 @@ import dev.fenceline.protocol.wire.BlockId;
 import dev.fenceline.protocol.wire.BlockVote;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.ConsensusMessage;
+import dev.fenceline.protocol.wire.EpochProof;
 import dev.fenceline.protocol.wire.EpochReport;
 import dev.fenceline.protocol.wire.PrepareCertificate;
 import dev.fenceline.protocol.wire.Receipt;
@@ -55,6 +56,30 @@ final class InvalidInputTests {
       assertThatThrownBy(() -> signatures.verifyCertificate(forgery))
           .isInstanceOf(InvalidMessageException.class);
     }
+  }
+
+  @Test
+  void rejectsEpochProofWhoseSuspectsNameAnotherEpochOrSkipSeven() throws InvalidMessageException {
+    signatures.verifyEpochProof(createEpochProof(3, 6).build());
+    List<EpochProof.Builder> forgeries =
+        List.of(
+            createEpochProof(3, 0).setEpoch(6).setSkipCount(2),
+            createEpochProof(3, 2).setEpoch(4).setSkipCount(0),
+            createEpochProof(3, 2).setEpoch(7).setSkipCount(3),
+            createEpochProof(3, 7),
+            createEpochProof(3, -1));
+    for (EpochProof.Builder forgery : forgeries) {
+      assertThatThrownBy(() -> signatures.verifyEpochProof(forgery.build()))
+          .isInstanceOf(InvalidMessageException.class);
+    }
+  }
+
+  private static EpochProof.Builder createEpochProof(long suspectedEpoch, int skipCount) {
+    ByteString suspect = ConsensusEncoding.encodeSuspect(0, suspectedEpoch, skipCount);
+    return EpochProof.newBuilder()
+        .setEpoch(suspectedEpoch + 1 + skipCount)
+        .setSkipCount(skipCount)
+        .addAllSuspects(TestKeyring.signAs(Domain.SUSPECT, suspect, 0, 1, 2, 3, 4));
   }
 
   @Test

@@ -137,7 +137,7 @@ final class RecoveryTests {
     group.runFor(MILLISECOND);
     follower.restartOn(follower.disk);
     group.waitUntil("the follower is active", follower::isActive, 2 * SECOND);
-    assertThat(follower.application.committed.getEpoch()).isEqualTo(1);
+    assertThat(follower.application.committed.getEpoch()).isEqualTo(7);
     assertThat(follower.disk.mayHaveLostRecords).isFalse();
   }
 
@@ -150,7 +150,7 @@ final class RecoveryTests {
     follower.restartOn(oldDisk);
     group.waitUntil("the marker is set", () -> oldDisk.mayHaveLostRecords, SECOND);
     group.waitUntil("the follower is active", follower::isActive, 2 * SECOND);
-    assertThat(follower.application.committed.getEpoch()).isEqualTo(1);
+    assertThat(follower.application.committed.getEpoch()).isEqualTo(7);
   }
 
   @Test
@@ -163,7 +163,7 @@ final class RecoveryTests {
                     .build()
                 : message;
     group.runFor(300 * SECOND);
-    assertThat(group.getHighestEpoch()).isBetween(1L, 10L);
+    assertThat(group.getReplica(3).application.enteredEpochCount).isBetween(1, 10);
   }
 
   @Test

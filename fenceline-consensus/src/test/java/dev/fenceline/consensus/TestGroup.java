@@ -4,14 +4,17 @@ import static dev.fenceline.consensus.EventQueue.MILLISECOND;
 import static dev.fenceline.consensus.EventQueue.SECOND;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
@@ -40,10 +43,21 @@ final class TestGroup {
   private long requestCount;
 
   TestGroup(long seed, Map<Setting, Long> settings) {
+    this(seed, settings, Set.of());
+  }
+
+  TestGroup(long seed, Map<Setting, Long> settings, Set<Integer> sharedHostIndexes) {
     random = new SplittableRandom(seed);
+    Map<Principal, ClusterConfig.Member> members = new HashMap<>();
+    for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
+      String host = sharedHostIndexes.contains(index) ? "shared" : "host-" + index;
+      members.put(
+          Principal.ofReplica(0, index),
+          new ClusterConfig.Member(ByteString.EMPTY, host, 0, 0, Set.of(), List.of()));
+    }
     config =
         new ClusterConfig(
-            ByteString.copyFromUtf8("sixteen byte id."), "", 1, Map.of(), Map.of(), settings);
+            ByteString.copyFromUtf8("sixteen byte id."), "", 1, members, Map.of(), settings);
     for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
       replicas.add(new TestReplica(this, index));
     }

@@ -40,6 +40,7 @@ final class ToyApplication implements Application {
   CommitProof latestProof;
   boolean computesWrongReceipts;
   int rollbackCount;
+  int enteredEpochCount;
   int snapshotCount;
   int validationCount;
 
@@ -166,6 +167,11 @@ final class ToyApplication implements Application {
       proposedRequests.clear();
     }
     arrivalNanosByRequest.replaceAll((_, _) -> replica.getMonotonicNanos());
+  }
+
+  @Override
+  public void onEnteringEpoch(long epoch, String cause) {
+    enteredEpochCount++;
   }
 
   @Override

@@ -66,6 +66,8 @@ public enum Behavior {
   OLD_CERTIFICATES,
   /** Proves a later epoch to some peers with expired suspects. */
   OLD_SUSPECTS,
+  /** Always offers to lead, reports false round trips, and names each peer another next epoch. */
+  STEER_LEADER,
   /** As a new leader, extends the lowest block that any 5 reports, however old, allow. */
   OLD_REPORTS,
   /** Sends block pages and snapshot messages that nobody requested. */
@@ -93,6 +95,7 @@ public enum Behavior {
           OLD_CERTIFICATES,
           OLD_SUSPECTS,
           OLD_REPORTS,
+          STEER_LEADER,
           TWINS ->
           true;
       default -> false;

@@ -147,6 +147,7 @@ public final class FaultyReplica implements Endpoint {
       case REPLAY -> new DeliveryBehaviors.Replay(environment);
       case OLD_CERTIFICATES -> new ArchiveBehaviors.OldCertificates(environment, archive);
       case OLD_SUSPECTS -> new ArchiveBehaviors.OldSuspects(environment, archive);
+      case STEER_LEADER -> new LeaderSteering(environment);
       case OLD_REPORTS -> new ArchiveBehaviors.OldReports(environment, archive);
       case UNSOLICITED_CATCH_UP -> new UnsolicitedCatchUp(environment, archive);
       case CORRUPT -> new DeliveryBehaviors.Corruption(environment);

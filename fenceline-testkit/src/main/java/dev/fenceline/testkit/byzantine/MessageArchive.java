@@ -56,7 +56,10 @@ public final class MessageArchive {
     };
   }
 
-  /** Returns the suspects of {@code epoch} by signer. The caller may add its own. */
+  /**
+   * Returns the suspects of {@code epoch} that skip no epoch, by signer. The caller may add its
+   * own.
+   */
   NavigableMap<Integer, ByteString> getSuspects(long epoch) {
     return getEpochEntries(suspects, epoch);
   }
@@ -74,7 +77,7 @@ public final class MessageArchive {
 
   private void recordFrame(int senderIndex, Frame frame) {
     ConsensusMessage message = frame.getConsensus();
-    if (!message.getSuspectSignature().isEmpty()) {
+    if (!message.getSuspectSignature().isEmpty() && message.getSuspectSkipCount() == 0) {
       getSuspects(message.getEpoch()).putIfAbsent(senderIndex, message.getSuspectSignature());
     }
     if (message.hasReport()) {

@@ -138,11 +138,12 @@ final class AgreementScenarioTest {
     scenario.changeLeader(0);
     scenario.commitCommands(0, 1, Duration.ofMillis(100));
     List<ReplicaNode.DiskImage> disks = replicas.stream().map(ReplicaNode::copyDisk).toList();
-    // No sync completes, so no disk holds epoch 2. The notices take the client 2 epochs further.
+    // No sync completes, so no disk holds epoch 2. The notices take the client past every successor
+    // of epoch 1.
     replicas.forEach(replica -> replica.addSyncDelay(Scenario.TIMEOUT.toNanos()));
     scenario.changeLeader(0);
     ClientNode coordinator = scenario.cluster.getCoordinator(0);
-    Frame notice = Frame.newBuilder().setEpochNotice(EpochNotice.newBuilder().setEpoch(4)).build();
+    Frame notice = Frame.newBuilder().setEpochNotice(EpochNotice.newBuilder().setEpoch(10)).build();
     for (ReplicaNode replica : replicas) {
       ((Endpoint) coordinator.getClient())
           .onFrame(coordinator.getProcess().getConnection(replica.getPrincipal()), notice);
@@ -154,7 +155,7 @@ final class AgreementScenarioTest {
     }
     replicas.forEach(Node::start);
     scenario.commitCommands(0, 1, Duration.ZERO);
-    assertThat(scenario.cluster.getEpoch(0)).isLessThan(4);
+    assertThat(scenario.cluster.getEpoch(0)).isEqualTo(7);
   }
 
   @Test

@@ -173,7 +173,7 @@ public final class GroupSession {
     boolean wasActive = health.isActive(replicaIndex);
     health.setActive(replicaIndex, true);
     boolean isHighestEpoch = view.recordReportedEpoch(replicaIndex, reportedEpoch);
-    if ((!wasActive || isHighestEpoch) && reportedEpoch <= view.getEpoch() + 1) {
+    if ((!wasActive || isHighestEpoch) && reportedEpoch <= view.getEpoch() + Quorums.GROUP_SIZE) {
       requests.resendRequests(replicaIndex);
     } else {
       // A liar can send any number of other notices, so they cost one resend for each tick at most.

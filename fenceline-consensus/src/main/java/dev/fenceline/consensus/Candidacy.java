@@ -1,0 +1,71 @@
+package dev.fenceline.consensus;
+
+import dev.fenceline.protocol.Quorums;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether this replica offers to lead. See journal/leader-choice.md. */
+final class Candidacy {
+  private static final long SLOW_LINK_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** A link is slow once every round trip has been for this time. Queueing spares some. */
+  private static final long SLOW_LINK_DURATION_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** With more bytes of blocks in flight, a leader's own proposals may be what delays its link. */
+  private static final int SATURATED_LINK_BYTES = 256 << 10;
+
+  private final NodeContext context;
+  private long lastFastLinkNanos;
+  private long declineEndNanos;
+  private String declineReason = "";
+
+  Candidacy(NodeContext context) {
+    this.context = context;
+  }
+
+  void declineLeadership(long durationNanos, String reason) {
+    declineEndNanos = Math.max(declineEndNanos, context.timeouts.getActiveNanos() + durationNanos);
+    declineReason = reason;
+  }
+
+  void onTick() {
+    if (!isLinkSlow()) {
+      lastFastLinkNanos = context.timeouts.getActiveNanos();
+    }
+  }
+
+  /** Returns why this replica should not lead, or null if it is available. */
+  @Nullable String findDeclineReason() {
+    long nowNanos = context.timeouts.getActiveNanos();
+    if (!context.isActive) {
+      return "the leader is recovering";
+    }
+    if (nowNanos < declineEndNanos) {
+      return declineReason;
+    }
+    return nowNanos - lastFastLinkNanos > SLOW_LINK_DURATION_NANOS
+        ? "the leader's link is slow"
+        : null;
+  }
+
+  /**
+   * Returns whether even the nearest peer is far, which liars cannot cause, and 4 peers reach a
+   * quorum sooner than this replica, which a delay between all sites does not cause.
+   */
+  private boolean isLinkSlow() {
+    long marginNanos = SLOW_LINK_MARGIN_NANOS + 2 * context.timeouts.getMeanLagNanos();
+    int fasterPeerCount = 0;
+    for (Peer peer : context.peers) {
+      if (peer.roundTripNanos <= marginNanos && context.ranking.isAvailable(peer.index)) {
+        return false;
+      }
+      if (context.ranking.isAvailable(peer.index)
+          && peer.claimedQuorumRoundTripNanos
+              < context.timeouts.getQuorumRoundTripNanos() * 4 / 5 - marginNanos) {
+        fasterPeerCount++;
+      }
+    }
+    return fasterPeerCount >= Quorums.QUORUM - 1
+        && context.chain.getUncommittedByteCount() < SATURATED_LINK_BYTES;
+  }
+}

@@ -1,0 +1,198 @@
+package dev.fenceline.consensus;
+
+import static dev.fenceline.consensus.EventQueue.MILLISECOND;
+import static dev.fenceline.consensus.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.wire.ConsensusMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class LeaderChoiceTests {
+  private TestGroup group = TestGroup.createWarm(Map.of());
+
+  @Test
+  void returnsToPreferredMemberOnceItIsWarm() {
+    restartReplica(0);
+    group.runFor(25 * SECOND);
+    assertThat(group.getHighestEpoch()).isEqualTo(1);
+    group.runFor(15 * SECOND);
+    assertThat(group.getHighestEpoch()).isEqualTo(7);
+    assertThat(group.commitRequest(SECOND)).isLessThan(10 * MILLISECOND);
+  }
+
+  @Test
+  void delaysEachFurtherReturnToLeaderThatCrashes() {
+    List<Long> returnSeconds = new ArrayList<>();
+    for (int count = 0; count < 3; count++) {
+      restartReplica(0);
+      returnSeconds.add(waitUntilLeaderIs(0, 600 * SECOND) / SECOND / 10 * 10);
+      group.runFor(SECOND);
+    }
+    assertThat(returnSeconds).containsExactly(30L, 120L, 480L);
+  }
+
+  @Test
+  void delaysReturnToLeaderThatWasDeposedWhileRunning() {
+    group.runFor(40 * SECOND);
+    group.replicas.subList(4, 7).forEach(follower -> follower.node.suspectLeader("censorship"));
+    waitUntilLeaderIs(1, SECOND);
+    assertThat(waitUntilLeaderIs(0, 600 * SECOND)).isGreaterThan(480 * SECOND);
+  }
+
+  @Test
+  void keepsRequestedHandoverForTenMinutes() {
+    group.getReplica(0).node.startHandover();
+    waitUntilLeaderIs(1, SECOND);
+    assertThat(waitUntilLeaderIs(0, 700 * SECOND)).isGreaterThan(600 * SECOND);
+  }
+
+  @Test
+  void resumesUnderPreferredMemberAfterPowerLossOfAll() {
+    restartReplica(0);
+    group.replicas.forEach(replica -> replica.losePower(0));
+    group.replicas.stream().filter(replica -> replica.index != 1).forEach(TestReplica::start);
+    group.commitRequest(SECOND);
+    group.runFor(60 * SECOND);
+    assertThat(group.getHighestEpoch()).isEqualTo(7);
+  }
+
+  @Test
+  void skipsColdSuccessorAndSharedHosts() {
+    group = new TestGroup(1, Map.of(), Set.of(2, 3));
+    group.replicas.forEach(TestReplica::start);
+    group.runFor(40 * SECOND);
+    restartReplica(1);
+    group.getReplica(0).kill();
+    assertThat(group.commitRequest(SECOND)).isLessThan(15 * MILLISECOND);
+    assertThat(group.getHighestEpoch()).isEqualTo(4);
+  }
+
+  @Test
+  void keepsTimeoutAfterSkippedEpochs() {
+    restartReplica(0);
+    group.filter =
+        (senderIndex, _, message) -> senderIndex == 0 && message.hasProposal() ? null : message;
+    waitUntilLeaderIs(0, 40 * SECOND);
+    assertThat(group.commitRequest(60 * SECOND)).isLessThan(500 * MILLISECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 6})
+  void ignoresTargetThatLeaderAndAccompliceName(int skipCount) {
+    group.filter =
+        (senderIndex, _, message) ->
+            senderIndex == 0 || senderIndex == 5
+                ? renameTarget(senderIndex, message, skipCount)
+                : message;
+    group.getReplica(0).node.startHandover();
+    group.runFor(SECOND);
+    assertThat(group.getHighestEpoch()).isEqualTo(1);
+  }
+
+  @Test
+  void fallsBackToNextEpochWhenNoTargetHasQuorum() {
+    group.runFor(40 * SECOND);
+    restartReplica(1);
+    group.filter =
+        (senderIndex, recipientIndex, message) ->
+            message.getSuspectSkipCount() == 0
+                ? message
+                : renameTarget(senderIndex, message, senderIndex);
+    group.getReplica(0).kill();
+    assertThat(group.commitRequest(SECOND)).isLessThan(150 * MILLISECOND);
+    assertThat(group.getHighestEpoch()).isEqualTo(1);
+  }
+
+  @Test
+  void leavesSlowLinkAndReturnsOnlyAfterItsRepair() {
+    group.extraDelayNanos[0] = 15 * MILLISECOND;
+    group.runLoad(10 * SECOND, 10 * MILLISECOND);
+    assertThat(group.getHighestEpoch()).isEqualTo(1);
+    group.runFor(120 * SECOND);
+    assertThat(group.getHighestEpoch()).isEqualTo(1);
+    group.healNetwork();
+    waitUntilLeaderIs(0, 40 * SECOND);
+  }
+
+  @Test
+  void keepsLeaderDespiteFalseRoundTripsOfTwoLiars() {
+    group.latencyNanos = 15 * MILLISECOND;
+    group.filter =
+        (senderIndex, recipientIndex, message) -> {
+          if (senderIndex > 2 || senderIndex == 0 || !message.hasStatus()) {
+            return message;
+          }
+          ConsensusMessage.Builder forged = message.toBuilder();
+          long offsetNanos = recipientIndex == 0 ? -SECOND : SECOND;
+          forged
+              .getStatusBuilder()
+              .setQuorumRoundTripNanos(Long.MIN_VALUE)
+              .setEchoedClockNanos(message.getStatus().getEchoedClockNanos() + offsetNanos);
+          return forged.build();
+        };
+    group.runFor(120 * SECOND);
+    assertThat(group.getHighestEpoch()).isZero();
+  }
+
+  @Test
+  void keepsLeaderWhoseQuorumLiarsDelayWithOneSlowFollower() {
+    group.extraDelayNanos[6] = 30 * MILLISECOND;
+    group.filter =
+        (senderIndex, recipientIndex, message) -> {
+          if (senderIndex > 2 || recipientIndex != 0 || !message.hasStatus()) {
+            return message;
+          }
+          ConsensusMessage.Builder forged = message.toBuilder();
+          forged
+              .getStatusBuilder()
+              .setEchoedClockNanos(message.getStatus().getEchoedClockNanos() - SECOND);
+          return forged.build();
+        };
+    group.runFor(60 * SECOND);
+    assertThat(group.getHighestEpoch()).isZero();
+  }
+
+  @Test
+  void replacesPausedBusyLeaderWithinQuarterSecond() {
+    group.runLoad(7 * SECOND, 10 * MILLISECOND);
+    group.getReplica(0).pause();
+    assertThat(group.commitRequest(SECOND)).isBetween(150 * MILLISECOND, 220 * MILLISECOND);
+  }
+
+  private void restartReplica(int index) {
+    group.getReplica(index).kill();
+    group.runFor(100 * MILLISECOND);
+    group.getReplica(index).start();
+    group.runLoad(SECOND, 5 * MILLISECOND);
+  }
+
+  private long waitUntilLeaderIs(int index, long timeoutNanos) {
+    return group.waitUntil(
+        "replica " + index + " leads",
+        () -> Quorums.getLeaderIndex(group.getHighestEpoch()) == index,
+        timeoutNanos);
+  }
+
+  private static ConsensusMessage renameTarget(
+      int signerIndex, ConsensusMessage message, int skipCount) {
+    if (message.getSuspectSignature().isEmpty()) {
+      return message;
+    }
+    return message.toBuilder()
+        .setSuspectSkipCount(skipCount)
+        .setSuspectSignature(
+            TestKeyring.computeSignature(
+                signerIndex,
+                Keyring.Domain.SUSPECT,
+                ConsensusEncoding.encodeSuspect(0, message.getEpoch(), skipCount)))
+        .build();
+  }
+}
