@@ -14,6 +14,9 @@ import java.util.function.Consumer;
  *     replicas their provisional memory and about doubles the commit latency; use it if the planner
  *     does not think between launch and choice (journal/speculation-on-off.md)
  * @param evidenceListener receives, on the client's thread, the proof that a group has forked
+ * @param certificateFormat the default format of a commit's certificate. {@code VOTES} saves a
+ *     round in several groups; use it once every verifier reads format 2
+ *     (journal/parallel-votes.md)
  */
 public record ClientOptions(
     Duration timeout,
@@ -21,11 +24,18 @@ public record ClientOptions(
     int maxRequestCount,
     boolean isSpeculationEnabled,
     FallbackPolicy fallbackPolicy,
-    Consumer<Evidence> evidenceListener) {
+    Consumer<Evidence> evidenceListener,
+    CertificateFormat certificateFormat) {
 
   public static final ClientOptions DEFAULTS =
       new ClientOptions(
-          Duration.ofSeconds(10), 100_000, 4096, true, FallbackPolicy.ADAPTIVE, evidence -> {});
+          Duration.ofSeconds(10),
+          100_000,
+          4096,
+          true,
+          FallbackPolicy.ADAPTIVE,
+          evidence -> {},
+          CertificateFormat.VERDICT);
 
   /** Which branches an attempt names below the first that speculation found feasible. */
   public enum FallbackPolicy {
@@ -59,31 +69,73 @@ public record ClientOptions(
         maxRequestCount,
         isSpeculationEnabled,
         fallbackPolicy,
-        evidenceListener);
+        evidenceListener,
+        certificateFormat);
   }
 
   public ClientOptions withMaxDecisionCount(int value) {
     return new ClientOptions(
-        timeout, value, maxRequestCount, isSpeculationEnabled, fallbackPolicy, evidenceListener);
+        timeout,
+        value,
+        maxRequestCount,
+        isSpeculationEnabled,
+        fallbackPolicy,
+        evidenceListener,
+        certificateFormat);
   }
 
   public ClientOptions withMaxRequestCount(int value) {
     return new ClientOptions(
-        timeout, maxDecisionCount, value, isSpeculationEnabled, fallbackPolicy, evidenceListener);
+        timeout,
+        maxDecisionCount,
+        value,
+        isSpeculationEnabled,
+        fallbackPolicy,
+        evidenceListener,
+        certificateFormat);
   }
 
   public ClientOptions withSpeculationEnabled(boolean value) {
     return new ClientOptions(
-        timeout, maxDecisionCount, maxRequestCount, value, fallbackPolicy, evidenceListener);
+        timeout,
+        maxDecisionCount,
+        maxRequestCount,
+        value,
+        fallbackPolicy,
+        evidenceListener,
+        certificateFormat);
   }
 
   public ClientOptions withFallbackPolicy(FallbackPolicy value) {
     return new ClientOptions(
-        timeout, maxDecisionCount, maxRequestCount, isSpeculationEnabled, value, evidenceListener);
+        timeout,
+        maxDecisionCount,
+        maxRequestCount,
+        isSpeculationEnabled,
+        value,
+        evidenceListener,
+        certificateFormat);
   }
 
   public ClientOptions withEvidenceListener(Consumer<Evidence> value) {
     return new ClientOptions(
-        timeout, maxDecisionCount, maxRequestCount, isSpeculationEnabled, fallbackPolicy, value);
+        timeout,
+        maxDecisionCount,
+        maxRequestCount,
+        isSpeculationEnabled,
+        fallbackPolicy,
+        value,
+        certificateFormat);
+  }
+
+  public ClientOptions withCertificateFormat(CertificateFormat value) {
+    return new ClientOptions(
+        timeout,
+        maxDecisionCount,
+        maxRequestCount,
+        isSpeculationEnabled,
+        fallbackPolicy,
+        evidenceListener,
+        value);
   }
 }

@@ -4,7 +4,7 @@ package dev.fenceline.client;
 public interface CommitTrace {
   /**
    * The stages from {@link #CLIENT_QUEUE} on are those of the request that returned the outcome.
-   * The home group's leader reports the four from {@link #VOTE_WAIT} without a proof. If it reports
+   * Its group's leader reports the three from {@link #LEADER_QUEUE} without a proof. If it reports
    * none, or more than the round trip, they count as {@link #NETWORK}.
    */
   enum Stage {
@@ -14,8 +14,7 @@ public interface CommitTrace {
     EARLIER_ROUNDS,
     /** Until the client has signed and sent the request's batch. */
     CLIENT_QUEUE,
-    /** Until the leader has the votes of the other groups. */
-    VOTE_WAIT,
+
     /** Until the leader proposes the request's block. */
     LEADER_QUEUE,
     /** Until the leader has 5 prepare votes. */

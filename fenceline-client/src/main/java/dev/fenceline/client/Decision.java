@@ -43,6 +43,10 @@ public interface Decision extends AutoCloseable {
 
   CompletableFuture<Outcome> commit(List<BranchId> ranking, Duration timeout);
 
+  /** With {@link CertificateFormat#VOTES}, a winner in several groups takes one round, not two. */
+  CompletableFuture<Outcome> commit(
+      List<BranchId> ranking, Duration timeout, CertificateFormat format);
+
   /** Records {@link Outcome.Aborted}, unless the decision already has an outcome. */
   CompletableFuture<Outcome> abort();
 

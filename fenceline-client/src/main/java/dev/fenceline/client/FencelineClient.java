@@ -57,6 +57,9 @@ public interface FencelineClient extends AutoCloseable {
 
   CompletableFuture<Outcome> commit(DecisionId id, List<Branch> branches, Duration timeout);
 
+  CompletableFuture<Outcome> commit(
+      DecisionId id, List<Branch> branches, Duration timeout, CertificateFormat format);
+
   /** Records {@link Outcome.Aborted}, or returns the earlier outcome. */
   CompletableFuture<Outcome> abort(DecisionId id);
 

@@ -3,9 +3,9 @@ package dev.fenceline.engine;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.batch.ImpliedRelease;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.batch.VoteTally;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.CandidateVote;
@@ -37,38 +37,18 @@ final class AttemptEvaluation {
 
   /** Throws if a certificate of the request is invalid. */
   AttemptEvaluation(
-      GroupState state,
-      MessageWriter writer,
-      ParsedBatch.ParsedRequest request,
-      RowKey decisionId,
-      Map<Integer, Vote> forwardedVotes)
+      GroupState state, MessageWriter writer, ParsedBatch.ParsedRequest request, RowKey decisionId)
       throws RefusalException {
     this.state = state;
     this.writer = writer;
     this.attempt = Objects.requireNonNull(request.attempt());
     this.decisionId = decisionId;
-    this.votes =
-        request.getVotes().isEmpty()
-            ? forwardedVotes
-            : verifyVotes(state, request.getVotes(), attempt);
-    forwardedVotes.forEach((_, vote) -> state.clock.observeTimestamp(vote.getProposedTimestamp()));
+    this.votes = verifyVotes(state, request.getVotes(), attempt);
     this.age = state.claims.determineAge(attempt, decisionId, request.getAgeProof());
   }
 
   /** Returns an outcome or a release. Throws, with nothing committed, if the attempt is invalid. */
   Judgement judgeAttempt(byte[][] parts) throws RefusalException {
-    if (!votes.isEmpty() && attempt.attempt().getAreVotesForwarded()) {
-      ImpliedRelease implied =
-          ImpliedRelease.findRelease(
-              List.copyOf(votes.values()), parts.length, attempt.attempt().getIsLast());
-      if (implied != null) {
-        Release release = implied.release();
-        return createRelease(
-            release.getReason() == ReleaseReason.CONTENDED
-                ? release.toBuilder().setTimestamp(issueAge()).build()
-                : release);
-      }
-    }
     for (int index = 0; index < parts.length; index++) {
       EffectFailure failure = findRemoteFailure(index);
       if (failure != null) {
@@ -167,8 +147,7 @@ final class AttemptEvaluation {
     }
     if (missingGroup >= 0) {
       throw new RefusalException(
-          ErrorCode.INVALID_ARGUMENT,
-          "the candidate at index " + index + " lacks the vote of group=" + missingGroup);
+          ErrorCode.INVALID_ARGUMENT, VoteTally.describeMissingVote(index, missingGroup));
     }
     return null;
   }
@@ -233,7 +212,8 @@ final class AttemptEvaluation {
         : vote.getCandidates(index);
   }
 
-  private static Map<Integer, Vote> verifyVotes(
+  /** Returns the votes of {@code certificates} by group, and throws if one is invalid. */
+  static Map<Integer, Vote> verifyVotes(
       GroupState state, List<Certificate> certificates, ParsedAttempt attempt)
       throws RefusalException {
     Map<Integer, Vote> votes = new HashMap<>();

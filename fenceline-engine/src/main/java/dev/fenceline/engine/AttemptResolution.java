@@ -21,9 +21,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Executes one Resolve request in the home group. The attempt is unsigned, so a replica may have
- * forged it: a forged attempt must neither reveal the decision's state nor leave a row. See
- * journal/resolve-authorization.md.
+ * Executes one Resolve request for an attempt on which this group has no vote. The attempt is
+ * unsigned, so a replica may have forged it: a forged attempt must neither reveal the decision's
+ * state nor leave a row. See journal/resolve-authorization.md.
  */
 final class AttemptResolution {
   static final int MAX_REPORTS_PER_REPLICA = 128;
@@ -44,7 +44,7 @@ final class AttemptResolution {
   /** Throws if {@code sender} may not resolve the attempt in this group. */
   AttemptResolution(GroupState state, Principal sender, ParsedAttempt attempt)
       throws RefusalException {
-    state.authorizer.checkHomeGroup(attempt.homeGroup());
+
     state.authorizer.checkResolveSender(sender, attempt);
     this.state = state;
     this.sender = sender;
@@ -56,7 +56,7 @@ final class AttemptResolution {
 
   /** Returns a verdict with neither an outcome nor a release if none is due. */
   Verdict.Builder decideVerdict() throws RefusalException {
-    Verdict.Builder verdict = Verdict.newBuilder().setDecision(decision).setAttemptId(attempt.id());
+    Verdict.Builder verdict = Results.startVerdict(attempt);
     DecisionRow row = state.decisions.getRow(decisionId);
     boolean isDecided = DecisionIndex.isDecided(row);
     // A replica that knows the winning attempt's bytes, with its nonce, has not forged them.
@@ -82,6 +82,21 @@ final class AttemptResolution {
     }
     state.decisions.recordRelease(attempt, decisionId, release.toByteArray());
     return verdict.setRelease(release);
+  }
+
+  /** Returns why this participant will never vote on the attempt, and throws if it still may. */
+  Release declineAttempt() throws RefusalException {
+    Release release = findPermanentRelease();
+    if (release != null) {
+      return release;
+    }
+    release = findEarlyRelease();
+    if (release == null) {
+      throw new RefusalException(
+          ErrorCode.UNAVAILABLE, "group=" + state.group + " may still vote on the attempt");
+    }
+    state.decisions.recordDecline(attempt);
+    return release;
   }
 
   /**

@@ -163,7 +163,7 @@ final class Authorizer {
     }
   }
 
-  /** Admits the readers of the home terminal, and the replicas of the attempt's participants. */
+  /** Admits the readers of the home terminal, and the replicas of the attempt's other groups. */
   void checkResolveSender(Principal sender, ParsedAttempt attempt) throws RefusalException {
     if (sender.role() == Principal.Role.REPLICA) {
       checkRole(

@@ -64,6 +64,7 @@ final class BlockExecutor {
   private final Queries queries;
   private final HomeRequests home;
   private final ParticipantRequests participant;
+  private final Settlements settlements;
   private final RestoreRequests restores;
   private final ForeignResults foreignResults;
 
@@ -76,10 +77,12 @@ final class BlockExecutor {
   BlockExecutor(GroupState state, Queries queries) {
     this.state = state;
     this.queries = queries;
-    this.home = new HomeRequests(state);
+    this.settlements = new Settlements(state);
+    ParallelAttempts parallelAttempts = new ParallelAttempts(state, settlements);
+    this.home = new HomeRequests(state, parallelAttempts);
     this.participant = new ParticipantRequests(state);
-    this.foreignResults = new ForeignResults(state, participant);
-    this.restores = new RestoreRequests(state, queries, participant);
+    this.foreignResults = new ForeignResults(state, settlements, parallelAttempts);
+    this.restores = new RestoreRequests(state, queries, settlements, parallelAttempts);
   }
 
   ResultList executeRequests(StateMachine.BlockInput block) {
@@ -89,7 +92,16 @@ final class BlockExecutor {
         requests.add(new PendingRequest(batch, index, requests.size()));
       }
     }
-    ResultList results = new ResultList(requests.size());
+    // Votes go first, so that the reservations which they end block no request of the block.
+    List<ParallelAttempts.Settled> verdicts = foreignResults.applyVotes(block.batches());
+    ResultList results = new ResultList(requests.size() + verdicts.size());
+    int verdictIndex = requests.size();
+    for (ParallelAttempts.Settled settled : verdicts) {
+      results.setReply(verdictIndex, Results.encodeVerdict(settled.verdict().toBuilder()));
+      results.outboundResults.add(
+          new StateMachine.OutboundResult(
+              verdictIndex++, settled.attempt(), settled.isContended()));
+    }
     preparedByteCount = 0;
     List<PendingRequest> reads = new ArrayList<>();
     Iterator<byte[]> blockParts = block.parts().iterator();
@@ -105,7 +117,9 @@ final class BlockExecutor {
         if (request.parsed.getKind() == Request.KindCase.READ) {
           reads.add(request);
         } else {
-          results.setReply(request.resultIndex, createReply(request));
+          ByteString reply = createReply(request);
+          results.setReply(request.resultIndex, reply);
+          addOutboundResult(request, reply, results);
           if (request.parsed.getKind() == Request.KindCase.RESTORE
               && state.restores.isSuspended()) {
             // Reinstated results keep their original order, and are never merged.
@@ -118,13 +132,31 @@ final class BlockExecutor {
         appendApplied(results);
       }
     }
-    foreignResults.finishBlock();
+
     state.resources.prepareParts(List.of());
     appendApplied(results);
     if (!reads.isEmpty()) {
       answerReads(reads, results);
     }
     return results;
+  }
+
+  /** A replica that sends Resolve orders the reply in its own group, so it is not forwarded. */
+  private void addOutboundResult(PendingRequest request, ByteString reply, ResultList results) {
+    ParsedAttempt attempt = request.parsed.attempt();
+    if (attempt == null
+        || attempt.attempt().getFencesCount() == 1
+        || request.batch.sender().role() != Principal.Role.COORDINATOR) {
+      return;
+    }
+    Result.KindCase kind = Results.getKind(reply);
+    boolean isParticipantVote =
+        kind == Result.KindCase.VOTE && attempt.isParallel() && attempt.homeGroup() != state.group;
+    if (isParticipantVote || kind == Result.KindCase.VERDICT) {
+      results.outboundResults.add(
+          new StateMachine.OutboundResult(
+              request.resultIndex, attempt, request.parsed.getAgeProof().hasProof()));
+    }
   }
 
   private void appendApplied(ResultList results) {
@@ -215,17 +247,15 @@ final class BlockExecutor {
     state.restores.checkRequest(parsed.getKind());
     return switch (parsed.getKind()) {
       case COMMIT ->
-          home.commitAttempt(
-              sender,
-              parsed,
-              Objects.requireNonNull(pending.decisionId),
-              parts,
-              foreignResults.findVotes(parsed));
+          home.commitAttempt(sender, parsed, Objects.requireNonNull(pending.decisionId), parts);
       case RESERVE ->
           participant.reserveAttempt(
               sender, request.getReserve(), Objects.requireNonNull(attempt), parts);
 
-      case RESOLVE -> home.resolveAttempt(sender, Objects.requireNonNull(attempt));
+      case RESOLVE ->
+          Objects.requireNonNull(attempt).isParallel() && attempt.homeGroup() != state.group
+              ? participant.resolveVote(sender, attempt)
+              : home.resolveAttempt(sender, attempt, request.getResolve().getVotesList());
       case ABORT -> home.abortDecision(sender, request.getAbort());
 
       case GET_WATERMARK ->
@@ -245,8 +275,8 @@ final class BlockExecutor {
       throws RefusalException {
     boolean isKnownKind = !request.hasCertifiedResults() || state.rules.isAtLeast(RulesVersion.V2);
     switch (isKnownKind ? request.getKindCase() : Request.KindCase.KIND_NOT_SET) {
-      case CERTIFIED_RESULTS -> foreignResults.applyResults(request.getCertifiedResults());
-      case FINALIZE -> participant.finalizeVerdict(request.getFinalize().getVerdict());
+      case CERTIFIED_RESULTS -> foreignResults.applyVerdicts(request.getCertifiedResults());
+      case FINALIZE -> settlements.finalizeVerdict(request.getFinalize().getVerdict());
       case ACKNOWLEDGE -> recordAcknowledgement(sender, request.getAcknowledge());
       case REPORT_WATERMARK -> recordWatermark(request.getReportWatermark().getWatermark());
       case ADVANCE_CLOCK ->

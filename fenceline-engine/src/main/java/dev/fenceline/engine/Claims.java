@@ -171,6 +171,10 @@ final class Claims {
     }
   }
 
+  boolean hasClaim(RowKey decisionId) {
+    return claims.containsKey(decisionId);
+  }
+
   boolean isBlocking(Claim claim) {
     return !claim.isVoid && claim.terms.getExpiryMs() > clock.getNowMs();
   }

@@ -163,7 +163,7 @@ final class CommitOrder {
       }
     }
     historyAppends.appendVersions(prunedSequence);
-    redoLog.recordCommits(sequence, results.getRequestCount(), addedCommits);
+    redoLog.recordCommits(sequence, results.getFirstAppliedIndex(), addedCommits);
     addedCommits.clear();
     visibleCommits.clear();
   }

@@ -29,6 +29,9 @@ final class DecisionIndex {
           .build()
           .toByteArray();
 
+  /** No serialized decision key starts with a zero byte. */
+  private static final ByteString DECLINE_KEY_PREFIX = ByteString.copyFrom(new byte[1]);
+
   /** A part can be applied in one block for each of its resources, and each block can be large. */
   private static final int MAX_BLOCKS_PER_READ = 2;
 
@@ -106,6 +109,20 @@ final class DecisionIndex {
   void recordRelease(ParsedAttempt attempt, RowKey decisionId, byte[] release) {
     putRow(decisionId, UNDECIDED_ROW);
     rows.putRow(createReleaseKey(attempt), release);
+  }
+
+  /** Records that this participant never votes on {@code attempt}, whatever its expiry. */
+  void recordDecline(ParsedAttempt attempt) {
+    putRow(createDeclineKey(attempt), UNDECIDED_ROW);
+  }
+
+  boolean isDeclined(ParsedAttempt attempt) {
+    return getRow(createDeclineKey(attempt)).hasOutcome();
+  }
+
+  /** The row is among the decisions, so that their filter answers most lookups. */
+  private static RowKey createDeclineKey(ParsedAttempt attempt) {
+    return createDecisionId(attempt.getDate(), DECLINE_KEY_PREFIX.concat(attempt.id()));
   }
 
   void recordOutcome(RowKey decisionId, byte[] outcome) {

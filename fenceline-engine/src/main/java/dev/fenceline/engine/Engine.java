@@ -1,6 +1,8 @@
 package dev.fenceline.engine;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.engine.StateMachine.Barrier;
+import dev.fenceline.engine.StateMachine.LaunchBarrier;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Principal;
@@ -95,6 +97,7 @@ public final class Engine implements StateMachine {
         tree,
         state.committedDecisionCount,
         state.staleEpochCount,
+        resultList.outboundResults,
         captureCheckpointIfDue());
   }
 
@@ -190,7 +193,10 @@ public final class Engine implements StateMachine {
       }
       List<String> names =
           reserved.listResources().stream().map(Resource::getName).distinct().toList();
-      listed.add(new Reservation(reserved.attempt(), ageMs, names));
+      int homeGroup = reserved.attempt().homeGroup();
+      List<Integer> awaitedGroups =
+          homeGroup == state.group ? reserved.tally().listMissingGroups() : List.of(homeGroup);
+      listed.add(new Reservation(reserved.attempt(), ageMs, names, awaitedGroups));
     }
     return listed;
   }

@@ -1,57 +1,77 @@
 package dev.fenceline.engine;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.RulesVersion;
-import dev.fenceline.protocol.batch.ParsedAttempt;
+import dev.fenceline.protocol.batch.IssuedTimestamps;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.wire.CertifiedResults;
 import dev.fenceline.protocol.wire.CommitProof;
-import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.IncludedResult;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.TimestampProof;
-import dev.fenceline.protocol.wire.Verdict;
-import dev.fenceline.protocol.wire.Vote;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Applies what other groups have certified. */
 final class ForeignResults {
   private final GroupState state;
-  private final ParticipantRequests participant;
+  private final Settlements settlements;
+  private final ParallelAttempts parallelAttempts;
 
-  /** The votes in the current block, by attempt id and group. */
-  private final Map<ByteString, Map<Integer, Vote>> votesByAttempt = new HashMap<>();
-
-  ForeignResults(GroupState state, ParticipantRequests participant) {
+  ForeignResults(GroupState state, Settlements settlements, ParallelAttempts parallelAttempts) {
     this.state = state;
-    this.participant = participant;
+    this.settlements = settlements;
+    this.parallelAttempts = parallelAttempts;
   }
 
-  /** Applies every valid result, and then throws the last refusal of any other. */
-  void applyResults(CertifiedResults results) throws RefusalException {
+  /**
+   * Counts the valid votes that a block's batches forward, and returns the verdicts that they
+   * complete.
+   */
+  List<ParallelAttempts.Settled> applyVotes(List<ParsedBatch> batches) {
+    List<ParallelAttempts.Settled> verdicts = new ArrayList<>();
+    if (state.rules.isAtLeast(RulesVersion.V2) && !state.restores.isSuspended()) {
+      for (ParsedBatch batch : batches) {
+        for (ParsedBatch.ParsedRequest request : batch.requests()) {
+          if (request.getKind() == Request.KindCase.CERTIFIED_RESULTS) {
+            applyVotes(request.request().getCertifiedResults(), verdicts);
+          }
+        }
+      }
+    }
+    return verdicts;
+  }
+
+  private void applyVotes(CertifiedResults results, List<ParallelAttempts.Settled> verdicts) {
+    Receipt receipt = parseFirstReceipt(results.getProof());
+    for (IncludedResult included : results.getVotesList()) {
+      try {
+        Result result = state.authorizer.verifyResult(receipt, included);
+        ParallelAttempts.Settled settled =
+            result.hasVote()
+                ? parallelAttempts.addVote(receipt.getGroup(), result.getVote())
+                : null;
+        if (settled != null) {
+          verdicts.add(settled);
+        }
+      } catch (RefusalException _) {
+        // An invalid vote has the effect of a lost one.
+      }
+    }
+  }
+
+  /** Applies every valid verdict, and then throws the last refusal of any other. */
+  void applyVerdicts(CertifiedResults results) throws RefusalException {
     Receipt receipt = parseFirstReceipt(results.getProof());
     RefusalException refusal = null;
     for (IncludedResult included : results.getVerdictsList()) {
       try {
-        participant.settleVerdict(
+        settlements.settleVerdict(
             receipt, state.authorizer.verifyResult(receipt, included).getVerdict());
-      } catch (RefusalException exception) {
-        refusal = exception;
-      }
-    }
-    for (IncludedResult included : results.getVotesList()) {
-      try {
-        Vote vote = state.authorizer.verifyResult(receipt, included).getVote();
-        votesByAttempt
-            .computeIfAbsent(vote.getAttemptId(), _ -> new TreeMap<>())
-            .putIfAbsent(receipt.getGroup(), vote);
       } catch (RefusalException exception) {
         refusal = exception;
       }
@@ -59,31 +79,6 @@ final class ForeignResults {
     if (refusal != null) {
       throw refusal;
     }
-  }
-
-  /**
-   * Returns by group the votes that the request takes from its block, or null if one is missing.
-   */
-  @Nullable Map<Integer, Vote> findVotes(ParsedBatch.ParsedRequest request) {
-    if (!request.usesForwardedVotes()) {
-      return Map.of();
-    }
-    ParsedAttempt attempt = Objects.requireNonNull(request.attempt());
-    Map<Integer, Vote> blockVotes = votesByAttempt.getOrDefault(attempt.id(), Map.of());
-    Map<Integer, Vote> votes = new TreeMap<>();
-    // A vote of a group that was not asked must not count, or a leader could choose to include it.
-    for (GroupFence fence : attempt.listVotingFences()) {
-      Vote vote = blockVotes.get(fence.getGroup());
-      if (vote == null) {
-        return null;
-      }
-      votes.put(fence.getGroup(), vote);
-    }
-    return votes;
-  }
-
-  void finishBlock() {
-    votesByAttempt.clear();
   }
 
   /**
@@ -99,14 +94,10 @@ final class ForeignResults {
     state.budget.addCertificate(proof.getVerdict());
     state.budget.finishRequest(sender);
     try {
-      Verdict verdict =
-          state
-              .authorizer
-              .verifyCertificate("timestamp_proof", proof.getVerdict())
-              .result()
-              .getVerdict();
-      state.clock.observeTimestamp(verdict.getOutcome().getCommitTimestamp());
-      state.clock.observeTimestamp(verdict.getRelease().getTimestamp());
+      Result result =
+          state.authorizer.verifyCertificate("timestamp_proof", proof.getVerdict()).result();
+      state.clock.observeTimestamp(IssuedTimestamps.getIssuedTimestamp(result));
+      state.clock.observeTimestamp(result.getVerdict().getRelease().getTimestamp());
     } catch (RefusalException _) {
       // The sender is faulty, or a restore has discarded the commit. Neither is owed an order.
     }

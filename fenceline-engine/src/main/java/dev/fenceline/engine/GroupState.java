@@ -106,7 +106,7 @@ final class GroupState {
     redoLog = new ResourceRedoLog(config, rules, resources, cache, row.getFlushedAtMs());
     decisions = new DecisionIndex(reader, new WriteBuffer(reader, hashSeed), retention);
     quotas = new Quotas(config, rules);
-    reservations = new Reservations(quotas);
+    reservations = new Reservations(group, quotas);
     claims = new Claims(config, rules, authorizer, clock, quotas);
     admission = new Admission(config, group, reservations, claims, budget);
     commitOrder = new CommitOrder(resources, decisions, quotas, claims, redoLog);
@@ -173,6 +173,11 @@ final class GroupState {
   /** Returns the latest expiry that an attempt may have now. */
   long getMaximumExpiryMs() {
     return clock.getNowMs() + config.getSetting(Setting.MAX_ATTEMPT_LIFETIME_MS);
+  }
+
+  /** Returns whether {@code owner} has used its share of {@link #recentRecords}. */
+  boolean lacksRecordMemory(int owner) {
+    return rules.isAtLeast(RulesVersion.V2) && !recentRecords.hasRoom(owner);
   }
 
   void checkExpiryCap(GroupFence fence) throws RefusalException {

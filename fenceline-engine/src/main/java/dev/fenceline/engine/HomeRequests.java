@@ -10,6 +10,7 @@ import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.AbortRequest;
+import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.DecisionRow;
@@ -20,30 +21,24 @@ import dev.fenceline.protocol.wire.Release;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
-import dev.fenceline.protocol.wire.Vote;
-import java.util.Map;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the requests for decisions whose home is this group. */
 final class HomeRequests {
   private final GroupState state;
+  private final ParallelAttempts parallelAttempts;
   private final MessageWriter writer = new MessageWriter();
 
-  HomeRequests(GroupState state) {
+  HomeRequests(GroupState state, ParallelAttempts parallelAttempts) {
+    this.parallelAttempts = parallelAttempts;
     this.state = state;
   }
 
-  /**
-   * {@code parts} has this group's part of each candidate, if the attempt passes the fence. {@code
-   * forwardedVotes} is null if the block lacks a vote that the request takes from it.
-   */
+  /** {@code parts} has this group's part of each candidate, if the attempt passes the fence. */
   ByteString commitAttempt(
-      Principal sender,
-      ParsedBatch.ParsedRequest request,
-      RowKey decisionId,
-      byte[][] parts,
-      @Nullable Map<Integer, Vote> forwardedVotes)
+      Principal sender, ParsedBatch.ParsedRequest request, RowKey decisionId, byte[][] parts)
       throws RefusalException {
     ParsedAttempt attempt = Objects.requireNonNull(request.attempt());
     state.authorizer.checkHomeGroup(attempt.homeGroup());
@@ -51,6 +46,10 @@ final class HomeRequests {
     Judgement judgement = findJudgement(attempt, decisionId);
     if (judgement != null) {
       return encodeVerdict(attempt, judgement);
+    }
+    ReservedAttempt bound = state.reservations.findBoundAttempt(attempt.attempt().getDecision());
+    if (bound != null && bound.attempt().id().equals(attempt.id())) {
+      return bound.vote();
     }
     state.retention.checkDate(attempt.getDate());
     GroupFence fence = attempt.getHomeFence();
@@ -60,12 +59,8 @@ final class HomeRequests {
     if (fence.getEpoch() != state.epoch) {
       state.staleEpochCount++;
       judgement = Judgement.fromRelease(Results.createStaleEpochRelease(fence, state.epoch));
-    } else if (forwardedVotes == null) {
-      // A leader can cause this, so it must not end the attempt.
-      return Results.encodeVerdict(
-          Verdict.newBuilder()
-              .setDecision(attempt.attempt().getDecision())
-              .setAttemptId(attempt.id()));
+    } else if (bound != null) {
+      judgement = Judgement.fromRelease(Results.RIVAL_ATTEMPT);
     } else if (!state.budget.hasRoom(sender)) {
       judgement = Judgement.fromRelease(state.budget.createRelease(sender));
     } else {
@@ -74,11 +69,13 @@ final class HomeRequests {
         checkCompensatedDecision(attempt);
         Release redirection =
             attempt.isDateImplicit() ? findRedirection(attempt.attempt().getDecision()) : null;
+        if (redirection == null && attempt.isParallel()) {
+          return parallelAttempts.castVote(attempt, decisionId, request.getAgeProof(), parts);
+        }
         judgement =
             redirection != null
                 ? Judgement.fromRelease(redirection)
-                : new AttemptEvaluation(state, writer, request, decisionId, forwardedVotes)
-                    .judgeAttempt(parts);
+                : new AttemptEvaluation(state, writer, request, decisionId).judgeAttempt(parts);
       } catch (RefusalException exception) {
         judgement = Judgement.fromRelease(Results.createInvalidRelease(exception));
       }
@@ -91,8 +88,15 @@ final class HomeRequests {
     return encodeVerdict(attempt, judgement);
   }
 
-  ByteString resolveAttempt(Principal sender, ParsedAttempt attempt) throws RefusalException {
-    return Results.encodeVerdict(new AttemptResolution(state, sender, attempt).decideVerdict());
+  ByteString resolveAttempt(Principal sender, ParsedAttempt attempt, List<Certificate> votes)
+      throws RefusalException {
+    state.authorizer.checkHomeGroup(attempt.homeGroup());
+    AttemptResolution resolution = new AttemptResolution(state, sender, attempt);
+    ReservedAttempt bound =
+        state.reservations.findAttempt(DecisionIndex.createDecisionId(attempt), attempt.id());
+    return bound == null
+        ? Results.encodeVerdict(resolution.decideVerdict())
+        : parallelAttempts.resolveAttempt(sender, bound, votes);
   }
 
   ByteString abortDecision(Principal sender, AbortRequest request) throws RefusalException {
@@ -107,6 +111,9 @@ final class HomeRequests {
     }
     DecisionOutcome outcome = row.getOutcome();
     if (!DecisionIndex.isDecided(row)) {
+      if (state.reservations.findBoundAttempt(decision) != null) {
+        return Results.encodeVerdict(verdict.setRelease(Results.RIVAL_ATTEMPT));
+      }
       state.retention.checkDate(decision.getDate());
       Release redirection = request.getIsDateImplicit() ? findRedirection(decision) : null;
       if (redirection != null) {

@@ -51,7 +51,7 @@ final class Queries {
       case OUTCOME -> {
         state.authorizer.checkHomeGroup(state.authorizer.checkDecision(query.getOutcome()));
         state.authorizer.checkReader(reader, query.getOutcome().getHome());
-        yield StateMachine.Barrier.CLEARED;
+        yield createOutcomeBarrier(query.getOutcome());
       }
       case APPLIED_EFFECTS -> {
         state.authorizer.checkDecision(query.getAppliedEffects());
@@ -96,6 +96,19 @@ final class Queries {
             .setHistory(answer.getHistory().toBuilder().clearPrunedVersion())
             .build()
         : answer;
+  }
+
+  /** A client may already hold the votes that commit the attempt to which the decision is bound. */
+  private StateMachine.Barrier createOutcomeBarrier(DecisionKey decision) {
+    ReservedAttempt bound = state.reservations.findBoundAttempt(decision);
+    if (bound == null) {
+      return StateMachine.Barrier.CLEARED;
+    }
+    long proposal = bound.proposedTimestamp();
+    return () ->
+        state.reservations.isReserved(proposal)
+            ? state.reservations.blockers.awaitSettlement(proposal)
+            : StateMachine.Barrier.NO_BLOCKER;
   }
 
   private long findDecisionBlocker(RowKey decisionId) {

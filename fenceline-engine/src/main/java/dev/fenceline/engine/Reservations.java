@@ -7,7 +7,9 @@ import dev.fenceline.engine.state.ResidentRows;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.batch.ParsedAttempt;
+import dev.fenceline.protocol.batch.VoteTally;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.ReservationRow;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -19,14 +21,22 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The attempts that this group has reserved as a participant, and their holds on resources. */
+/** The attempts that this group has reserved, and their holds on resources. */
 final class Reservations {
   /** A shorter timestamp window counts as this long, so that a block scans few reservations. */
   private static final long MIN_ELAPSED_WINDOW_MS = 50;
 
+  /** An implicit date can stand for any other, so a home's vote binds the name on every date. */
+  private record DecisionName(String home, String name) {
+    DecisionName(DecisionKey decision) {
+      this(decision.getHome(), decision.getName());
+    }
+  }
+
   final ReservedResources reservedResources = new ReservedResources();
   final Blockers blockers = new Blockers();
 
+  private final int group;
   private final Quotas quotas;
   private final ResidentRows rows = new ResidentRows(KeySpace.RESERVATION);
   private final Map<RowKey, ReservedDecision> decisions = new HashMap<>();
@@ -35,7 +45,11 @@ final class Reservations {
   private final Long2ObjectLinkedOpenHashMap<ReservedAttempt> attempts =
       new Long2ObjectLinkedOpenHashMap<>();
 
-  Reservations(Quotas quotas) {
+  /** The parallel attempts on which this group has voted as their home. */
+  private final Map<DecisionName, ReservedAttempt> boundAttempts = new HashMap<>();
+
+  Reservations(int group, Quotas quotas) {
+    this.group = group;
     this.quotas = quotas;
   }
 
@@ -46,6 +60,8 @@ final class Reservations {
       for (ByteString part : row.getPartsList()) {
         parts.add(part.isEmpty() ? null : resources.resolveTrustedPart(part.toByteArray()));
       }
+      VoteTally tally = new VoteTally(attempt);
+      row.getVotesList().forEach(vote -> tally.addVote(vote.getGroup(), vote.getVote()));
       insertReservation(
           new ReservedAttempt(
               attempt,
@@ -53,7 +69,8 @@ final class Reservations {
               row.getProposedTimestamp(),
               row.getReservedAtMs(),
               row.getVote(),
-              parts));
+              parts,
+              tally));
     }
   }
 
@@ -71,6 +88,22 @@ final class Reservations {
       }
     }
     return null;
+  }
+
+  boolean isReserved(long proposedTimestamp) {
+    return attempts.containsKey(proposedTimestamp);
+  }
+
+  /** Returns the attempt to which this group's vote binds the home and name of {@code decision}. */
+  @Nullable ReservedAttempt findBoundAttempt(DecisionKey decision) {
+    return boundAttempts.isEmpty() ? null : boundAttempts.get(new DecisionName(decision));
+  }
+
+  /** Returns a copy of the attempts whose home is {@code homeGroup}, oldest first. */
+  List<ReservedAttempt> listAttemptsOfHome(int homeGroup) {
+    return attempts.values().stream()
+        .filter(reserved -> reserved.attempt().homeGroup() == homeGroup)
+        .toList();
   }
 
   /** Returns a view, oldest first. */
@@ -100,6 +133,11 @@ final class Reservations {
   /** Requires a proposed timestamp above that of every other reservation. */
   void addReservation(ReservedAttempt reserved) {
     insertReservation(reserved);
+    markChanged(reserved);
+  }
+
+  /** Call it after a change of the reservation's tally. */
+  void markChanged(ReservedAttempt reserved) {
     rows.putRow(reserved.proposedTimestamp(), reserved);
   }
 
@@ -122,6 +160,9 @@ final class Reservations {
       decisions.remove(reserved.decisionId());
     }
     attempts.remove(proposal);
+    if (reserved.attempt().homeGroup() == group) {
+      boundAttempts.remove(new DecisionName(reserved.attempt().attempt().getDecision()));
+    }
     rows.deleteRow(proposal);
     blockers.onSettled(proposal);
     quotas.removeUsage(reserved.attempt().getCoordinator(), reserved.computeCost());
@@ -155,6 +196,9 @@ final class Reservations {
         decisions.computeIfAbsent(reserved.decisionId(), id -> new ReservedDecision());
     decision.attempts.add(reserved);
     attempts.put(reserved.proposedTimestamp(), reserved);
+    if (reserved.attempt().homeGroup() == group) {
+      boundAttempts.put(new DecisionName(reserved.attempt().attempt().getDecision()), reserved);
+    }
     quotas.addUsage(reserved.attempt().getCoordinator(), reserved.computeCost());
     for (ResolvedPart part : reserved.parts()) {
       if (part != null) {

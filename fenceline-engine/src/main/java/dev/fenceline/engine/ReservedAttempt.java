@@ -4,16 +4,18 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.engine.state.ResidentRows;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.batch.ParsedAttempt;
+import dev.fenceline.protocol.batch.VoteTally;
 import dev.fenceline.protocol.wire.ReservationRow;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An attempt with at least one reserved candidate.
+ * An attempt that is parallel or has a reserved candidate, from this group's vote to the verdict.
  *
  * @param vote a serialized {@link Result}
  * @param parts by candidate index; null unless that candidate is reserved
+ * @param tally the votes so far; empty in a participant
  */
 record ReservedAttempt(
     ParsedAttempt attempt,
@@ -21,7 +23,8 @@ record ReservedAttempt(
     long proposedTimestamp,
     long reservedAtMs,
     ByteString vote,
-    List<@Nullable ResolvedPart> parts)
+    List<@Nullable ResolvedPart> parts,
+    VoteTally tally)
     implements ResidentRows.Source {
 
   /** Returns what a reservation counts against its coordinator's quota. */
@@ -72,6 +75,9 @@ record ReservedAttempt(
     for (ResolvedPart part : parts) {
       row.addParts(part == null ? ByteString.EMPTY : part.toByteString());
     }
+    tally
+        .getVotes()
+        .forEach((group, counted) -> row.addVotesBuilder().setGroup(group).setVote(counted));
     return row.build();
   }
 }

@@ -31,10 +31,16 @@ final class RestoreRequests {
 
   private final GroupState state;
   private final CommitImport commits;
-  private final ParticipantRequests participant;
+  private final Settlements settlements;
+  private final ParallelAttempts parallelAttempts;
 
-  RestoreRequests(GroupState state, Queries queries, ParticipantRequests participant) {
-    this.participant = participant;
+  RestoreRequests(
+      GroupState state,
+      Queries queries,
+      Settlements settlements,
+      ParallelAttempts parallelAttempts) {
+    this.settlements = settlements;
+    this.parallelAttempts = parallelAttempts;
     this.state = state;
     this.commits = new CommitImport(state, queries);
   }
@@ -54,8 +60,10 @@ final class RestoreRequests {
       case INSPECT -> {
         return encodeAnswer(request, inspectState(request.getInspect()));
       }
-      case VOID_LOST_BLOCKS ->
-          state.restores.voidLostBlocks(state.authorizer.verifyProof(request.getVoidLostBlocks()));
+      case VOID_LOST_BLOCKS -> {
+        state.restores.voidLostBlocks(state.authorizer.verifyProof(request.getVoidLostBlocks()));
+        parallelAttempts.removeLostVotes();
+      }
       case ACCEPT -> {
         int byteCount = request.getAccept().size();
         checkArgument(
@@ -90,6 +98,7 @@ final class RestoreRequests {
         state.clock.observeTimestamp(request.getResumeAfterTimestamp());
         state.commitOrder.drainQueues();
         state.restores.endSuspension();
+        parallelAttempts.settleImportedOutcomes();
       }
       default ->
           throw new RefusalException(ErrorCode.INVALID_ARGUMENT, "the request has no known step");
@@ -104,7 +113,7 @@ final class RestoreRequests {
       state.authorizer.checkDecision(decision);
       RowKey decisionId = DecisionIndex.createDecisionId(decision);
       answer.addHasPart(
-          participant.hasWinningReservation(decisionId, part)
+          settlements.hasWinningReservation(decisionId, part)
               || state.commitOrder.isQueued(decisionId)
               || state.decisions.getRow(decisionId).getAppliedLocationsCount() > 0);
     }
@@ -122,11 +131,14 @@ final class RestoreRequests {
             .setDigest(Digests.computeDigest(Digests.Domain.PART, commit.part.bytes));
       }
     }
+    if (state.restores.isSuspended()) {
+      for (ReservedAttempt bound : state.reservations.listAttemptsOfHome(state.group)) {
+        answer.addBoundDecisions(
+            Restores.computeFingerprint(bound.attempt().attempt().getDecision()));
+      }
+    }
     return answer.setReservationCount(
-        (int)
-            state.reservations.listAttempts().stream()
-                .filter(reserved -> reserved.attempt().homeGroup() == inspection.getHomeGroup())
-                .count());
+        state.reservations.listAttemptsOfHome(inspection.getHomeGroup()).size());
   }
 
   private @Nullable ByteString importOutcome(RestoreRequest request) throws RefusalException {

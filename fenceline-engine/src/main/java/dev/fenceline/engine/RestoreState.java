@@ -146,10 +146,14 @@ final class RestoreState {
 
   /** Returns whether a restore of its group has discarded the block of {@code receipt}. */
   boolean isVoid(Receipt receipt) {
+    return isVoid(receipt.getGroup(), receipt.getEpoch(), receipt.getSequence());
+  }
+
+  boolean isVoid(int otherGroup, long epoch, long sequence) {
     for (int index = 0; index < row.getVoidedBlocksCount(); index++) {
       RestoreRow.VoidedBlocks voided = row.getVoidedBlocks(index);
-      if (voided.getGroup() == receipt.getGroup()
-          && Restores.isLost(voided.getRestore(), receipt.getEpoch(), receipt.getSequence())) {
+      if (voided.getGroup() == otherGroup
+          && Restores.isLost(voided.getRestore(), epoch, sequence)) {
         return true;
       }
     }

@@ -11,23 +11,25 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * The results of the block under execution: one reply for each request, and then the applied
- * effects. It hashes each result on arrival, while the result is in the processor's cache.
+ * The results of the block under execution: one reply for each request, the verdicts that forwarded
+ * votes complete, and then the applied effects. It hashes each result on arrival, while the result
+ * is in the processor's cache.
  */
 final class ResultList {
-  private final int requestCount;
+  final List<StateMachine.OutboundResult> outboundResults = new ArrayList<>();
+  private final int firstAppliedIndex;
   private final List<ByteString> results;
   private byte[] leafHashes;
 
-  ResultList(int requestCount) {
-    this.requestCount = requestCount;
-    results = new ArrayList<>(2 * requestCount);
-    results.addAll(Collections.nCopies(requestCount, ByteString.EMPTY));
-    leafHashes = new byte[2 * requestCount * Digests.SIZE];
+  ResultList(int firstAppliedIndex) {
+    this.firstAppliedIndex = firstAppliedIndex;
+    results = new ArrayList<>(2 * firstAppliedIndex);
+    results.addAll(Collections.nCopies(firstAppliedIndex, ByteString.EMPTY));
+    leafHashes = new byte[2 * firstAppliedIndex * Digests.SIZE];
   }
 
-  int getRequestCount() {
-    return requestCount;
+  int getFirstAppliedIndex() {
+    return firstAppliedIndex;
   }
 
   void setReply(int index, ByteString reply) {

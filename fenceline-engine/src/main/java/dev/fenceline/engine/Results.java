@@ -1,8 +1,11 @@
 package dev.fenceline.engine;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.WireFormat;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.wire.Acknowledged;
+import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.Refusal;
 import dev.fenceline.protocol.wire.RefusedRequest;
@@ -16,6 +19,11 @@ import dev.fenceline.protocol.wire.Vote;
 final class Results {
 
   static final Release EXPIRED = createRelease(ReleaseReason.EXPIRED, "");
+
+  static final Release RIVAL_ATTEMPT =
+      createRelease(
+          ReleaseReason.RIVAL_ATTEMPT,
+          "the home group awaits the votes on another attempt with this home and name");
 
   private Results() {}
 
@@ -38,12 +46,33 @@ final class Results {
     return createRelease(ReleaseReason.INVALID_ATTEMPT, cause.getRefusal().getMessage());
   }
 
+  static Verdict.Builder startVerdict(ParsedAttempt attempt) {
+    return Verdict.newBuilder()
+        .setDecision(attempt.attempt().getDecision())
+        .setAttemptId(attempt.id());
+  }
+
   static ByteString encodeVerdict(Verdict.Builder verdict) {
     return Result.newBuilder().setVerdict(verdict).build().toByteString();
   }
 
-  static ByteString encodeVote(Vote.Builder vote) {
+  static ByteString encodeVote(Vote vote) {
     return Result.newBuilder().setVote(vote).build().toByteString();
+  }
+
+  static ByteString encodeDeclinedVote(
+      DecisionKey decision, ByteString attemptId, Release release) {
+    return encodeVote(
+        Vote.newBuilder()
+            .setDecision(decision)
+            .setAttemptId(attemptId)
+            .setDeclined(release)
+            .build());
+  }
+
+  /** Returns the kind of a serialized {@link Result}, from the tag of its only field. */
+  static Result.KindCase getKind(ByteString result) {
+    return Result.KindCase.forNumber(WireFormat.getTagFieldNumber(result.byteAt(0)));
   }
 
   static ByteString encodeAcknowledgement(ByteString batchDigest, int requestIndex) {

@@ -59,7 +59,8 @@ public interface StateMachine {
   /**
    * One block's output.
    *
-   * @param results first the reply to each request, in block order, then the applied effects
+   * @param results first the reply to each request, in block order, then the verdicts that
+   *     forwarded votes complete, then the applied effects
    * @param checkpoint present at blocks that every replica selects alike: about once a second of
    *     block time, and sooner under load. The caller stores it once the block has committed.
    */
@@ -68,7 +69,14 @@ public interface StateMachine {
       MerkleTree tree,
       int committedDecisionCount,
       int staleEpochCount,
+      List<OutboundResult> outboundResults,
       @Nullable Checkpoint checkpoint) {}
+
+  /**
+   * A participant's vote for the home of {@code attempt}, or the home's verdict for its
+   * participants.
+   */
+  record OutboundResult(int resultIndex, ParsedAttempt attempt, boolean isContended) {}
 
   /** The entries that were reserved or queued on some resources at one point. */
   interface Barrier {
@@ -95,8 +103,11 @@ public interface StateMachine {
     long findBlockedLaunches(boolean isExact);
   }
 
-  /** A reservation that awaits its home group's verdict. */
-  record Reservation(ParsedAttempt attempt, long ageMs, List<String> resources) {}
+  /**
+   * A reservation that awaits its home group's verdict or, in the home group, participants' votes.
+   */
+  record Reservation(
+      ParsedAttempt attempt, long ageMs, List<String> resources, List<Integer> awaitedGroups) {}
 
   /** Executes the next block. It throws only if the cluster file contradicts the block's config. */
   BlockOutput executeBlock(BlockInput block);

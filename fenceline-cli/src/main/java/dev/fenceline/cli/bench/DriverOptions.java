@@ -1,6 +1,8 @@
 package dev.fenceline.cli.bench;
 
+import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.client.ClientOptions;
+import dev.fenceline.protocol.certificate.VoteCertificates;
 import java.time.Duration;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -29,6 +31,13 @@ final class DriverOptions {
   ClientOptions.FallbackPolicy fallbackPolicy = ClientOptions.DEFAULTS.fallbackPolicy();
 
   @Option(
+      names = "--certificate-format",
+      paramLabel = "N",
+      description =
+          "The highest certificate format that a commit accepts: 1 or 2. Default: ${DEFAULT-VALUE}.")
+  int certificateFormat = VoteCertificates.FORMAT_VERSION;
+
+  @Option(
       names = "--max-requests",
       paramLabel = "N",
       description = "Each client's limit on unfinished calls. Default: ${DEFAULT-VALUE}.")
@@ -40,6 +49,7 @@ final class DriverOptions {
           .withTimeout(Duration.ofMillis(timeoutMillis))
           .withSpeculationEnabled(!isSpeculationDisabled)
           .withFallbackPolicy(fallbackPolicy)
+          .withCertificateFormat(CertificateFormat.fromVersion(certificateFormat))
           .withMaxRequestCount(maxRequestCount);
     } catch (IllegalArgumentException exception) {
       throw new ParameterException(command.commandLine(), exception.getMessage(), exception);

@@ -46,10 +46,11 @@ final class GroupScanner implements AutoCloseable {
   }
 
   /**
-   * Returns whether the block of {@code receipt} recorded {@code outcome}, rather than repeats it.
+   * Returns whether the block of {@code receipt} issued the commit timestamp of {@code outcome}.
    */
   static boolean isNewCommit(Receipt receipt, DecisionOutcome outcome) {
     return outcome.getKind() == OutcomeKind.COMMITTED
+        && !outcome.getIsVoted()
         && outcome.getSequence() == receipt.getSequence()
         && outcome.getEpoch() == receipt.getEpoch();
   }

@@ -41,7 +41,7 @@ final class LossImport {
   }
 
   void runImport(LostDecisions lost, LossReport report) throws IOException {
-    importRecordedBlocks(lost.getRecordedSequence());
+    importRecordedBlocks(lost);
     for (var outcome : lost.listOtherOutcomes().entrySet()) {
       addOutcome(outcome.getKey(), outcome.getValue());
     }
@@ -58,7 +58,8 @@ final class LossImport {
   }
 
   /** Reads the external service's record again, at least as far as the survey did. */
-  private void importRecordedBlocks(long surveyedSequence) throws IOException {
+  private void importRecordedBlocks(LostDecisions lost) throws IOException {
+    long surveyedSequence = lost.getRecordedSequence();
     long[] importedSequence = {0};
     try {
       if (surveyedSequence > 0) {
@@ -67,7 +68,7 @@ final class LossImport {
             restored.getRestore(),
             block -> {
               if (block.isLost()) {
-                importBlock(block);
+                importBlock(lost, block);
               }
               importedSequence[0] = block.origin().getSequence();
             });
@@ -80,12 +81,12 @@ final class LossImport {
     }
   }
 
-  private void importBlock(LedgerHistory.RecordedBlock block) throws IOException {
+  private void importBlock(LostDecisions lost, LedgerHistory.RecordedBlock block)
+      throws IOException {
     for (Result result : block.results()) {
       if (result.hasApplied()) {
         addResult(result.getApplied().toBuilder().addOrigins(block.origin()));
-      } else if (LostDecisions.isLostOutcome(
-          restored.receipt(), result.getVerdict().getOutcome())) {
+      } else if (lost.isLostOutcome(result.getVerdict())) {
         addOutcome(result.getVerdict().getDecision(), result.getVerdict().getOutcome());
       }
       result.getRestore().getReinstatedHeadsList().forEach(this::raiseHead);

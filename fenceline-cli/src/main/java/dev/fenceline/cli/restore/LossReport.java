@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.Restore;
@@ -179,7 +180,7 @@ final class LossReport implements Closeable {
     return listedByHolder
         .computeIfAbsent(holder, _ -> new EnumMap<>(Finding.class))
         .computeIfAbsent(finding, _ -> new LongOpenHashSet())
-        .add(LostDecisions.computeFingerprint(decision));
+        .add(Restores.computeFingerprint(decision));
   }
 
   /** The exception is unchecked, so that no caller takes it for the failure of a holder. */

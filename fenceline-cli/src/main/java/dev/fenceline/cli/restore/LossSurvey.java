@@ -39,7 +39,7 @@ public final class LossSurvey {
     this.report = report;
     group = restored.getGroup();
     keptTimestamp = restored.answer().getProgress().getKeptTimestamp();
-    lost = new LostDecisions(session.config, restored.receipt(), keptTimestamp, report);
+    lost = new LostDecisions(session.config, restored.receipt(), restored.answer(), report);
   }
 
   /** Prints what survives of the loss of a suspended group. It needs the operator's keys. */
@@ -123,6 +123,7 @@ public final class LossSurvey {
           // An imported outcome is from an earlier history, whose blocks the stream lacks.
           DecisionOutcome outcome = result.getVerdict().getOutcome();
           if (result.hasApplied()
+              || outcome.getIsVoted()
               || GroupScanner.isNewCommit(receipt, outcome)
               || outcome.getEpoch() < Restores.getRestartEpoch(receipt)) {
             addRemoteResult(holder, otherGroup, result);
@@ -164,7 +165,7 @@ public final class LossSurvey {
 
   private void addCertificate(String source, Certificate certificate) throws IOException {
     try {
-      Verdict verdict = session.verifier.verifyCertificate(certificate).result().getVerdict();
+      Verdict verdict = session.verifier.verifyAnyFormat(certificate).result().getVerdict();
       if (verdict.hasOutcome()) {
         lost.addVerdict(source, verdict);
       }

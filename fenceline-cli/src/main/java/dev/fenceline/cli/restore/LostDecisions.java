@@ -13,6 +13,7 @@ import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.PartReference;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.protocol.wire.WinnerPart;
@@ -41,6 +42,7 @@ final class LostDecisions {
   private final int group;
   private final Receipt head;
   private final long keptTimestamp;
+  private final LongOpenHashSet boundDecisions;
   private final LossReport report;
   private final LongOpenHashSet recordedOutcomes = new LongOpenHashSet();
   private final LongOpenHashSet recordedPartTimestamps = new LongOpenHashSet();
@@ -61,12 +63,13 @@ final class LostDecisions {
   private long highestTimestamp;
   private long recordedSequence;
 
-  /** {@code head} is a receipt of the suspended group. */
-  LostDecisions(ClusterConfig config, Receipt head, long keptTimestamp, LossReport report) {
+  /** {@code head} and {@code inspection} are from the suspended group. */
+  LostDecisions(ClusterConfig config, Receipt head, RestoreAnswer inspection, LossReport report) {
+    this.boundDecisions = new LongOpenHashSet(inspection.getBoundDecisionsList());
     this.config = config;
     this.group = head.getGroup();
     this.head = head;
-    this.keptTimestamp = keptTimestamp;
+    this.keptTimestamp = inspection.getProgress().getKeptTimestamp();
     this.report = report;
   }
 
@@ -83,14 +86,25 @@ final class LostDecisions {
   }
 
   /**
-   * Returns whether the last restore of {@code head} discarded the block that recorded {@code
-   * outcome}. An outcome from before an earlier restore was imported or given up at that time.
+   * Returns whether the last restore discarded the block that recorded the outcome in {@code
+   * verdict}. An outcome from before an earlier restore was imported or given up at that time.
    */
-  static boolean isLostOutcome(Receipt head, DecisionOutcome outcome) {
+  boolean isLostOutcome(Verdict verdict) {
+    DecisionOutcome outcome = verdict.getOutcome();
     int restoreCount = head.getRestoresCount();
-    return Restores.isLost(Restores.getLastRestore(head), outcome.getEpoch(), outcome.getSequence())
-        && (restoreCount == 1
-            || outcome.getEpoch() >= head.getRestores(restoreCount - 2).getRestartEpoch());
+    return (verdict.hasOutcome() && isBound(verdict.getDecision()))
+        || (Restores.isLost(
+                Restores.getLastRestore(head), outcome.getEpoch(), outcome.getSequence())
+            && (restoreCount == 1
+                || outcome.getEpoch() >= head.getRestores(restoreCount - 2).getRestartEpoch()));
+  }
+
+  private boolean isLostCommit(DecisionKey decision, long timestamp) {
+    return isHome(decision) && (timestamp > keptTimestamp || isBound(decision));
+  }
+
+  private boolean isBound(DecisionKey decision) {
+    return boundDecisions.contains(Restores.computeFingerprint(decision));
   }
 
   /** Takes a block of the restored group from the external service, before any other holder. */
@@ -108,8 +122,8 @@ final class LostDecisions {
     Verdict verdict = result.getVerdict();
     if (result.hasApplied()) {
       addRecordedPart(holder, result.getApplied(), isCertified);
-    } else if (isLostOutcome(head, verdict.getOutcome())
-        && recordedOutcomes.add(computeFingerprint(verdict.getDecision()))) {
+    } else if (isLostOutcome(verdict)
+        && recordedOutcomes.add(Restores.computeFingerprint(verdict.getDecision()))) {
       reportOutcome(holder, verdict);
     }
   }
@@ -121,9 +135,9 @@ final class LostDecisions {
       if (outcome.getCommitTimestamp() > keptTimestamp && findPart(outcome.getBranch()) != null) {
         reportOutcome(holder, verdict);
       }
-    } else if (isLostOutcome(head, outcome)) {
+    } else if (isLostOutcome(verdict)) {
       reportOutcome(holder, verdict);
-      if (!recordedOutcomes.contains(computeFingerprint(verdict.getDecision()))) {
+      if (!recordedOutcomes.contains(Restores.computeFingerprint(verdict.getDecision()))) {
         // Two differ only if several restores lie between them, and the later one was acted on
         // last.
         outcomes.merge(
@@ -136,7 +150,7 @@ final class LostDecisions {
 
   /** Takes a part that another group has committed, and ignores it unless its outcome is lost. */
   void addRemotePart(String holder, WinnerPart part) {
-    if (isHome(part.getDecision()) && part.getCommitTimestamp() > keptTimestamp) {
+    if (isLostCommit(part.getDecision(), part.getCommitTimestamp())) {
       report.addEffects(holder, LossReport.Finding.EFFECTS, part);
       addKnownPart(part);
     }
@@ -246,7 +260,7 @@ final class LostDecisions {
           holder,
           isCertified ? LossReport.Finding.EFFECTS : LossReport.Finding.UNCERTIFIED_EFFECTS,
           part);
-      if (isHome(applied.getDecision()) && timestamp > keptTimestamp) {
+      if (isLostCommit(applied.getDecision(), timestamp)) {
         addKnownPart(part);
       }
     }
@@ -281,7 +295,7 @@ final class LostDecisions {
 
   private void addKnownPart(WinnerPart part) {
     highestTimestamp = Math.max(highestTimestamp, part.getCommitTimestamp());
-    if (!recordedOutcomes.contains(computeFingerprint(part.getDecision()))) {
+    if (!recordedOutcomes.contains(Restores.computeFingerprint(part.getDecision()))) {
       knownParts
           .computeIfAbsent(part.getDecision(), _ -> new TreeMap<>())
           .put(part.getPart().getGroup(), part);
@@ -309,11 +323,5 @@ final class LostDecisions {
     return PartCodec.decodePart(applied.getPart().toByteArray()).stream()
         .filter(effect -> !(effect instanceof Effect.ExpectVersion))
         .count();
-  }
-
-  static long computeFingerprint(DecisionKey decision) {
-    return Digests.computeBranchId(decision, Candidate.getDefaultInstance())
-        .asReadOnlyByteBuffer()
-        .getLong();
   }
 }

@@ -83,7 +83,7 @@ public final class CertificateCommand {
     try {
       Certificate certificate = readCertificate(file);
       new CertificateVerifier(config, Ed25519Keyring.createVerifier(config))
-          .verifyCertificate(certificate);
+          .verifyAnyFormat(certificate);
       ObjectNode fields = CertificateJson.formatCertificate(certificate);
       fields.remove(SignedJson.BYTES_FIELD);
       output.println("VALID");

@@ -1,6 +1,7 @@
 package dev.fenceline.client.internal;
 
 import dev.fenceline.client.Branch;
+import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.client.ClientEndpoint;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.ClusterOperations;
@@ -105,7 +106,13 @@ public final class ClientNode implements ClientEndpoint {
 
   @Override
   public CompletableFuture<Outcome> commit(DecisionId id, List<Branch> branches, Duration timeout) {
-    return coordinator.commitDecision(id, branches, timeout);
+    return commit(id, branches, timeout, options.certificateFormat());
+  }
+
+  @Override
+  public CompletableFuture<Outcome> commit(
+      DecisionId id, List<Branch> branches, Duration timeout, CertificateFormat format) {
+    return coordinator.commitDecision(id, branches, timeout, format);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static dev.fenceline.gateway.api.RequestJson.parseDecisionId;
 
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.BranchId;
+import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.client.Compensation;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionId;
@@ -110,27 +111,30 @@ public final class DecisionRoutes {
 
   private CompletableFuture<Response> commitDecision(Request request) {
     JsonFields body = request.parseBody();
-    DecisionId id = parseDecisionId(client, body, "branch_ids", "branches", "timeout_ms");
+    DecisionId id =
+        parseDecisionId(client, body, "branch_ids", "branches", "timeout_ms", "certificate_format");
     Duration timeout = RequestJson.parseTimeout(body);
+    CertificateFormat format = RequestJson.parseCertificateFormat(body);
     if (body.hasField("branches") == body.hasField("branch_ids")) {
       throw new IllegalArgumentException(
           "expected exactly one of the fields branch_ids and branches");
     }
     CompletableFuture<? extends Outcome> outcome =
         body.hasField("branches")
-            ? client.commit(id, RequestJson.parseBranches(body), timeout)
-            : commitLaunch(id, body.getList("branch_ids", RequestJson::parseBranchId), timeout);
+            ? client.commit(id, RequestJson.parseBranches(body), timeout, format)
+            : commitLaunch(
+                id, body.getList("branch_ids", RequestJson::parseBranchId), timeout, format);
     return outcome.thenApply(result -> finishDecision(id, result));
   }
 
   private CompletableFuture<Outcome> commitLaunch(
-      DecisionId id, List<BranchId> ranking, Duration timeout) {
+      DecisionId id, List<BranchId> ranking, Duration timeout, CertificateFormat format) {
     if (ranking.isEmpty()) {
       throw new IllegalArgumentException("branch_ids is empty");
     }
     return launches
         .findLaunch(id, ranking)
-        .map(launch -> launch.commit(ranking, timeout))
+        .map(launch -> launch.commit(ranking, timeout, format))
         .orElseGet(() -> readEarlierOutcome(id, ranking, timeout));
   }
 

@@ -3,6 +3,7 @@ package dev.fenceline.gateway.api;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.BranchId;
+import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineClient;
@@ -79,6 +80,10 @@ public final class RequestJson {
     return Duration.ofMillis(
         parseBoundedLong(
             fields, "timeout_ms", ClientOptions.DEFAULTS.timeout().toMillis(), 1, MAX_TIMEOUT_MS));
+  }
+
+  public static CertificateFormat parseCertificateFormat(JsonFields fields) {
+    return CertificateFormat.fromVersion(parseBoundedLong(fields, "certificate_format", 1, 1, 2));
   }
 
   /** Parses {@code from} and {@code to}. An absent bound is unlimited. */

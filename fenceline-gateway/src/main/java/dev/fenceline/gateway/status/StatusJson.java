@@ -154,6 +154,7 @@ final class StatusJson {
                 formatDecision(waiting.getDecision())
                     .put("group", report.group())
                     .put("home_group", waiting.getHomeGroup())
+                    .put("awaited_group", waiting.getAwaitedGroup())
                     .put("age_ms", waiting.getAgeMs())
                     .put(
                         "resource",

@@ -162,6 +162,10 @@ public final class ParsedAttempt {
     return isDateImplicit;
   }
 
+  public boolean isParallel() {
+    return attempt.getIsParallel();
+  }
+
   public int getCoordinator() {
     return coordinator;
   }
@@ -238,6 +242,10 @@ public final class ParsedAttempt {
 
   /** Returns the highest commit timestamp that a vote with {@code proposedTimestamp} allows. */
   public long computeTimestampLimit(long proposedTimestamp) {
+    return computeTimestampLimit(attempt, proposedTimestamp);
+  }
+
+  static long computeTimestampLimit(Attempt attempt, long proposedTimestamp) {
     int windowMs = attempt.getTimestampWindowMs();
     return windowMs == 0 ? Long.MAX_VALUE : proposedTimestamp + windowMs * 1000L;
   }
@@ -253,7 +261,7 @@ public final class ParsedAttempt {
     return findFence(attempt, group);
   }
 
-  private static @Nullable GroupFence findFence(Attempt attempt, int group) {
+  static @Nullable GroupFence findFence(Attempt attempt, int group) {
     for (GroupFence fence : attempt.getFencesList()) {
       if (fence.getGroup() == group) {
         return fence;

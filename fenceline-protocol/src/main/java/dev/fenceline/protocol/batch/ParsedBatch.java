@@ -55,7 +55,7 @@ public record ParsedBatch(
     private final Request.KindCase kind;
     private final List<Certificate> votes;
     private final Certificate ageProof;
-    private final boolean usesForwardedVotes;
+
     private long fenceEpoch;
 
     /** Bit n is set if candidate n has a part in the batch's group. */
@@ -71,12 +71,6 @@ public record ParsedBatch(
       this.attempt = attempt;
       kind = request.getKindCase();
       votes = request.getCommit().getVotesList();
-      usesForwardedVotes =
-          request.hasCommit()
-              && votes.isEmpty()
-              && attempt != null
-              && attempt.attempt().getAreVotesForwarded()
-              && !attempt.listVotingFences().isEmpty();
       ageProof =
           request.hasReserve()
               ? request.getReserve().getAgeProof()
@@ -106,11 +100,6 @@ public record ParsedBatch(
      */
     public Certificate getAgeProof() {
       return ageProof;
-    }
-
-    /** Returns whether this is a commit request that takes its votes from its block. */
-    public boolean usesForwardedVotes() {
-      return usesForwardedVotes;
     }
 
     public @Nullable ParsedAttempt attempt() {

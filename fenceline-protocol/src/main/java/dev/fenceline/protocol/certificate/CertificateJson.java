@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.protocol.certificate.CertificateVerifier.CertifiedResult;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
@@ -23,18 +24,9 @@ public final class CertificateJson {
   /** Throws {@link IllegalArgumentException} if the receipt or the result is malformed. */
   public static ObjectNode formatCertificate(Certificate certificate) {
     CommitProof proof = certificate.getProof();
-    if (proof.getReceiptsCount() == 0) {
-      throw new IllegalArgumentException("the certificate has no receipt");
-    }
-    Receipt receipt;
-    Result result;
-    try {
-      receipt = Receipt.parseFrom(proof.getReceipts(0));
-      result = Result.parseFrom(certificate.getIncluded().getResult());
-    } catch (InvalidProtocolBufferException exception) {
-      throw new IllegalArgumentException(
-          "malformed receipt or result: " + exception.getMessage(), exception);
-    }
+    CertifiedResult certified = VoteCertificates.parseAnyFormat(certificate);
+    Receipt receipt = certified.receipt();
+    Result result = certified.result();
     ObjectNode json = JsonNodeFactory.instance.objectNode();
     json.put("format_version", certificate.getFormatVersion())
         .put("cluster_id", Digests.formatHex(receipt.getClusterId()))

@@ -95,7 +95,20 @@ public final class CertificateVerifier {
         .build();
   }
 
-  /** Verifies a certificate. A verdict must come from its decision's home group. */
+  /** Verifies a certificate of format 1 or 2, as a planner may hold for an outcome. */
+  public CertifiedResult verifyAnyFormat(Certificate certificate)
+      throws InvalidCertificateException {
+    CertifiedResult certified =
+        VoteCertificates.readAnyFormat(certificate, this::verifyCertificate);
+    try {
+      checkHomeGroup(certified.receipt(), certified.result());
+    } catch (IllegalArgumentException exception) {
+      throw new InvalidCertificateException("malformed attempt: " + exception.getMessage());
+    }
+    return certified;
+  }
+
+  /** Verifies a format 1 certificate. A verdict must come from its decision's home group. */
   public CertifiedResult verifyCertificate(Certificate certificate)
       throws InvalidCertificateException {
     if (certificate.getFormatVersion() != FORMAT_VERSION) {
@@ -115,14 +128,18 @@ public final class CertificateVerifier {
     try {
       Result result = Result.parseFrom(included.getResult());
       Restores.checkResult(receipt, result.getKindCase());
-      if (result.hasVerdict()
-          && config.getGroup(result.getVerdict().getDecision().getHome()) != receipt.getGroup()) {
-        throw new InvalidCertificateException(
-            "group=" + receipt.getGroup() + " is not the home group of the verdict's decision");
-      }
+      checkHomeGroup(receipt, result);
       return result;
     } catch (InvalidProtocolBufferException | IllegalArgumentException exception) {
       throw new InvalidCertificateException("malformed result: " + exception.getMessage());
+    }
+  }
+
+  private void checkHomeGroup(Receipt receipt, Result result) throws InvalidCertificateException {
+    if (result.hasVerdict()
+        && config.getGroup(result.getVerdict().getDecision().getHome()) != receipt.getGroup()) {
+      throw new InvalidCertificateException(
+          "group=" + receipt.getGroup() + " is not the home group of the verdict's decision");
     }
   }
 

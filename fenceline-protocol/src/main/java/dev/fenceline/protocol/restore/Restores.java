@@ -8,6 +8,8 @@ import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.wire.Candidate;
+import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ReplicaStatus;
@@ -131,6 +133,13 @@ public final class Restores {
   /** Returns the digest by which a {@code RestoreAnswer} names its request. */
   public static ByteString computeRequestDigest(RestoreRequest request) {
     return Digests.computeDigest(Digests.Domain.ORDERED_READ, request.toByteString());
+  }
+
+  /** Returns a 64-bit hash of {@code decision}. */
+  public static long computeFingerprint(DecisionKey decision) {
+    return Digests.computeBranchId(decision, Candidate.getDefaultInstance())
+        .asReadOnlyByteBuffer()
+        .getLong();
   }
 
   /** Returns one line that identifies a restore. */

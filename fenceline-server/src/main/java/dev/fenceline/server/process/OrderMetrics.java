@@ -9,7 +9,6 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 /** The histogram of each stage of a batch at the leader. */
 final class OrderMetrics {
   private final Histogram histogram;
-  private final DistributionDataPoint voteWait;
   private final DistributionDataPoint leaderQueue;
   private final DistributionDataPoint preparePhase;
   private final DistributionDataPoint commitPhase;
@@ -25,14 +24,12 @@ final class OrderMetrics {
             .classicExponentialUpperBounds(0.0005, 2, 12)
             .withoutExemplars()
             .build();
-    voteWait = histogram.labelValues("vote_wait");
     leaderQueue = histogram.labelValues("leader_queue");
     preparePhase = histogram.labelValues("prepare_phase");
     commitPhase = histogram.labelValues("commit_phase");
   }
 
   void recordBatch(OrderTimes times) {
-    voteWait.observe(times.getVoteWaitUs() / 1e6);
     leaderQueue.observe(times.getLeaderQueueUs() / 1e6);
     preparePhase.observe(times.getPreparePhaseUs() / 1e6);
     commitPhase.observe(times.getCommitPhaseUs() / 1e6);

@@ -1,7 +1,6 @@
 package dev.fenceline.server.replica;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.crypto.MerkleTree;
@@ -11,7 +10,6 @@ import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.IncludedResult;
 import dev.fenceline.protocol.wire.OrderTimes;
 import dev.fenceline.protocol.wire.ReplicaSignature;
-import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.SubmitReply;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -46,15 +44,6 @@ record CommittedBlock(
         .setIndex(index)
         .setMerklePath(tree.getPath(index))
         .build();
-  }
-
-  Result parseResult(int index) {
-    try {
-      return Result.parseFrom(results.getResults(index));
-    } catch (InvalidProtocolBufferException exception) {
-      throw new IllegalStateException(
-          "the own result at index " + index + " is malformed", exception);
-    }
   }
 
   /** Returns null if there is no proof; the client then submits the batch again. */

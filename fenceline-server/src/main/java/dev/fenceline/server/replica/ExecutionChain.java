@@ -255,8 +255,7 @@ final class ExecutionChain {
       resultIndex += batch.requests().size();
     }
     tentativeBlocks.add(
-        new TentativeBlock(
-            block.source, ranges, ResultRoute.listRoutes(group, block.batches), output));
+        new TentativeBlock(block.source, ranges, ResultRoute.listRoutes(group, output), output));
   }
 
   /** Commits the blocks up to {@code sequence} and returns them. */

@@ -45,7 +45,6 @@ final class OrderTimer {
     }
     OrderTimes times =
         OrderTimes.newBuilder()
-            .setVoteWaitUs(toMicros(batch.arrivalNanos - batch.receivedNanos))
             .setLeaderQueueUs(toMicros(block.proposalNanos - batch.arrivalNanos))
             .setPreparePhaseUs(toMicros(block.preparedNanos - block.proposalNanos))
             .setCommitPhaseUs(toMicros(nowNanos - block.preparedNanos))

@@ -19,10 +19,7 @@ final class PendingBatch {
   /** The principals whose queues hold it now: {@link #source}, and followers that time it. */
   final List<Principal> queuedSources = new ArrayList<>(1);
 
-  final long receivedNanos;
-
-  /** When it arrived, or when its wait for votes ended. */
-  long arrivalNanos;
+  final long arrivalNanos;
 
   /** The parts that arrived with the batch, by digest. */
   final Map<ByteString, byte[]> suppliedParts;
@@ -42,11 +39,7 @@ final class PendingBatch {
   /** Whether it waits for a block that another batch starts. */
   boolean isLingering;
 
-  /** Whether it awaits forwarded votes, outside every queue. */
-  boolean isHeld;
-
   boolean isUrgent;
-  boolean isTimedByFollower;
   boolean isForwarded;
 
   /** Whether so little was forwarded before it that its latency shows the leader's own delay. */
@@ -62,7 +55,6 @@ final class PendingBatch {
       Map<ByteString, byte[]> suppliedParts) {
     this.batch = batch;
     this.source = source;
-    this.receivedNanos = arrivalNanos;
     this.arrivalNanos = arrivalNanos;
     this.suppliedParts = suppliedParts;
   }
@@ -74,7 +66,7 @@ final class PendingBatch {
       if (request.hasReserve()
           || request.hasRead()
           || request.hasAbort()
-          || (request.hasCommit() && parsed.getVotes().isEmpty() && !parsed.usesForwardedVotes())) {
+          || (request.hasCommit() && parsed.getVotes().isEmpty())) {
         return true;
       }
     }

@@ -149,7 +149,6 @@ public final class Replica implements Endpoint, FramePreparer {
     services.resultForwarder.onTick(now);
     services.readBarrier.onTick(now);
     services.speculationService.onTick(now);
-    services.pool.queueExpiredBatches(now);
     services.submitService.dispatchBatches();
     services.background.runWhenIdle(services::submitConfigVote);
     if (services.consensus.isLeader() && services.restoreStatus.needsBlock()) {

@@ -12,10 +12,8 @@ import dev.fenceline.protocol.batch.RequiredParts;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.BlockPayload;
-import dev.fenceline.protocol.wire.CertifiedResults;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupConfig;
-import dev.fenceline.protocol.wire.IncludedResult;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -42,7 +40,6 @@ final class RequestPool {
   private static final int BATCH_OVERHEAD_BYTES = 8;
 
   private final ProvisionalStore provisional;
-  private final ForwardedVotes votes;
   private final Map<ByteString, PendingBatch> batchesByDigest = new LinkedHashMap<>();
   private final SourceQueues queues;
   private final SharedCapacity<Principal> sharedBytes;
@@ -53,7 +50,6 @@ final class RequestPool {
     this.sharedBytes =
         new SharedCapacity<>(config.getSetting(Setting.REQUEST_POOL_BYTES), RESERVE_BYTES);
     this.queues = new SourceQueues(group, sharedBytes);
-    this.votes = new ForwardedVotes(config, group, sharedBytes);
     this.provisional = provisional;
   }
 
@@ -121,43 +117,6 @@ final class RequestPool {
     hasUrgentBatch |= pending.isUrgent;
   }
 
-  /** Like {@link #addBatch}, but holds a batch until the votes that it needs have arrived. */
-  void addBatchAfterVotes(PendingBatch pending) {
-    if (votes.awaitVotes(pending, epoch)) {
-      batchesByDigest.put(pending.batch.digest(), pending);
-      pending.isHeld = true;
-      sharedBytes.addUsage(pending.source, pending.byteCount);
-    } else {
-      addBatch(pending);
-    }
-  }
-
-  /** Stores a verified vote, and queues the batch whose last missing vote it is. */
-  void addVote(
-      Principal sender,
-      ByteString attemptId,
-      CertifiedResults header,
-      IncludedResult included,
-      long nowNanos) {
-    PendingBatch pending = votes.addVote(sender, attemptId, header, included, nowNanos);
-    if (pending != null && !votes.awaitVotes(pending, epoch)) {
-      queueHeldBatch(pending, nowNanos);
-    }
-  }
-
-  void queueExpiredBatches(long nowNanos) {
-    votes.removeExpired(nowNanos).forEach(pending -> queueHeldBatch(pending, nowNanos));
-  }
-
-  /** Queues the batch if it is held, whichever votes it has. */
-  void queueHeldBatch(PendingBatch pending, long nowNanos) {
-    if (pending.isHeld) {
-      dequeueBatch(pending);
-      pending.arrivalNanos = nowNanos;
-      addBatch(pending);
-    }
-  }
-
   void addSource(PendingBatch pending, Principal follower) {
     queues.addSource(pending, follower);
   }
@@ -165,7 +124,7 @@ final class RequestPool {
   @Nullable PendingBatch removeBatch(ByteString digest) {
     PendingBatch pending = batchesByDigest.remove(digest);
     if (pending != null) {
-      dequeueBatch(pending);
+      queues.dequeueBatch(pending);
     }
     return pending;
   }
@@ -181,7 +140,6 @@ final class RequestPool {
   void clear() {
     batchesByDigest.clear();
     queues.clear();
-    votes.clear();
     sharedBytes.clear();
   }
 
@@ -193,7 +151,6 @@ final class RequestPool {
     for (PendingBatch pending : retained) {
       try {
         pending.isForwarded = false;
-        pending.isHeld = false;
         attachParts(pending);
         addBatch(pending);
       } catch (RefusalException exception) {
@@ -243,12 +200,6 @@ final class RequestPool {
       byteCount += pending.blockByteCount;
       batchByteCount += pending.batch.signed().getSerializedSize();
       requestCount += pending.batch.requests().size();
-      ParsedBatch voteBatch = votes.createVoteBatch(pending.batch, epoch);
-      if (voteBatch != null) {
-        byteCount += BATCH_OVERHEAD_BYTES + voteBatch.signed().getSerializedSize();
-        batchByteCount += voteBatch.signed().getSerializedSize();
-        requestCount += voteBatch.requests().size();
-      }
       if (byteCount > Limits.MAX_BLOCK_BYTES
           || batchByteCount > BlockValidator.MAX_BATCH_BYTES_PER_BLOCK
           || requestCount > BlockValidator.MAX_REQUESTS_PER_BLOCK) {
@@ -258,10 +209,6 @@ final class RequestPool {
       // Verdicts go first, so that the reservations which they end block no request of the block.
       batches.add(pending.batch.isSelfCertifying() ? 0 : batches.size(), pending.batch);
       parts.addAll(pending.parts);
-      if (voteBatch != null) {
-        batches.addFirst(voteBatch);
-        votes.removeVotes(pending.batch, epoch);
-      }
     }
     batches.forEach(batch -> payload.addBatches(batch.signed()));
     return new BlockContent(
@@ -275,14 +222,5 @@ final class RequestPool {
 
   List<PendingBatch> listOldestBatches(int depth) {
     return queues.listOldestBatches(depth);
-  }
-
-  private void dequeueBatch(PendingBatch pending) {
-    if (pending.isHeld) {
-      pending.isHeld = false;
-      sharedBytes.addUsage(pending.source, -pending.byteCount);
-      votes.stopWaiting(pending, epoch);
-    }
-    queues.dequeueBatch(pending);
   }
 }

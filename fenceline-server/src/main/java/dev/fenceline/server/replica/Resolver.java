@@ -34,7 +34,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks home groups for the verdicts that {@link ResultForwarder} has not delivered, and
+ * Asks other groups for the verdicts and votes that {@link ResultForwarder} has not delivered, and
  * participants for their watermarks, and orders the certified answers in this group. The leader
  * starts first; followers follow one by one, in case it omits this duty.
  */
@@ -109,7 +109,10 @@ final class Resolver {
     collectRequests(minimumAgeMs).forEach((group, requests) -> sendRequests(group, requests, 0));
   }
 
-  /** As a new leader, asks for every verdict, since homes send them to its predecessor. */
+  /**
+   * As a new leader, asks for every vote and verdict, since other groups send them to its
+   * predecessor.
+   */
   void resolveAllReservations() {
     remotes.clear();
     int subscriptionMs = (int) environment.config().getSetting(Setting.ATTEMPT_LIFETIME_MS);
@@ -159,12 +162,13 @@ final class Resolver {
     for (StateMachine.Reservation reservation :
         engine.listReservations(
             environment.scheduler().getWallClockMillis(), minimumAgeMs, MAX_LISTED_RESERVATIONS)) {
-      requests
-          .computeIfAbsent(reservation.attempt().homeGroup(), _ -> new ArrayList<>())
-          .add(
-              Request.newBuilder()
-                  .setResolve(ResolveRequest.newBuilder().setAttempt(reservation.attempt().bytes()))
-                  .build());
+      Request request =
+          Request.newBuilder()
+              .setResolve(ResolveRequest.newBuilder().setAttempt(reservation.attempt().bytes()))
+              .build();
+      reservation
+          .awaitedGroups()
+          .forEach(group -> requests.computeIfAbsent(group, _ -> new ArrayList<>()).add(request));
     }
     return requests;
   }
@@ -209,19 +213,25 @@ final class Resolver {
     Receipt receipt = verifier.verifyProof(reply.getProof());
     forkDetector.observeProof(reply.getProof(), receipt);
     List<Request> requests = new ArrayList<>();
-    CertifiedResults.Builder verdicts = CertifiedResults.newBuilder().setProof(reply.getProof());
-    boolean hasOutcome = false;
+    CertifiedResults.Builder results = CertifiedResults.newBuilder().setProof(reply.getProof());
+    boolean isResultWithheld = false;
     int byteCount = 0;
     for (IncludedResult included : reply.getResultsList()) {
+      if (!ResultReceiver.hasRoom(
+          results.getVerdictsCount() + results.getVotesCount(), byteCount)) {
+        break;
+      }
       Result result = verifier.verifyResult(receipt, included);
       Certificate certificate = CertificateVerifier.createCertificate(included, reply.getProof());
       if (result.getVerdict().getStateCase() != Verdict.StateCase.STATE_NOT_SET) {
-        hasOutcome |= result.getVerdict().hasOutcome();
+        isResultWithheld |= result.getVerdict().hasOutcome();
         forkDetector.observeOutcome(certificate, result.getVerdict());
-        if (ResultReceiver.hasRoom(verdicts.getVerdictsCount(), byteCount)) {
-          verdicts.addVerdicts(included);
-          byteCount += included.getSerializedSize();
-        }
+        results.addVerdicts(included);
+        byteCount += included.getSerializedSize();
+      } else if (result.hasVote()) {
+        isResultWithheld |= !result.getVote().hasDeclined();
+        results.addVotes(included);
+        byteCount += included.getSerializedSize();
       } else if (result.hasWatermark()) {
         requests.add(
             Request.newBuilder()
@@ -229,17 +239,16 @@ final class Resolver {
                 .build());
       }
     }
-    // Unlike an expiry, an outcome should have arrived unasked, so one of the two leaders
-    // withholds.
-    if (hasOutcome && getLeaderDistance() <= Quorums.MAX_FAULTY) {
+    // Unlike an expiry, an outcome or a vote should have arrived unasked.
+    if (isResultWithheld && getLeaderDistance() <= Quorums.MAX_FAULTY) {
       connection.send(
           Frame.newBuilder()
               .setSubmit(
                   Submit.newBuilder().setVerdictSubscriptionMs(ResultForwarder.MAX_SUBSCRIPTION_MS))
               .build());
     }
-    if (verdicts.getVerdictsCount() > 0) {
-      requests.add(Request.newBuilder().setCertifiedResults(verdicts).build());
+    if (byteCount > 0) {
+      requests.add(Request.newBuilder().setCertifiedResults(results).build());
     }
     return forkDetector.isForked(receipt.getGroup()) ? List.of() : requests;
   }

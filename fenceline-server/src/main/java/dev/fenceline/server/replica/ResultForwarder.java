@@ -10,8 +10,6 @@ import dev.fenceline.protocol.wire.CertifiedResults;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.IncludedResult;
-import dev.fenceline.protocol.wire.Result;
-import dev.fenceline.protocol.wire.Verdict;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -57,8 +55,8 @@ final class ResultForwarder {
   }
 
   /**
-   * Also sends the peer its group's verdicts, as a follower too. It has missed some: a leader
-   * withholds them, or they go to the peer's predecessor.
+   * Also sends the peer its group's votes and verdicts, as a follower too. It has missed some: a
+   * leader withholds them, or they go to the peer's predecessor.
    */
   void addSubscriber(Connection connection, int durationMs) {
     if (connection.getPeer().role() == Principal.Role.REPLICA) {
@@ -99,18 +97,11 @@ final class ResultForwarder {
     }
     Map<Principal, List<ResultRoute>> routesByRecipient = new LinkedHashMap<>();
     for (ResultRoute route : block.routes()) {
-      if (isFinalResult(block.parseResult(route.resultIndex()))) {
-        for (Principal recipient : listRecipients(route)) {
-          routesByRecipient.computeIfAbsent(recipient, _ -> new ArrayList<>()).add(route);
-        }
+      for (Principal recipient : listRecipients(route)) {
+        routesByRecipient.computeIfAbsent(recipient, _ -> new ArrayList<>()).add(route);
       }
     }
     routesByRecipient.forEach((recipient, routes) -> sendResults(recipient, block, proof, routes));
-  }
-
-  private static boolean isFinalResult(Result result) {
-    return result.hasVote()
-        || result.getVerdict().getStateCase() != Verdict.StateCase.STATE_NOT_SET;
   }
 
   private Set<Principal> listRecipients(ResultRoute route) {
@@ -125,7 +116,7 @@ final class ResultForwarder {
         recipients.add(leader);
       }
       for (Principal subscriber : subscriptions.keySet()) {
-        if (!route.isVote() && subscriber.group() == leader.group()) {
+        if (subscriber.group() == leader.group()) {
           recipients.add(subscriber);
         }
       }

@@ -109,6 +109,7 @@ final class StatusService {
             WaitingReservation.newBuilder()
                 .setDecision(reservation.attempt().attempt().getDecision())
                 .setHomeGroup(reservation.attempt().homeGroup())
+                .setAwaitedGroup(reservation.awaitedGroups().getFirst())
                 .setAgeMs(reservation.ageMs())
                 .addAllResources(reservation.resources()));
       }

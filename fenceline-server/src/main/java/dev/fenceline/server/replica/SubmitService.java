@@ -12,7 +12,6 @@ import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
-import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.CertifiedResults;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Frame;
@@ -21,19 +20,17 @@ import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Submit;
 import dev.fenceline.protocol.wire.SubmitReply;
-import dev.fenceline.protocol.wire.Vote;
 import dev.fenceline.server.storage.StateStore;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Admits submitted batches to the pool, and replies to their senders once they commit. */
 final class SubmitService {
-  private static final int MAX_VERDICT_DIGESTS = 256;
+  private static final int MAX_RESULT_DIGESTS = 256;
   private static final int MAX_WAITERS_PER_BATCH = 8;
 
   private final Environment environment;
@@ -47,8 +44,8 @@ final class SubmitService {
   private final RequestForwarder forwarder;
   private final OrderTimer orderTimer;
 
-  /** By the digest of their verdicts without MACs, which only the copy of the home's leader has. */
-  private final LinkedHashMap<ByteString, ByteString> verdictBatchDigests = new LinkedHashMap<>();
+  /** By the digest of their results without MACs, which only the copy of the home's leader has. */
+  private final LinkedHashMap<ByteString, ByteString> resultBatchDigests = new LinkedHashMap<>();
 
   private long refusalCount;
   private boolean isDispatchScheduled;
@@ -109,10 +106,9 @@ final class SubmitService {
       if (pending == null) {
         pending = admitBatch(connection.getPeer(), batch, submit, isForwarded);
       } else if (isForwarded && consensus.isLeader()) {
-        pool.queueHeldBatch(pending, environment.scheduler().getMonotonicNanos());
+
         pool.addSource(pending, connection.getPeer());
         scheduleDispatch();
-        pending.isTimedByFollower = true;
       }
       if (!isForwarded
           && pending.batch.sender().equals(connection.getPeer())
@@ -142,29 +138,29 @@ final class SubmitService {
   }
 
   /**
-   * Orders the verdicts that {@code source} has sent, or drops them if its queue is full. Unless
+   * Orders the results that {@code source} has sent, or drops them if its queue is full. Unless
    * they are urgent, they start no block for {@code finalize_linger_ms}.
    */
-  void submitVerdicts(Principal source, CertifiedResults verdicts) {
+  void submitResults(Principal source, CertifiedResults results) {
     try {
       ByteString contentDigest =
           Digests.computeDigest(
               Digests.Domain.BATCH,
-              verdicts.toBuilder().clearAuthenticators().build().toByteArray());
-      ByteString earlierDigest = verdictBatchDigests.get(contentDigest);
+              results.toBuilder().clearAuthenticators().build().toByteArray());
+      ByteString earlierDigest = resultBatchDigests.get(contentDigest);
       if (earlierDigest != null && isKnownBatch(earlierDigest)) {
         return;
       }
-      ParsedBatch batch = parser.parseBatch(Batches.wrapResults(self, List.of(verdicts)));
+      ParsedBatch batch = parser.parseBatch(Batches.wrapResults(self, List.of(results)));
       if (isKnownBatch(batch.digest())) {
         return;
       }
-      verdictBatchDigests.put(contentDigest, batch.digest());
-      if (verdictBatchDigests.size() > MAX_VERDICT_DIGESTS) {
-        verdictBatchDigests.pollFirstEntry();
+      resultBatchDigests.put(contentDigest, batch.digest());
+      if (resultBatchDigests.size() > MAX_RESULT_DIGESTS) {
+        resultBatchDigests.pollFirstEntry();
       }
       PendingBatch pending = admitBatch(source, batch, Submit.getDefaultInstance(), true);
-      if (!verdicts.getIsUrgent()) {
+      if (!results.getIsUrgent()) {
         pending.isLingering = true;
         if (lingerTimer == null) {
           lingerTimer =
@@ -202,11 +198,7 @@ final class SubmitService {
       PendingBatch pending = pool.removeBatch(range.digest());
       if (pending != null) {
         OrderTimes times = orderTimer.recordCommittedBatch(block.sequence(), pending);
-        if (!consensus.isLeader()
-            || pending.isTimedByFollower
-            || isReplyNeeded(pending.batch, block, range)) {
-          pending.waiters.forEach(connection -> sendReply(connection, block, range, times));
-        }
+        pending.waiters.forEach(connection -> sendReply(connection, block, range, times));
         forwarder.onBatchCommitted(pending);
       }
     }
@@ -277,11 +269,7 @@ final class SubmitService {
       throw new RefusalException(exception);
     }
     pending.isUrgent = submit.getIsUrgent();
-    if (consensus.isLeader() && !isForwarded) {
-      pool.addBatchAfterVotes(pending);
-    } else {
-      pool.addBatch(pending);
-    }
+    pool.addBatch(pending);
     scheduleDispatch();
     return pending;
   }
@@ -303,28 +291,6 @@ final class SubmitService {
       isDispatchScheduled = true;
       environment.scheduler().execute(this::dispatchBatches);
     }
-  }
-
-  /**
-   * A coordinator needs no forwarded vote that admits its best candidate, and would spend 5
-   * signature checks on it. If it sends the batch again, it gets the reply.
-   */
-  private static boolean isReplyNeeded(
-      ParsedBatch batch, CommittedBlock block, CommittedBlock.BatchRange range) {
-    for (int index = 0; index < range.count(); index++) {
-      ParsedBatch.ParsedRequest request = batch.requests().get(index);
-      if (request.getKind() != Request.KindCase.RESERVE
-          || !Objects.requireNonNull(request.attempt()).attempt().getAreVotesForwarded()) {
-        return true;
-      }
-      Vote vote = block.parseResult(range.firstIndex() + index).getVote();
-      CandidateStatus status =
-          vote.getCandidatesCount() == 0 ? null : vote.getCandidates(0).getStatus();
-      if (status != CandidateStatus.RESERVED && status != CandidateStatus.NOT_INVOLVED) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private static boolean sendReply(

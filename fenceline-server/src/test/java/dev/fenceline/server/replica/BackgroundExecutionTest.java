@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Timeout;
 final class BackgroundExecutionTest {
   private static final int MIN_REQUEST_COUNT = 10;
   private static final StateMachine.BlockOutput OUTPUT =
-      new StateMachine.BlockOutput(null, null, 1, 0, null);
+      new StateMachine.BlockOutput(null, null, 1, 0, List.of(), null);
 
   /** It is not thread-safe, so tests use it only after the second thread has ended. */
   private final ManualScheduler scheduler = new ManualScheduler();

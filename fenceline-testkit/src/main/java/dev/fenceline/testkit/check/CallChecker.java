@@ -1,10 +1,10 @@
 package dev.fenceline.testkit.check;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.ledger.state.CommitPosition;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Ed25519Keyring;
@@ -196,7 +196,7 @@ final class CallChecker {
     CertificateVerifier.CertifiedResult certified;
     try {
       certified = verifyCertificate(certificate);
-    } catch (InvalidCertificateException | InvalidProtocolBufferException exception) {
+    } catch (InvalidCertificateException | IllegalArgumentException exception) {
       report.addViolation(
           Promise.P2, decision + " has an invalid certificate: " + exception.getMessage());
       return;
@@ -217,13 +217,15 @@ final class CallChecker {
                   outcome.getCommitTimestamp()));
       return;
     }
-    Receipt receipt = certified.receipt();
-    index
-        .getGroup(receipt.getGroup())
-        .addReceipt(
-            receipt.getEpoch(),
-            receipt.getSequence(),
-            Fingerprints.computeFingerprint(certificate.getProof().getReceipts(0)));
+    for (Certificate part : VoteCertificates.splitCertificate(certificate)) {
+      Receipt receipt = VoteCertificates.parseAnyFormat(part).receipt();
+      index
+          .getGroup(receipt.getGroup())
+          .addReceipt(
+              receipt.getEpoch(),
+              receipt.getSequence(),
+              Fingerprints.computeFingerprint(part.getProof().getReceipts(0)));
+    }
     outcome
         .getBranch()
         .getPartsList()
@@ -242,16 +244,19 @@ final class CallChecker {
   }
 
   private CertificateVerifier.CertifiedResult verifyCertificate(Certificate certificate)
-      throws InvalidCertificateException, InvalidProtocolBufferException {
+      throws InvalidCertificateException {
     report.addCount(Counter.CERTIFICATES, 1);
-    if (certificateCount++ % signatureInterval == 0
-        || certificate.getProof().getReceiptsCount() == 0) {
+    if (certificateCount++ % signatureInterval == 0) {
       report.addCount(Counter.CERTIFICATES_WITH_VERIFIED_SIGNATURES, 1);
-      return verifier.verifyCertificate(certificate);
+      return verifier.verifyAnyFormat(certificate);
     }
-    Receipt receipt = Receipt.parseFrom(certificate.getProof().getReceipts(0));
-    return new CertificateVerifier.CertifiedResult(
-        receipt, verifier.verifyResult(receipt, certificate.getIncluded()));
+    return VoteCertificates.readAnyFormat(
+        certificate,
+        part -> {
+          Receipt receipt = VoteCertificates.parseAnyFormat(part).receipt();
+          return new CertificateVerifier.CertifiedResult(
+              receipt, verifier.verifyResult(receipt, part.getIncluded()));
+        });
   }
 
   private GroupHistory getGroupOf(String resource) {

@@ -51,7 +51,13 @@ final class OutcomeLog {
       return false;
     }
     // A suspended group imports outcomes, which keep the sequence of their lost block.
-    boolean isRecorded = outcome.getSequence() == sequence || receipt.getIsSuspended();
+    // A voted outcome names the earlier block of the home's vote.
+    boolean isRecorded =
+        outcome.getSequence() == sequence
+            || receipt.getIsSuspended()
+            || (outcome.getIsVoted()
+                && outcome.getSequence() >= firstSequence
+                && outcome.getSequence() < sequence);
     boolean mayBePruned =
         outcome.getSequence() < firstSequence
             || (firstSequence > 1 && outcome.getEpoch() < Restores.getRestartEpoch(receipt));

@@ -2,6 +2,7 @@ package dev.fenceline.testkit.simulation;
 
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.BranchId;
+import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.Outcome;
@@ -50,6 +51,10 @@ public final class MonitoredDecision {
 
   /** Commits the first feasible branch in launch order. */
   public CompletableFuture<Outcome> commit(Duration timeout) {
+    return commit(timeout, CertificateFormat.VERDICT);
+  }
+
+  public CompletableFuture<Outcome> commit(Duration timeout, CertificateFormat format) {
     coordinator
         .cluster
         .getTrace()
@@ -65,7 +70,7 @@ public final class MonitoredDecision {
                 monitor.recordStart()));
     List<BranchId> ranking = decision.getBranchIds();
     return coordinator.checkResult(
-        decision.commit(ranking, timeout).whenComplete((_, _) -> recordEnd.run()),
+        decision.commit(ranking, timeout, format).whenComplete((_, _) -> recordEnd.run()),
         outcome -> {
           coordinator.checkOutcome(outcome);
           monitor.checkRanking(ranking, outcome);

@@ -1,6 +1,7 @@
 package dev.fenceline.testkit.simulation;
 
 import dev.fenceline.client.Branch;
+import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineException;
@@ -156,8 +157,8 @@ final class Workload {
     Duration timeout = Duration.ofSeconds(2);
     var _ =
         first
-            .commit(timeout)
-            .thenCompose(_ -> second.commit(timeout))
+            .commit(timeout, drawFormat())
+            .thenCompose(_ -> second.commit(timeout, drawFormat()))
             .whenComplete(
                 (_, _) -> {
                   first.getDecision().close();
@@ -245,6 +246,10 @@ final class Workload {
     return sampler.drawPercent(25) ? 0 : sampler.drawNanos(5, 200);
   }
 
+  private CertificateFormat drawFormat() {
+    return sampler.drawPercent(65) ? CertificateFormat.VOTES : CertificateFormat.VERDICT;
+  }
+
   private void commitGoal(Goal goal, MonitoredDecision launched) {
     SimulatedProcess process = goal.coordinator.getProcess();
     repeatedCallCount += goal.callCount > 0 ? 1 : 0;
@@ -254,7 +259,7 @@ final class Workload {
             : sampler.drawNanos(100, 10_000);
     var _ =
         launched
-            .commit(Duration.ofNanos(timeoutNanos))
+            .commit(Duration.ofNanos(timeoutNanos), drawFormat())
             .whenComplete(
                 (outcome, failure) ->
                     process.execute(() -> continueGoal(goal, launched, outcome, failure)));

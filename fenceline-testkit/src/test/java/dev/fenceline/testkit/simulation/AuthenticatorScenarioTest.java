@@ -277,8 +277,7 @@ final class AuthenticatorScenarioTest {
       long start = 10L * ++decisionCount;
       String name = "lease-" + decisionCount;
       scenario.awaitCommit(
-          scenario.startCommit(
-              0,
+          scenario.startParallelCommit(
               name,
               Branch.of(
                   new Effect.AcquireLease(Scenario.getBerth(0), start, start + 10, name),

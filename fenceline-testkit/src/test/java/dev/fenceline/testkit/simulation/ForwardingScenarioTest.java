@@ -9,14 +9,12 @@ import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.effect.Effect;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The votes and verdicts that groups send to each other. Group 0 is the home. */
+/** The verdicts that a home sends to its participants. Group 0 is the home. */
 final class ForwardingScenarioTest {
   private static final Duration PROMPT_DURATION = Duration.ofMillis(60);
 
@@ -117,37 +115,6 @@ final class ForwardingScenarioTest {
   }
 
   @Test
-  void commitsWithOneReplyToTheCoordinator() {
-    List<Scenario.HeldFrame> voteReplies = new ArrayList<>();
-    scenario.holdFrames(
-        voteReplies, (sender, _, frame) -> sender.group() == 1 && frame.hasSubmitReply());
-
-    assertThat(measureCommit()).isLessThan(PROMPT_DURATION);
-    assertThat(voteReplies).isEmpty();
-  }
-
-  @Test
-  void bypassesALeaderThatWithholdsVotesAndDeposesNobody() {
-    scenario.dropFrames((_, _, frame) -> frame.getCertifiedResults().getVotesCount() > 0);
-
-    assertThat(measureCommit()).isBetween(PROMPT_DURATION, Duration.ofMillis(250));
-    assertThat(measureCommit()).isLessThan(PROMPT_DURATION);
-    assertThat(cluster.getMonitor().getState().getReleaseCounts()).isEmpty();
-    assertThat(cluster.getEpoch(0)).isZero();
-  }
-
-  @Test
-  void keepsTheLeaderWhenFollowersTimeACommitWhoseVotesNeverExist() {
-    scenario.dropFrames((_, receiver, frame) -> receiver.group() == 1 && frame.hasSubmit());
-    CompletableFuture<Outcome> call =
-        scenario.startCommit(0, "call", Scenario.createLease("a", 0, 1));
-    cluster.runFor(Duration.ofSeconds(5));
-
-    assertThat(call).isNotDone();
-    assertThat(cluster.getEpoch(0)).isZero();
-  }
-
-  @Test
   void deposesAHomeLeaderThatNeverOrdersTheCommit() {
     Principal leader = cluster.getLeader(0).getPrincipal();
     scenario.dropFrames((_, receiver, frame) -> receiver.equals(leader) && frame.hasSubmit());
@@ -162,12 +129,6 @@ final class ForwardingScenarioTest {
     dropVerdicts(cluster.getLeader(0).getPrincipal());
 
     assertThat(commitLease().attemptCount()).isEqualTo(2);
-  }
-
-  private Duration measureCommit() {
-    long startNanos = cluster.getQueue().getNowNanos();
-    commitLease();
-    return Duration.ofNanos(cluster.getQueue().getNowNanos() - startNanos);
   }
 
   private Runnable dropVerdicts(Principal source) {

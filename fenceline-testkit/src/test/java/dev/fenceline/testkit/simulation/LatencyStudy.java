@@ -1,6 +1,7 @@
 package dev.fenceline.testkit.simulation;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.FencelineClient;
@@ -40,6 +41,8 @@ import java.util.function.UnaryOperator;
 final class LatencyStudy {
   private static final int GROUP_COUNT = 3;
   private static final int RATE = Integer.getInteger("rate", 500);
+  private static final CertificateFormat FORMAT =
+      CertificateFormat.fromVersion(Integer.getInteger("certificate_format", 2));
   private static final int SECONDS = Integer.getInteger("seconds", 16);
   private static final long WARMUP_NANOS = 4_000_000_000L;
 
@@ -183,7 +186,7 @@ final class LatencyStudy {
     long startNanos = cluster.getQueue().getNowNanos();
     choiceNanosByName.put(plan.name(), startNanos);
     decision
-        .commit()
+        .commit(decision.getBranchIds(), ClientOptions.DEFAULTS.timeout(), FORMAT)
         .whenComplete(
             (outcome, failure) ->
                 recordOutcome(plan, outcome, cluster.getQueue().getNowNanos() - startNanos));

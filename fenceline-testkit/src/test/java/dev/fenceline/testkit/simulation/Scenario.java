@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.Branch;
+import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.client.ResourceState;
@@ -78,6 +79,14 @@ final class Scenario {
         .getCoordinator(coordinator)
         .launch(createId(name), List.of(branches))
         .commit(Duration.ofMinutes(5));
+  }
+
+  /** Starts a commit of coordinator 0 whose groups vote in parallel. */
+  CompletableFuture<Outcome> startParallelCommit(String name, Branch... branches) {
+    return cluster
+        .getCoordinator(0)
+        .launch(createId(name), List.of(branches))
+        .commit(Duration.ofMinutes(5), CertificateFormat.VOTES);
   }
 
   /** Starts a decision of group 0 that is always feasible. */

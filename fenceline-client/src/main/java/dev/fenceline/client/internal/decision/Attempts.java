@@ -1,17 +1,33 @@
 package dev.fenceline.client.internal.decision;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.internal.call.Timing;
+import dev.fenceline.client.internal.group.GroupSession;
 import dev.fenceline.client.internal.group.GroupSessions;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.GroupFence;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Plans a client's attempts, from what it has learned of its earlier ones. */
 final class Attempts {
+  /** What a commit call determines about its next attempt, apart from the candidates. */
+  record Terms(
+      long callId,
+      boolean isLast,
+      boolean isParallel,
+      boolean isHomeOptional,
+      @Nullable Certificate ageProof) {}
+
   final AttemptLimiter limiter;
 
   private final Environment environment;
@@ -49,23 +65,57 @@ final class Attempts {
         fallbackPolicy, recentLeases, homeGroup, isContended, isFirstAttempt);
   }
 
-  AttemptRun createAttempt(
-      LiveDecision decision,
-      CandidateSelector selection,
-      long callId,
-      boolean isLast,
-      boolean isHomeOptional,
-      @Nullable Certificate ageProof) {
-    return new AttemptRun(
-        environment,
-        sessions,
-        windowsByHomeGroup[decision.homeGroup],
-        decision,
-        selection,
-        callId,
-        isLast,
-        isHomeOptional,
-        ageProof);
+  AttemptRun createAttempt(LiveDecision decision, CandidateSelector selection, Terms terms) {
+    long lifetimeMs = Timing.computeLifetimeMs(environment.config(), decision.expiredAttemptCount);
+    TimestampWindow window = windowsByHomeGroup[decision.homeGroup];
+    Attempt.Builder builder =
+        Attempt.newBuilder()
+            .setDecision(decision.key)
+            .setCoordinator(environment.keyring().getPrincipal().index())
+            .setNonce(sessions.createMessageId())
+            .setCallId(terms.callId())
+            .setIsDateImplicit(decision.id.isDateImplicit())
+            .setIsLast(terms.isLast());
+    selection
+        .getCandidates()
+        .forEach(
+            candidate -> builder.addCandidates(EncodedBranch.createCandidate(candidate.parts)));
+
+    List<GroupSession> participants = new ArrayList<>(2);
+    BitSet groups = selection.getGroups();
+    for (int group = groups.nextSetBit(0); group >= 0; group = groups.nextSetBit(group + 1)) {
+      GroupSession session = sessions.getSession(group);
+      builder.addFences(
+          GroupFence.newBuilder()
+              .setGroup(group)
+              .setEpoch(session.view.getEpoch())
+              .setIsVoteSkipped(group != decision.homeGroup && !selection.needsVote(group))
+              .addAllLeaseOrigins(decision.leaseOrigins.getOrDefault(group, List.of()))
+              .setExpiryMs(session.view.getGroupClockMs() + lifetimeMs));
+      if (selection.needsVote(group)) {
+        participants.add(session);
+      }
+    }
+    if (groups.cardinality() > 1) {
+      builder.setTimestampWindowMs(window.computeWindowMs(decision.exceededWindowCount));
+    }
+
+    Attempt attempt = builder.setIsParallel(terms.isParallel() && !participants.isEmpty()).build();
+    ByteString bytes = attempt.toByteString();
+    AttemptPlan plan =
+        new AttemptPlan(
+            attempt,
+            bytes,
+            Digests.computeDigest(Digests.Domain.ATTEMPT, bytes),
+            selection.getCandidates(),
+            sessions.getSession(decision.homeGroup),
+            participants,
+            terms.ageProof(),
+            terms.isHomeOptional(),
+            Timing.toNanos(lifetimeMs));
+    return attempt.getIsParallel()
+        ? new ParallelRun(environment.scheduler(), sessions, window, plan)
+        : new HomeLastRun(environment.scheduler(), sessions, window, plan);
   }
 
   /** Runs {@code retry} after a random delay between half of {@code backoffNanos} and all of it. */

@@ -15,7 +15,6 @@ record CallTrace(
       case LAUNCH_WAIT -> firstAttemptNanos - startNanos;
       case EARLIER_ROUNDS -> queuedNanos - firstAttemptNanos;
       case CLIENT_QUEUE -> trip.sentNanos() - queuedNanos;
-      case VOTE_WAIT -> RoundTrip.toNanos(leaderTimes.getVoteWaitUs());
       case LEADER_QUEUE -> RoundTrip.toNanos(leaderTimes.getLeaderQueueUs());
       case PREPARE_PHASE -> RoundTrip.toNanos(leaderTimes.getPreparePhaseUs());
       case COMMIT_PHASE -> RoundTrip.toNanos(leaderTimes.getCommitPhaseUs());

@@ -1,6 +1,7 @@
 package dev.fenceline.client.internal.decision;
 
 import dev.fenceline.client.BranchId;
+import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Infeasibility;
@@ -37,6 +38,7 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
   private final Verdicts verdicts;
   private final LiveDecision decision;
   private final List<EncodedBranch> ranking;
+  private final CertificateFormat format;
   private final boolean isRejectionAllowed;
   private final List<Infeasibility> failures = new ArrayList<>(0);
 
@@ -70,7 +72,12 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
   private boolean areReleasesChecked;
 
   CommitCall(
-      Attempts attempts, Verdicts verdicts, LiveDecision decision, List<EncodedBranch> ranking) {
+      Attempts attempts,
+      Verdicts verdicts,
+      LiveDecision decision,
+      List<EncodedBranch> ranking,
+      CertificateFormat format) {
+    this.format = format;
     this.attempts = attempts;
     this.verdicts = verdicts;
     this.decision = decision;
@@ -151,7 +158,9 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
       int lastIndex = firstOpenIndex + selection.getCandidates().size() - 1;
       boolean isReleaseCheck = needsReleaseCheck(lastIndex);
       boolean isLast = lastIndex == ranking.size() - 1 && !isReleaseCheck;
-      boolean isLate = attemptCount > 0 || missingLaunch != null || selection.hasExtraRound();
+      boolean isParallel = format == CertificateFormat.VOTES && ageProof == null;
+      boolean isLate =
+          attemptCount > 0 || missingLaunch != null || (!isParallel && selection.hasExtraRound());
       missingLaunch = null;
       if (attemptCount++ == 0) {
         firstAttemptNanos = attempts.getNowNanos();
@@ -159,14 +168,14 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
 
       // Only the home group knows whether this decision has itself released the missing lease.
       boolean needsHome = isReleaseCheck || isBlockedAtHome;
-      attempt =
-          attempts.createAttempt(
-              decision,
-              selection,
+      var terms =
+          new Attempts.Terms(
               callId,
               isLast && isRejectionAllowed,
+              isParallel,
               !needsHome && attemptCount % HOME_VISIT_INTERVAL != 0,
               ageProof);
+      attempt = attempts.createAttempt(decision, selection, terms);
       attempt.start(this, isLate);
     }
   }
@@ -175,13 +184,13 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
   public void onOutcome(Verdict verdict, Certificate certificate) {
     AttemptRun ended = takeAttempt();
     DecisionOutcome outcome = verdict.getOutcome();
-    if (ended.isNamedBy(outcome)) {
+    if (outcome.getAttemptId().equals(ended.plan.id())) {
       addFailures(outcome.getFailuresList());
       recordLeases(ended, outcome);
     } else {
       failures.clear();
     }
-    Submission request = ended.getHomeRequest();
+    Submission request = ended.getLastAnsweredRequest();
     decision.reportTrace(
         new CallTrace(
             startNanos,
@@ -254,8 +263,8 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
     int index = outcome.getCandidateIndex();
     if (outcome.getKind() == OutcomeKind.COMMITTED
         && index >= 0
-        && index < ended.candidates.size()) {
-      attempts.recordWinner(ended.candidates.get(index));
+        && index < ended.plan.candidates().size()) {
+      attempts.recordWinner(ended.plan.candidates().get(index));
     }
   }
 
@@ -379,7 +388,7 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
    */
   private void renewLaunches(AttemptRun ended) {
     decision.getHomeLaunch().renewRun();
-    for (EncodedBranch candidate : ended.candidates) {
+    for (EncodedBranch candidate : ended.plan.candidates()) {
       candidate.parts.forEach(part -> part.getLaunch().renewRun());
     }
   }

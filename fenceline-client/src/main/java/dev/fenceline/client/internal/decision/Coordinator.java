@@ -1,6 +1,7 @@
 package dev.fenceline.client.internal.decision;
 
 import dev.fenceline.client.Branch;
+import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionId;
@@ -69,9 +70,9 @@ public final class Coordinator {
   }
 
   public CompletableFuture<Outcome> commitDecision(
-      DecisionId id, List<Branch> branches, Duration timeout) {
+      DecisionId id, List<Branch> branches, Duration timeout, CertificateFormat format) {
     LiveDecision decision = createDecision(id, DecisionListener.NONE);
-    return startCommit(decision, encodeBranches(decision, branches), timeout);
+    return startCommit(decision, encodeBranches(decision, branches), timeout, format);
   }
 
   /**
@@ -103,7 +104,8 @@ public final class Coordinator {
     return startCommit(
         decision,
         List.of(new EncodedBranch(key, parts, partIndexes.toByteArray())),
-        getDefaultTimeout());
+        getDefaultTimeout(),
+        CertificateFormat.VERDICT);
   }
 
   public CompletableFuture<Outcome> abortDecision(DecisionId id) {
@@ -128,13 +130,21 @@ public final class Coordinator {
     launchers.closeDecisions();
   }
 
+  CertificateFormat getDefaultFormat() {
+    return options.certificateFormat();
+  }
+
   Duration getDefaultTimeout() {
     return options.timeout();
   }
 
   CompletableFuture<Outcome> startCommit(
-      LiveDecision decision, List<EncodedBranch> ranking, Duration timeout) {
-    return dispatcher.startCall(new CommitCall(attempts, verdicts, decision, ranking), timeout);
+      LiveDecision decision,
+      List<EncodedBranch> ranking,
+      Duration timeout,
+      CertificateFormat format) {
+    return dispatcher.startCall(
+        new CommitCall(attempts, verdicts, decision, ranking, format), timeout);
   }
 
   private static Progress describeProgress(LiveDecision decision) {

@@ -2,6 +2,7 @@ package dev.fenceline.client.internal.decision;
 
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.BranchId;
+import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineException;
@@ -97,12 +98,18 @@ final class DecisionHandle implements Decision {
   }
 
   @Override
-  public synchronized CompletableFuture<Outcome> commit(List<BranchId> ranking, Duration timeout) {
+  public CompletableFuture<Outcome> commit(List<BranchId> ranking, Duration timeout) {
+    return commit(ranking, timeout, coordinator.getDefaultFormat());
+  }
+
+  @Override
+  public synchronized CompletableFuture<Outcome> commit(
+      List<BranchId> ranking, Duration timeout, CertificateFormat format) {
     checkOpen();
     checkBranchCount(ranking.size());
     List<EncodedBranch> ranked = new ArrayList<>(ranking.size());
     ranking.forEach(branchId -> ranked.add(findBranch(branchId)));
-    CompletableFuture<Outcome> outcome = coordinator.startCommit(decision, ranked, timeout);
+    CompletableFuture<Outcome> outcome = coordinator.startCommit(decision, ranked, timeout, format);
     isChosen = true;
     return outcome;
   }

@@ -1,15 +1,14 @@
 package dev.fenceline.client.internal.decision;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.BranchId;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.Infeasibility;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.client.internal.group.GroupSessions;
+import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.OutcomeAnswer;
-import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.TimestampProof;
 import dev.fenceline.protocol.wire.Verdict;
 import java.util.ArrayList;
@@ -50,23 +49,21 @@ public final class Outcomes {
 
   /** Returns the outcome inside a certificate that the client has verified. */
   public static DecisionOutcome parseOutcome(Outcome.Certified outcome) {
-    try {
-      return Result.parseFrom(outcome.certificate().getIncluded().getResult())
-          .getVerdict()
-          .getOutcome();
-    } catch (InvalidProtocolBufferException exception) {
-      throw new IllegalArgumentException("the certificate holds no verdict", exception);
-    }
+    return VoteCertificates.parseAnyFormat(outcome.certificate())
+        .result()
+        .getVerdict()
+        .getOutcome();
   }
 
   /**
-   * Orders this client's next requests to the winner's participants after the commit, since its
-   * verdict may reach them later.
+   * Orders this client's next requests to the winner's groups after the commit, since its verdict
+   * may reach them later. {@code certificate} shows that the clock of {@code issuerGroup} has the
+   * commit timestamp.
    */
   static void requireTimestamp(
-      GroupSessions sessions, int homeGroup, Verdict verdict, Certificate certificate) {
+      GroupSessions sessions, int issuerGroup, Verdict verdict, Certificate certificate) {
     for (int group : listGroups(verdict.getOutcome())) {
-      if (group != homeGroup) {
+      if (group != issuerGroup) {
         sessions
             .getSession(group)
             .submitter

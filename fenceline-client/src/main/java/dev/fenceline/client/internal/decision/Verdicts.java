@@ -6,12 +6,14 @@ import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.client.internal.call.Dispatcher;
 import dev.fenceline.client.internal.call.PendingCall;
+import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.client.internal.group.GroupSessions;
 import dev.fenceline.client.internal.group.OrderedCall;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.AbortRequest;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.Candidate;
@@ -26,6 +28,7 @@ import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** Gets a decision's certified outcome from its home group, without proposing a branch. */
@@ -33,20 +36,33 @@ final class Verdicts {
   private final class VerdictCall extends OrderedCall<Outcome> {
     private final DecisionId id;
 
-    VerdictCall(DecisionId id, Request.Builder request, ByteString attemptId) {
-      super(
-          sessions,
-          config.getGroup(id.home()),
-          request,
-          result ->
-              result.getVerdict().getAttemptId().equals(attemptId)
-                  && isAnswer(id, result.getVerdict()));
+    /** Set while the call waits to repeat an abort that found the decision bound to an attempt. */
+    private boolean isRetryDue;
+
+    private long retryAtNanos = scheduler.getMonotonicNanos();
+
+    VerdictCall(DecisionId id, Request.Builder request) {
+      super(sessions, config.getGroup(id.home()), request, createMatcher(id, request));
       this.id = id;
+    }
+
+    @Override
+    protected void onTick(long nowNanos) {
+      if (isRetryDue && nowNanos - retryAtNanos >= 0) {
+        isRetryDue = false;
+        retryAtNanos = nowNanos + Timing.MIN_TIMEOUT_NANOS;
+        Request.Builder request = createAbortRequest(id);
+        submitNextRequest(request, createMatcher(id, request));
+      }
     }
 
     @Override
     protected void onResult(Result result, Certificate certificate) {
       Verdict verdict = result.getVerdict();
+      if (verdict.getRelease().getReason() == ReleaseReason.RIVAL_ATTEMPT) {
+        isRetryDue = true;
+        return;
+      }
       if (verdict.hasRelease()) {
         // A lookup is not enough: a compensation can be undecided on the date of its original.
         redirectCall(
@@ -69,12 +85,14 @@ final class Verdicts {
 
   private final ClusterConfig config;
   private final Principal principal;
+  private final Scheduler scheduler;
   private final Dispatcher dispatcher;
   private final GroupSessions sessions;
 
   Verdicts(Environment environment, Dispatcher dispatcher, GroupSessions sessions) {
     this.config = environment.config();
     this.principal = environment.keyring().getPrincipal();
+    this.scheduler = environment.scheduler();
     this.dispatcher = dispatcher;
     this.sessions = sessions;
   }
@@ -94,13 +112,25 @@ final class Verdicts {
   }
 
   private VerdictCall createAbort(DecisionId id) {
-    AbortRequest.Builder abort =
-        AbortRequest.newBuilder()
-            .setDecision(id.toKey())
-            .setIsDateImplicit(id.isDateImplicit())
-            .setNonce(sessions.createMessageId());
-    return new VerdictCall(
-        id, Request.newBuilder().setAbort(abort), Digests.encodeAbortId(abort.getNonce()));
+    return new VerdictCall(id, createAbortRequest(id));
+  }
+
+  private Request.Builder createAbortRequest(DecisionId id) {
+    return Request.newBuilder()
+        .setAbort(
+            AbortRequest.newBuilder()
+                .setDecision(id.toKey())
+                .setIsDateImplicit(id.isDateImplicit())
+                .setNonce(sessions.createMessageId()));
+  }
+
+  private static Predicate<Result> createMatcher(DecisionId id, Request.Builder request) {
+    ByteString attemptId =
+        request.hasAbort()
+            ? Digests.encodeAbortId(request.getAbort().getNonce())
+            : Digests.computeDigest(Digests.Domain.ATTEMPT, request.getResolve().getAttempt());
+    return result ->
+        result.getVerdict().getAttemptId().equals(attemptId) && isAnswer(id, result.getVerdict());
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -124,6 +154,7 @@ final class Verdicts {
   private static boolean isAnswer(DecisionId id, Verdict verdict) {
     return verdict.getDecision().equals(id.toKey())
         && (verdict.hasOutcome()
+            || verdict.getRelease().getReason() == ReleaseReason.RIVAL_ATTEMPT
             || (id.isDateImplicit()
                 && verdict.getRelease().getReason() == ReleaseReason.DECIDED_ON_OTHER_DATE));
   }
@@ -150,7 +181,6 @@ final class Verdicts {
     return new VerdictCall(
         id,
         Request.newBuilder()
-            .setResolve(ResolveRequest.newBuilder().setAttempt(attempt.toByteString())),
-        Digests.computeDigest(Digests.Domain.ATTEMPT, attempt.toByteString()));
+            .setResolve(ResolveRequest.newBuilder().setAttempt(attempt.toByteString())));
   }
 }

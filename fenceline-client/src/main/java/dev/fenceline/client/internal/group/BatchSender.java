@@ -93,10 +93,7 @@ final class BatchSender {
     batch.maxQueueingNanos =
         sentRequestCount > LeaderProbe.MAX_REQUEST_COUNT ? 2 * maxFirstTimeoutNanos : 0;
     LeaderProbe.Mode mode =
-        probe.selectMode(
-            sentRequestCount,
-            batch.isSingleRound() ? health.getLatencyNanos() : 0,
-            batch.sentAtNanos);
+        probe.selectMode(sentRequestCount, health.getLatencyNanos(), batch.sentAtNanos);
     batch.isProbe = mode == LeaderProbe.Mode.PROBE;
     int leaderIndex = view.getLeaderIndex();
     if (mode != LeaderProbe.Mode.LEADER
@@ -212,9 +209,7 @@ final class BatchSender {
     if (batch.isProbe) {
       probe.recordProbe(nowNanos - batch.sentAtNanos, health.getLatencyNanos(), nowNanos);
     }
-    if (batch.isSingleRound()) {
-      health.recordLatency(nowNanos - batch.latencyStartNanos);
-    }
+    health.recordLatency(nowNanos - batch.latencyStartNanos);
   }
 
   private void deliverResults(SentBatch batch, SubmitReply reply, List<Result> results) {

@@ -11,7 +11,6 @@ import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.LaunchReply;
 import dev.fenceline.protocol.wire.RelayReply;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -27,9 +26,6 @@ public final class GroupSession {
   }
 
   public final int group;
-
-  /** The other groups with which it shares a terminal. */
-  private final BitSet neighborGroups;
 
   public final GroupView view;
   public final ReplicaHealth health;
@@ -56,7 +52,6 @@ public final class GroupSession {
                 index -> environment.network().getConnection(Principal.ofReplica(group, index)))
             .toList();
     this.group = group;
-    this.neighborGroups = environment.config().findNeighborGroups(group);
     this.admission = admission;
     this.forkDetector = authenticator.forkDetector;
     this.view = new GroupView(ticker);
@@ -68,18 +63,6 @@ public final class GroupSession {
     this.submitter = new Submitter(group, environment.scheduler(), batcher, authenticator, sender);
     view.addEpochListener(sender::onEpochChanged);
     ticker.addListener(requests::onTick);
-  }
-
-  /**
-   * Only the leaders of groups that share a terminal are always connected. A witness's copy of a
-   * batch would end its wait for the votes.
-   */
-  public boolean canCollectVotes(GroupSession participant) {
-    int leaderIndex = view.getLeaderIndex();
-    return neighborGroups.get(participant.group)
-        && leaderIndex != GroupView.NO_REPLICA
-        && !health.isSuspected(ReplicaHealth.Duty.REPLY, leaderIndex)
-        && !health.isSuspected(ReplicaHealth.Duty.COLLECT_VOTES, leaderIndex);
   }
 
   public void setLaunchHandler(LaunchHandler handler) {

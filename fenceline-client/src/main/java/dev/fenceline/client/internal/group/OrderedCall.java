@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 public abstract class OrderedCall<T> extends PendingCall<T> {
   private final GroupSessions sessions;
   private final int group;
-  private final Submission submission;
+  private Submission submission;
 
   protected OrderedCall(
       GroupSessions sessions, int group, Request.Builder request, Predicate<Result> matcher) {
@@ -37,6 +37,12 @@ public abstract class OrderedCall<T> extends PendingCall<T> {
   @Override
   protected final void onStart() {
     sessions.getSession(group).submitter.submitRequest(submission, /* isUrgent= */ false);
+  }
+
+  /** Continues the call with another request, after the result of the previous one. */
+  protected final void submitNextRequest(Request.Builder request, Predicate<Result> matcher) {
+    submission = new Submission(request, List.of(), matcher, this::onResult, this::onFailure);
+    onStart();
   }
 
   @Override

@@ -59,11 +59,6 @@ public abstract class PendingRequest {
     return 0;
   }
 
-  /** Returns whether the request's latency depends only on its own group. */
-  boolean isSingleRound() {
-    return true;
-  }
-
   /** Returns false if a retransmission would only lengthen the replica's queue. */
   protected boolean mayBeLost(int replicaIndex) {
     return true;

@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaHealth {
   /** Work for which the client relies on a single replica, until that fails at it. */
   public enum Duty {
-    /** As a home's leader, deciding promptly from the votes that participants forward. */
-    COLLECT_VOTES,
-
     /** The leader replies to a committed batch. */
     REPLY,
     /** The leader relays launches and reads. */

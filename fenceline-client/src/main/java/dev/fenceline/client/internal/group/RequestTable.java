@@ -131,7 +131,7 @@ public final class RequestTable {
     for (PendingRequest request : listRequests()) {
       long ageNanos = responsiveNanos - request.addedAtNanos;
       request.onTick(ageNanos);
-      int count = request.isSingleRound() ? request.countUnanswered() : 0;
+      int count = request.countUnanswered();
       if (count > 0) {
         unansweredCount += count;
         oldestAgeNanos = Math.max(oldestAgeNanos, ageNanos);

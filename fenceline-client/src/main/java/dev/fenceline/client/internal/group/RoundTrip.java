@@ -21,8 +21,7 @@ public record RoundTrip(long sentNanos, long replyNanos, OrderTimes leaderTimes)
   }
 
   private static long sumNanos(OrderTimes times) {
-    return toNanos(times.getVoteWaitUs())
-        + toNanos(times.getLeaderQueueUs())
+    return toNanos(times.getLeaderQueueUs())
         + toNanos(times.getPreparePhaseUs())
         + toNanos(times.getCommitPhaseUs());
   }

@@ -36,11 +36,6 @@ final class SentBatch extends PendingRequest {
     this.isUrgent = isUrgent;
   }
 
-  @Override
-  boolean isSingleRound() {
-    return submissions.get(0).awaitedGroups.isEmpty();
-  }
-
   void failSubmissions(FencelineException failure) {
     submissions.forEach(submission -> submission.fail(failure, false));
   }

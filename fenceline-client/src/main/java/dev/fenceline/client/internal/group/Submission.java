@@ -7,7 +7,6 @@ import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Refusal;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Result;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -34,14 +33,11 @@ public final class Submission {
     void onFailure(FencelineException failure, boolean isCertified);
   }
 
-  private static final BitSet NO_GROUPS = new BitSet();
-
   final Request request;
 
   /** The parts that the request names in this group. */
   final List<? extends Attachment> parts;
 
-  BitSet awaitedGroups = NO_GROUPS;
   long queuedNanos;
   @Nullable RoundTrip roundTrip;
 
@@ -62,14 +58,6 @@ public final class Submission {
     this.matcher = matcher;
     this.resultHandler = resultHandler;
     this.failureHandler = failureHandler;
-  }
-
-  /**
-   * Says that the leader holds the request until the votes of {@code groups} arrive. It then shares
-   * a batch only with requests that await the same groups.
-   */
-  public void setAwaitedGroups(BitSet groups) {
-    awaitedGroups = groups;
   }
 
   /** Stops the retransmissions and the callback. The request may still execute. */

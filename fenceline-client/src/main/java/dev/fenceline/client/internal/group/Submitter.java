@@ -9,11 +9,7 @@ import dev.fenceline.protocol.wire.SubmitReply;
 import dev.fenceline.protocol.wire.TimestampProof;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +23,7 @@ public final class Submitter implements Batcher.Queue {
   private final Batcher batcher;
   private final BatchAuthenticator authenticator;
   private final BatchSender sender;
-  private Map<BitSet, ArrayDeque<Submission>> queuesByAwaitedGroups = new LinkedHashMap<>();
+  private ArrayDeque<Submission> queuedSubmissions = new ArrayDeque<>();
   private boolean hasUrgentRequest;
 
   /**
@@ -55,9 +51,7 @@ public final class Submitter implements Batcher.Queue {
    */
   public void submitRequest(Submission submission, boolean isUrgent) {
     submission.queuedNanos = scheduler.getMonotonicNanos();
-    queuesByAwaitedGroups
-        .computeIfAbsent(submission.awaitedGroups, groups -> new ArrayDeque<>())
-        .add(submission);
+    queuedSubmissions.add(submission);
     if (!isUrgent || batcher.isSaturated()) {
       batcher.requestFlush(this);
     } else if (!hasUrgentRequest) {
@@ -75,20 +69,21 @@ public final class Submitter implements Batcher.Queue {
 
   @Override
   public OptionalLong flushMessages() {
-    Collection<ArrayDeque<Submission>> queues = queuesByAwaitedGroups.values();
-    queuesByAwaitedGroups = new LinkedHashMap<>();
+    ArrayDeque<Submission> queue = queuedSubmissions;
+    if (queue.isEmpty()) {
+      return OptionalLong.empty();
+    }
+    queuedSubmissions = new ArrayDeque<>();
     boolean isUrgent = hasUrgentRequest;
     hasUrgentRequest = false;
 
-    for (ArrayDeque<Submission> queue : queues) {
-      queue.removeIf(submission -> !submission.isPending());
-      while (!queue.isEmpty()) {
-        List<Submission> submissions = pollBatch(queue);
-        Batches.Signed signed = authenticator.signBatch(group, submissions, timestampProof);
-        sender.sendBatch(signed, submissions, isUrgent);
-      }
+    queue.removeIf(submission -> !submission.isPending());
+    while (!queue.isEmpty()) {
+      List<Submission> submissions = pollBatch(queue);
+      Batches.Signed signed = authenticator.signBatch(group, submissions, timestampProof);
+      sender.sendBatch(signed, submissions, isUrgent);
     }
-    return queues.isEmpty() ? OptionalLong.empty() : OptionalLong.of(sender.getLatencyNanos());
+    return OptionalLong.of(sender.getLatencyNanos());
   }
 
   void onReply(int replicaIndex, SubmitReply reply) {

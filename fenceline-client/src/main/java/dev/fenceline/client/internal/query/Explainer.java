@@ -221,7 +221,7 @@ public final class Explainer {
         if (reported.add(key) && reportCounts.merge(key, 1, Integer::sum) == Quorums.WEAK_QUORUM) {
           isInProgress |= key.equals(id.toKey());
           reasons.add(
-              "In group %d, %s has reserved %s for %d ms and waits for the verdict of group %d."
+              "In group %d, %s has reserved %s for %d ms and waits for the %s of group %d."
                   .formatted(
                       group,
                       key.equals(id.toKey())
@@ -229,7 +229,8 @@ public final class Explainer {
                           : "decision " + Names.quote(key.getName()),
                       reservation.getResourcesList().stream().map(Names::quote).toList(),
                       reservation.getAgeMs(),
-                      reservation.getHomeGroup()));
+                      reservation.getHomeGroup() == group ? "vote" : "verdict",
+                      reservation.getAwaitedGroup()));
         }
       }
     }

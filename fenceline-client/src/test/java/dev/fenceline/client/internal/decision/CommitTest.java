@@ -12,6 +12,7 @@ import static dev.fenceline.protocol.wire.Request.KindCase.RESERVE;
 import static dev.fenceline.protocol.wire.Request.KindCase.RESOLVE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineException;
@@ -130,7 +131,6 @@ final class CommitTest extends ScriptedTestBase {
     var earlier =
         client.commit(new DecisionId("T01/g1", 0, "earlier"), List.of(createBranch("b", 1, 2)));
     cluster.groups.forEach(group -> group.acknowledge(QUORUM));
-    remote.answerUndecided();
     var outcome = startCommit(createBranch("a", 0, 1));
     remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.RESERVED));
     home.answerBatch(attempt -> createCommitted(attempt, 0));
@@ -154,9 +154,10 @@ final class CommitTest extends ScriptedTestBase {
     assertThat(remote.takeBatch().timestampProof().getTimestamp()).isEqualTo(timestamp);
   }
 
-  /** The Commit can have executed with forwarded votes before the grant was withdrawn. */
+  /** Both groups can have voted before the grant was withdrawn. */
   @Test
   void reportsUnknownWhenAWithdrawnGrantHidesTheVerdictOfASignedCommit() {
+    startCluster(ClientOptions.DEFAULTS.withCertificateFormat(CertificateFormat.VOTES));
     var outcome = startCommit(createBranch("a", 0, 1));
     assertThat(listKinds(home.takeBatch())).containsExactly(COMMIT);
     refuseBatch(remote, ErrorCode.PERMISSION_DENIED);
@@ -169,7 +170,7 @@ final class CommitTest extends ScriptedTestBase {
   @Test
   void retriesABlockedBranchWithItsAgeProofInsteadOfALowerRank() {
     var outcome = startCommit(createBranch("a", 1), createBranch("b", 0));
-    assertThat(getAttempt(home.takeBatch()).attempt().getAreVotesForwarded()).isTrue();
+
     ParsedBatch first = remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.BLOCKED));
     cluster.scheduler.advance(20);
     ParsedBatch retry = remote.takeBatch();
@@ -185,7 +186,6 @@ final class CommitTest extends ScriptedTestBase {
   void releasesTheReservationsOfAnAttemptThatAnotherParticipantBlocks() {
     var outcome = startCommit(createBranch("a", 1, 2));
     cluster.groups.get(2).acknowledge(QUORUM);
-    home.answerUndecided();
     remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.RESERVED));
     cluster.groups.get(2).answerBatch(attempt -> createVote(attempt, CandidateStatus.BLOCKED));
     cluster.scheduler.advance(10);
@@ -200,7 +200,6 @@ final class CommitTest extends ScriptedTestBase {
   @Test
   void asksTheHomeGroupWhileAParticipantKeepsBlocking() {
     var outcome = startCommit(createBranch("a", 0, 1));
-    home.answerUndecided();
     for (int attemptNumber = 1; attemptNumber <= 6; attemptNumber++) {
       remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.BLOCKED));
       cluster.scheduler.advance(10);
@@ -215,7 +214,6 @@ final class CommitTest extends ScriptedTestBase {
   void reportsATimeoutAsUnknownAndReleasesTheReservations() {
     var outcome = client.commit(ID, List.of(createBranch("a", 1, 2)), Duration.ofMillis(100));
     cluster.groups.forEach(group -> group.acknowledge(QUORUM));
-    assertThat(listKinds(home.takeBatch())).containsExactly(COMMIT);
     remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.RESERVED));
     cluster.scheduler.advance(120);
     assertThat(((Outcome.Unknown) getResult(outcome)).reason()).contains("vote from group=2");

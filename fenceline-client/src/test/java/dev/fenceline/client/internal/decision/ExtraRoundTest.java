@@ -81,7 +81,6 @@ final class ExtraRoundTest extends ScriptedTestBase {
     }
     assertThat(decision.commit()).isNotDone();
     assertThat(isBatchUrgent(remote)).isFalse();
-    home.answerUndecided();
     cluster.scheduler.advance(voteMs);
     remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.RESERVED));
     return isBatchUrgent(home);

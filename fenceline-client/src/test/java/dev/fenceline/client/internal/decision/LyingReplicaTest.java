@@ -70,7 +70,6 @@ final class LyingReplicaTest extends ScriptedTestBase {
   @Test
   void ignoresAVoteThatAnotherGroupCertified() {
     assertThat(startCommit(createBranch("a", 1))).isNotDone();
-    home.answerUndecided();
     ParsedBatch batch = remote.takeBatch();
     Result vote = createVote(getAttempt(batch), CandidateStatus.RESERVED);
     remote.reply(0, cluster.groups.get(2).certify(batch, vote));

@@ -159,12 +159,6 @@ final class ScriptedGroup {
     return batches.get(0);
   }
 
-  /** Answers a Commit that awaits forwarded votes, so that the client must carry them. */
-  void answerUndecided() {
-    answerBatch(
-        attempt -> Result.newBuilder().setVerdict(ScriptedCluster.startVerdict(attempt)).build());
-  }
-
   /** Answers the leader's batch: attempts by {@code script}, and others with an acknowledgement. */
   ParsedBatch answerBatch(Function<ParsedAttempt, Result> script) {
     ParsedBatch batch = takeBatch();

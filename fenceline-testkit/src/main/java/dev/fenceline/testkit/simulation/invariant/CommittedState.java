@@ -10,6 +10,7 @@ import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.BlockResults;
+import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
@@ -29,6 +30,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -64,6 +66,7 @@ public final class CommittedState {
   private final Map<DecisionKey, Decided> decisions = new LinkedHashMap<>();
   private final Map<String, ResourceHistory> resources = new TreeMap<>();
   private final Map<VoteKey, Vote> votes = new HashMap<>();
+  private final Map<ByteString, Receipt> homeVoteReceipts = new HashMap<>();
   private final Set<ByteString> releasedAttempts = new HashSet<>();
   private final Map<ReleaseReason, Integer> releaseCounts = new EnumMap<>(ReleaseReason.class);
   private final Set<List<Long>> epochs = new HashSet<>();
@@ -187,7 +190,13 @@ public final class CommittedState {
     }
     Vote first = votes.putIfAbsent(new VoteKey(vote.getAttemptId(), receipt.getGroup()), vote);
     if (first == null) {
-      checkFence(receipt, vote.getDecision(), vote.getAttemptId());
+      ParsedAttempt attempt = checkFence(receipt, vote.getDecision(), vote.getAttemptId());
+      if (attempt != null && attempt.isParallel()) {
+        if (attempt.homeGroup() == receipt.getGroup()) {
+          homeVoteReceipts.put(attempt.id(), receipt);
+        }
+        recordVotedCommit(attempt);
+      }
     } else {
       violations.check(
           first.equals(vote),
@@ -224,7 +233,14 @@ public final class CommittedState {
     Decided known = decisions.get(decision);
     if (verdict.hasRelease() && releasedAttempts.add(verdict.getAttemptId())) {
       releaseCounts.merge(verdict.getRelease().getReason(), 1, Integer::sum);
-      checkNoVoteWasOmitted(verdict);
+      // After pruning, the home answers for every attempt that its date is out of retention.
+      violations.check(
+          known == null
+              || !known.outcome().getAttemptId().equals(verdict.getAttemptId())
+              || verdict.getRelease().getReason() == ReleaseReason.OUT_OF_RETENTION,
+          Invariant.ATOMICITY,
+          "the attempt that decided %s is released",
+          decision);
     } else if (verdict.hasOutcome() && known != null) {
       violations.check(
           known.outcome().equals(verdict.getOutcome()),
@@ -234,42 +250,59 @@ public final class CommittedState {
           known.outcome(),
           verdict.getOutcome());
     } else if (verdict.hasOutcome()) {
-      recordOutcome(receipt, decision, verdict.getOutcome());
+      DecisionOutcome outcome = verdict.getOutcome();
+      recordOutcome(
+          homeVoteReceipts.getOrDefault(outcome.getAttemptId(), receipt), decision, outcome);
     }
   }
 
-  private void checkNoVoteWasOmitted(Verdict verdict) {
-    ParsedAttempt attempt = requests.findAttempt(verdict.getAttemptId());
-    if (attempt != null
-        && attempt.attempt().getAreVotesForwarded()
-        && !requests.hasCarriedVotes(attempt.id())) {
-      for (GroupFence fence : attempt.listVotingFences()) {
-        violations.check(
-            !verdict
-                .getRelease()
-                .getMessage()
-                .endsWith("lacks the vote of group=" + fence.getGroup()),
-            Invariant.CHOICE,
-            "a leader ended an attempt of %s by omitting a vote",
-            verdict.getDecision());
+  /**
+   * The last vote that a commit needs is its commit point. This rule is independent of the
+   * product's.
+   */
+  private void recordVotedCommit(ParsedAttempt attempt) {
+    Vote homeVote = votes.get(new VoteKey(attempt.id(), attempt.homeGroup()));
+    for (int index = 0; homeVote != null && index < attempt.getCandidateCount(); index++) {
+      Candidate candidate = attempt.attempt().getCandidates(index);
+      List<CandidateStatus> statuses = new ArrayList<>();
+      LongSummaryStatistics proposals = new LongSummaryStatistics();
+      for (PartReference part : candidate.getPartsList()) {
+        Vote vote = votes.get(new VoteKey(attempt.id(), part.getGroup()));
+        if (vote != null
+            && (part.getGroup() == attempt.homeGroup()
+                || !Objects.requireNonNull(attempt.findFence(part.getGroup()))
+                    .getIsVoteSkipped())) {
+          statuses.add(vote.getCandidates(index).getStatus());
+          proposals.accept(vote.getProposedTimestamp());
+        }
       }
+      if (statuses.contains(CandidateStatus.INFEASIBLE)) {
+        continue;
+      }
+      long timestamp = Math.max(proposals.getMax(), homeVote.getProposedTimestamp());
+      if (Collections.frequency(statuses, CandidateStatus.RESERVED) == candidate.getPartsCount()
+          && timestamp <= attempt.computeTimestampLimit(proposals.getMin())) {
+        Receipt homeReceipt = Objects.requireNonNull(homeVoteReceipts.get(attempt.id()));
+        DecisionOutcome.Builder outcome =
+            DecisionOutcome.newBuilder()
+                .setKind(OutcomeKind.COMMITTED)
+                .setAttemptId(attempt.id())
+                .setBranchId(attempt.getBranchId(index))
+                .setCandidateIndex(index)
+                .setBranch(candidate)
+                .setCommitTimestamp(timestamp)
+                .setEpoch(homeReceipt.getEpoch())
+                .setSequence(homeReceipt.getSequence())
+                .setIsVoted(true);
+        observeVerdict(
+            homeReceipt,
+            Verdict.newBuilder()
+                .setDecision(attempt.attempt().getDecision())
+                .setOutcome(outcome)
+                .build());
+      }
+      return;
     }
-  }
-
-  /** A client takes an attempt as released once the votes block its first candidate. */
-  private void checkNoReleaseWasImplied(ParsedAttempt attempt) {
-    List<CandidateStatus> statuses =
-        attempt.listVotingFences().stream()
-            .map(fence -> votes.get(new VoteKey(attempt.id(), fence.getGroup())))
-            .filter(Objects::nonNull)
-            .map(vote -> vote.getCandidates(0).getStatus())
-            .toList();
-    violations.check(
-        statuses.contains(CandidateStatus.INFEASIBLE)
-            || !statuses.contains(CandidateStatus.BLOCKED),
-        Invariant.ATOMICITY,
-        "an attempt whose votes imply a release decided %s",
-        attempt.attempt().getDecision());
   }
 
   private void recordOutcome(Receipt receipt, DecisionKey decision, DecisionOutcome outcome) {
@@ -297,9 +330,6 @@ public final class CommittedState {
         Invariant.ATOMICITY,
         "a released attempt decided %s",
         decision);
-    if (attempt.attempt().getAreVotesForwarded() && !requests.hasCarriedVotes(attempt.id())) {
-      checkNoReleaseWasImplied(attempt);
-    }
     List<Effect> effects =
         outcome.getKind() == OutcomeKind.COMMITTED ? checkWinner(attempt, outcome) : List.of();
     decisions.put(

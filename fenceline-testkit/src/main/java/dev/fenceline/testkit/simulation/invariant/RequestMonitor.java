@@ -34,7 +34,7 @@ final class RequestMonitor implements SimulatedNetwork.FrameFilter {
   private final Map<Caller, List<ByteString>> attemptIds = new HashMap<>();
   private final Map<ByteString, ByteString> parts = new HashMap<>();
   private final Set<DecisionKey> abortedDecisions = new HashSet<>();
-  private final Set<ByteString> attemptsWithCarriedVotes = new HashSet<>();
+
   private Frame lastFrame = Frame.getDefaultInstance();
 
   RequestMonitor(ClusterConfig config) {
@@ -90,9 +90,6 @@ final class RequestMonitor implements SimulatedNetwork.FrameFilter {
     for (ParsedBatch.ParsedRequest request : batch.requests()) {
       ParsedAttempt attempt = request.attempt();
       if (attempt != null) {
-        if (!request.getVotes().isEmpty()) {
-          attemptsWithCarriedVotes.add(attempt.id());
-        }
         if (attempts.putIfAbsent(attempt.id(), attempt) == null) {
           getAttemptIds(attempt.attempt().getDecision(), attempt.attempt().getCoordinator())
               .add(attempt.id());
@@ -110,11 +107,6 @@ final class RequestMonitor implements SimulatedNetwork.FrameFilter {
   /** Returns a live list of a coordinator's attempts for a decision, in the order of sending. */
   List<ByteString> getAttemptIds(DecisionKey decision, int coordinator) {
     return attemptIds.computeIfAbsent(new Caller(decision, coordinator), _ -> new ArrayList<>());
-  }
-
-  /** Returns whether a coordinator has itself brought votes on the attempt to its home. */
-  boolean hasCarriedVotes(ByteString attemptId) {
-    return attemptsWithCarriedVotes.contains(attemptId);
   }
 
   boolean isAbortRequested(DecisionKey decision) {

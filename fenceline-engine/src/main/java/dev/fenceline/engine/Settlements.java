@@ -1,0 +1,170 @@
+package dev.fenceline.engine;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.engine.state.ExpiringRecords;
+import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.GroupFence;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Release;
+import dev.fenceline.protocol.wire.ReleaseReason;
+import dev.fenceline.protocol.wire.Verdict;
+import dev.fenceline.protocol.wire.WinnerPart;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Ends reservations with their verdicts, and commits the winners' reserved parts. */
+final class Settlements {
+  static final Release CANCELLED =
+      Results.createRelease(ReleaseReason.CANCELLED, "the home group has settled the attempt");
+
+  private static final int MAX_TOMBSTONES = 1 << 17;
+
+  private final GroupState state;
+
+  Settlements(GroupState state) {
+    this.state = state;
+  }
+
+  void finalizeVerdict(Certificate certificate) throws RefusalException {
+    CertificateVerifier.CertifiedResult certified =
+        state.authorizer.verifyCertificate("verdict", certificate);
+    settleVerdict(certified.receipt(), certified.result().getVerdict());
+  }
+
+  void settleVerdict(Receipt receipt, Verdict verdict) throws RefusalException {
+    if (!verdict.hasOutcome() && !verdict.hasRelease()) {
+      throw new RefusalException(
+          ErrorCode.INVALID_ARGUMENT, "the certificate shows neither an outcome nor a release");
+    }
+    if (receipt.getGroup() != state.group) {
+      RowKey decisionId = DecisionIndex.createDecisionId(verdict.getDecision());
+      if (verdict.hasOutcome()) {
+        settleDecision(decisionId, identifyAttempt(decisionId, verdict.getOutcome()));
+      } else {
+        releaseAttempt(decisionId, verdict);
+      }
+    }
+  }
+
+  /** Returns whether the decision's verdict would commit {@code part} from a reservation. */
+  boolean hasWinningReservation(RowKey decisionId, WinnerPart part) {
+    DecisionOutcome outcome =
+        DecisionOutcome.newBuilder()
+            .setAttemptId(part.getAttemptId())
+            .setBranchId(part.getBranchId())
+            .setCommitTimestamp(part.getCommitTimestamp())
+            .build();
+    ByteString attemptId = identifyAttempt(decisionId, outcome).getAttemptId();
+    return state.reservations.findAttempt(decisionId, attemptId) != null;
+  }
+
+  /** Completes an outcome that its restored home has reconstructed, with a matching reservation. */
+  DecisionOutcome identifyAttempt(RowKey decisionId, DecisionOutcome outcome) {
+    ReservedDecision decision =
+        outcome.getAttemptId().isEmpty() ? state.reservations.findDecision(decisionId) : null;
+    if (decision == null) {
+      return outcome;
+    }
+    for (ReservedAttempt reserved : decision.attempts) {
+      int index = Restores.findReconstructedWinner(outcome, reserved.attempt());
+      // A rival that was reserved after the winner's Finalize has a higher proposal.
+      if (index >= 0
+          && reserved.parts().get(index) != null
+          && reserved.proposedTimestamp() <= outcome.getCommitTimestamp()) {
+        return outcome.toBuilder()
+            .setAttemptId(reserved.attempt().id())
+            .setCandidateIndex(index)
+            .build();
+      }
+    }
+    return outcome;
+  }
+
+  private void settleDecision(RowKey decisionId, DecisionOutcome outcome) throws RefusalException {
+    ReservedAttempt winner = state.reservations.findAttempt(decisionId, outcome.getAttemptId());
+    if (winner != null && findWinningPart(winner, outcome) != null) {
+      state.restores.checkNotSuspended();
+    }
+    applyOutcome(decisionId, outcome);
+    long tombstoneExpiryMs = state.getMaximumExpiryMs();
+    if (winner != null && outcome.getKind() == OutcomeKind.COMMITTED) {
+      // The common case keeps its tombstone only as long as its vote. A rival attempt that arrives
+      // later still is reserved, and then released by its own verdict.
+      GroupFence fence = Objects.requireNonNull(winner.attempt().findFence(state.group));
+      tombstoneExpiryMs = Math.max(fence.getExpiryMs(), state.clock.getNowMs() + 1);
+    }
+    addTombstone(decisionId, ByteString.EMPTY, tombstoneExpiryMs);
+  }
+
+  /** Ends every reservation and the claim of a decision, and commits the winner's part. */
+  void applyOutcome(RowKey decisionId, DecisionOutcome outcome) {
+    ReservedAttempt winner = state.reservations.findAttempt(decisionId, outcome.getAttemptId());
+    state.clock.observeTimestamp(outcome.getCommitTimestamp());
+    state.claims.removeClaim(decisionId);
+    List<Resource> releasedResources = state.reservations.removeDecision(decisionId);
+    if (winner != null) {
+      commitWinner(winner, outcome);
+    }
+    drainQueues(releasedResources);
+  }
+
+  private static @Nullable ResolvedPart findWinningPart(
+      ReservedAttempt winner, DecisionOutcome outcome) {
+    int index = outcome.getCandidateIndex();
+    return outcome.getKind() == OutcomeKind.COMMITTED && index >= 0 && index < winner.parts().size()
+        ? winner.parts().get(index)
+        : null;
+  }
+
+  private void commitWinner(ReservedAttempt winner, DecisionOutcome outcome) {
+    int index = outcome.getCandidateIndex();
+    ResolvedPart part = findWinningPart(winner, outcome);
+    if (part != null) {
+      Commit commit =
+          Commit.createWinner(
+              winner.attempt(), winner.decisionId(), index, outcome.getCommitTimestamp(), part);
+      commit.isHome = winner.attempt().homeGroup() == state.group;
+      commit.admittedTimestamp = winner.proposedTimestamp();
+      LeaseOrigins.assignOrigins(state, winner.attempt(), commit);
+      state.commitOrder.addCommit(commit);
+    }
+  }
+
+  void releaseAttempt(RowKey decisionId, Verdict verdict) {
+    state.clock.observeTimestamp(verdict.getRelease().getTimestamp());
+    ReservedAttempt reserved = state.reservations.findAttempt(decisionId, verdict.getAttemptId());
+    if (reserved != null) {
+      drainQueues(state.reservations.removeReservation(reserved));
+    } else {
+      addTombstone(
+          new RowKey(verdict.getAttemptId().toByteArray()),
+          Results.encodeDeclinedVote(verdict.getDecision(), verdict.getAttemptId(), CANCELLED),
+          state.getMaximumExpiryMs());
+    }
+  }
+
+  /**
+   * A suspended group ends losing reservations, but gives no version until its import has ended.
+   */
+  private void drainQueues(List<Resource> resources) {
+    if (!state.restores.isSuspended()) {
+      resources.forEach(state.commitOrder::drainQueue);
+    }
+  }
+
+  /** Without a tombstone a late attempt is reserved, and then released by its own verdict. */
+  private void addTombstone(RowKey key, ByteString value, long expiryMs) {
+    if (state.recentRecords.getRecordCount(ExpiringRecords.NO_OWNER) < MAX_TOMBSTONES
+        && !state.lacksRecordMemory(ExpiringRecords.NO_OWNER)) {
+      state.recentRecords.addRecord(key, value, expiryMs, ExpiringRecords.NO_OWNER);
+    }
+  }
+}

@@ -1,0 +1,248 @@
+package dev.fenceline.engine;
+
+import static dev.fenceline.engine.TestCluster.acquireLease;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fenceline.doubles.DigestKeyring;
+import dev.fenceline.engine.TestGroup.Reply;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.certificate.VoteCertificates;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.Attempt;
+import dev.fenceline.protocol.wire.CandidateStatus;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.ReleaseReason;
+import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.RestoreInspection;
+import dev.fenceline.protocol.wire.Verdict;
+import dev.fenceline.protocol.wire.Vote;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Attempts on which the home, group 0, votes like a participant. */
+final class ParallelAttemptTest {
+  private static final Effect HOME_LEASE = acquireLease("T01/z0/berth", 0, 10);
+  private static final Effect FIRST_LEASE = acquireLease("T01/z1/berth", 0, 10);
+  private static final Effect SECOND_LEASE = acquireLease("T01/z2/berth", 0, 10);
+  private static final Principal COORDINATOR = Principal.ofCoordinator(0);
+
+  private final TestCluster cluster = new TestCluster();
+
+  @Test
+  void recordsTheOutcomeWithTheLastVoteInAnyOrder() {
+    Attempt attempt = createAttempt(List.of(HOME_LEASE, FIRST_LEASE, SECOND_LEASE));
+    assertThat(forwardVote(cluster.reserveAttempt(1, attempt))).isEmpty();
+    assertThat(cluster.commitAttempt(attempt).listStatuses())
+        .containsExactly(CandidateStatus.RESERVED);
+    Reply last = cluster.reserveAttempt(2, attempt);
+
+    DecisionOutcome outcome = forwardVote(last).getFirst().getOutcome();
+    assertThat(outcome.getCommitTimestamp()).isEqualTo(last.getVote().getProposedTimestamp());
+    assertThat(cluster.getGroup(0).appliedResults).hasSize(1);
+    assertThat(cluster.commitAttempt(attempt).getOutcome()).isEqualTo(outcome);
+  }
+
+  @Test
+  void keepsCountedVotesAcrossRestarts() {
+    Attempt attempt = createAttempt(List.of(FIRST_LEASE, SECOND_LEASE));
+    cluster.commitAttempt(attempt);
+    forwardVote(cluster.reserveAttempt(1, attempt));
+    for (int index = 0; index < 30; index++) {
+      cluster.getGroup(0).executeBlock(List.of());
+    }
+    assertThat(forwardVote(cluster.reserveAttempt(2, attempt))).hasSize(1);
+  }
+
+  @Test
+  void ignoresAVoteWithAnInvalidPath() {
+    Attempt attempt = createAttempt(List.of(FIRST_LEASE));
+    cluster.commitAttempt(attempt);
+    Reply vote = cluster.reserveAttempt(1, attempt);
+    Certificate.Builder forged = vote.certificate().toBuilder();
+    forged.getIncludedBuilder().setIndex(1);
+    assertThat(forwardVote(new Reply(vote.result(), forged.build()))).isEmpty();
+  }
+
+  @Test
+  void bindsTheNameOnEveryDateUntilTheVotesArrive() {
+    Attempt attempt = createAttempt(List.of(FIRST_LEASE));
+    Vote homeVote = cluster.commitAttempt(attempt).getVote();
+    Reply vote = cluster.reserveAttempt(1, attempt);
+    cluster.timeMs += 60_000;
+    cluster.getGroup(0).epoch++;
+
+    DecisionKey otherDate =
+        attempt.getDecision().toBuilder().setDate(cluster.timeMs / 1000).build();
+    for (DecisionKey decision : List.of(attempt.getDecision(), otherDate)) {
+      Attempt rival = cluster.createAttempt(decision, List.of(List.of(HOME_LEASE)));
+      assertThat(cluster.commitAttempt(rival).getReleaseReason())
+          .isEqualTo(ReleaseReason.RIVAL_ATTEMPT);
+      assertThat(cluster.abortDecision(decision).getReleaseReason())
+          .isEqualTo(ReleaseReason.RIVAL_ATTEMPT);
+    }
+    assertThat(cluster.commitAttempt(attempt).getVote()).isEqualTo(homeVote);
+    assertThat(cluster.resolveAttempt(COORDINATOR, attempt).getVote()).isEqualTo(homeVote);
+    assertThat(
+            cluster
+                .resolveAttempt(Principal.ofReplica(1, 0), attempt)
+                .result()
+                .getVerdict()
+                .getStateCase())
+        .isEqualTo(Verdict.StateCase.STATE_NOT_SET);
+    assertThat(forwardVote(vote).getFirst().getOutcome().getKind())
+        .isEqualTo(OutcomeKind.COMMITTED);
+  }
+
+  @Test
+  void keepsAnInfeasibleVotePastTheExpiry() {
+    cluster.commitRemotely(FIRST_LEASE);
+    Attempt attempt = createAttempt(List.of(FIRST_LEASE), List.of(HOME_LEASE));
+    Reply vote = cluster.reserveAttempt(1, attempt);
+    assertThat(vote.listStatuses()).startsWith(CandidateStatus.INFEASIBLE);
+    cluster.timeMs += 60_000;
+    assertThat(resolveVote(Principal.ofReplica(0, 0), attempt).getVote()).isEqualTo(vote.getVote());
+  }
+
+  @Test
+  void declinesForAReplicaOnlyAfterTheExpiry() {
+    Attempt attempt = createAttempt(List.of(HOME_LEASE, FIRST_LEASE));
+    cluster.commitAttempt(attempt);
+    assertThat(resolveVote(Principal.ofReplica(0, 0), attempt).getErrorCode())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    cluster.timeMs += 2000;
+    assertThat(
+            forwardVote(resolveVote(Principal.ofReplica(0, 0), attempt))
+                .getFirst()
+                .getReleaseReason())
+        .isEqualTo(ReleaseReason.EXPIRED);
+    assertThat(cluster.getGroup(0).engine.getReservationCount()).isZero();
+  }
+
+  @Test
+  void neverVotesOnADeclinedAttemptWhoseDistantExpiryBecomesValid() {
+    Attempt.Builder distant = createAttempt(List.of(FIRST_LEASE)).toBuilder();
+    distant.getFencesBuilder(1).setExpiryMs(cluster.timeMs + 600_000);
+    Attempt attempt = distant.build();
+    assertThat(resolveVote(Principal.ofReplica(0, 0), attempt).result().hasRefused()).isTrue();
+    assertThat(resolveVote(Principal.ofReplica(0, 1), attempt).result().hasRefused()).isTrue();
+    assertThat(resolveVote(Principal.ofReplica(0, 2), attempt).getVote().hasDeclined()).isTrue();
+    cluster.timeMs += 599_000;
+    assertThat(cluster.reserveAttempt(1, attempt).getVote().hasDeclined()).isTrue();
+  }
+
+  @Test
+  void commitsWhateverAGroupOfALowerRankVotes() {
+    Attempt attempt = createAttempt(List.of(SECOND_LEASE), List.of(FIRST_LEASE));
+    cluster.commitAttempt(attempt);
+    assertThat(forwardVote(resolveVote(COORDINATOR, attempt))).isEmpty();
+    assertThat(forwardVote(cluster.reserveAttempt(2, attempt)).getFirst().getOutcome().getKind())
+        .isEqualTo(OutcomeKind.COMMITTED);
+  }
+
+  @Test
+  void acceptsACertificateOnlyWithEveryVoteThatTheWinnerNeeds() throws InvalidCertificateException {
+    cluster.commitRemotely(FIRST_LEASE);
+    Attempt attempt = createAttempt(List.of(FIRST_LEASE), List.of(SECOND_LEASE));
+    Reply home = cluster.commitAttempt(attempt);
+    Reply first = cluster.reserveAttempt(1, attempt);
+    Reply second = cluster.reserveAttempt(2, attempt);
+    Reply ofRetry = cluster.reserveAttempt(2, cluster.createRetry(attempt));
+    forwardVote(first);
+    assertThat(verifyVotes(attempt, List.of(home, first, second)))
+        .isEqualTo(forwardVote(second).getFirst().getOutcome());
+
+    for (List<Reply> votes :
+        List.of(
+            List.of(home, second),
+            List.of(home, first),
+            List.of(first, second),
+            List.of(first, home, second),
+            List.of(home, first, ofRetry),
+            List.of(home, first, second, second))) {
+      assertThatThrownBy(() -> verifyVotes(attempt, votes))
+          .isInstanceOf(InvalidCertificateException.class);
+    }
+  }
+
+  @Test
+  void appliesTheReservedPartOfARestoredHomeWithTheImportedOutcome() {
+    Attempt attempt = createAttempt(List.of(HOME_LEASE, FIRST_LEASE));
+    long keptSequence = cluster.commitAttempt(attempt).getVote().getSequence();
+    forwardVote(cluster.reserveAttempt(1, attempt));
+
+    TestRestore restore = new TestRestore(cluster, 0, keptSequence);
+    Reply inspection =
+        restore.runStep(restore.createStep().setInspect(RestoreInspection.getDefaultInstance()));
+    assertThat(inspection.result().getRestore().getBoundDecisionsList())
+        .containsExactly(Restores.computeFingerprint(attempt.getDecision()));
+    restore.acceptRestore();
+    restore.importLostOutcomes();
+    restore.resumeGroup();
+    assertThat(restore.group.appliedResults).hasSize(1);
+    assertThat(restore.group.engine.getReservationCount()).isZero();
+  }
+
+  @Test
+  void discardsACountedVoteThatARestoreHasLost() {
+    Attempt attempt = createAttempt(List.of(FIRST_LEASE, SECOND_LEASE));
+    cluster.commitAttempt(attempt);
+    forwardVote(cluster.reserveAttempt(1, attempt));
+    TestRestore restore = new TestRestore(cluster, 1, 0);
+    restore.voidLostBlocks(cluster.getGroup(0));
+    restore.importEverything();
+
+    assertThat(forwardVote(cluster.reserveAttempt(2, attempt))).isEmpty();
+    assertThat(
+            forwardVote(resolveVote(Principal.ofReplica(0, 0), attempt))
+                .getFirst()
+                .getReleaseReason())
+        .isEqualTo(ReleaseReason.STALE_EPOCH);
+  }
+
+  @SafeVarargs
+  @SuppressWarnings("varargs")
+  private Attempt createAttempt(List<Effect>... branches) {
+    return cluster.createAttempt(cluster.createDecision(), List.of(branches)).toBuilder()
+        .setIsParallel(true)
+        .build();
+  }
+
+  private Reply resolveVote(Principal sender, Attempt attempt) {
+    return cluster.getGroup(1).submitRequest(sender, TestCluster.createResolve(attempt));
+  }
+
+  /** Returns the verdicts that the vote completes. */
+  private List<Reply> forwardVote(Reply vote) {
+    Request.Builder request = Request.newBuilder();
+    request
+        .getCertifiedResultsBuilder()
+        .setProof(vote.certificate().getProof())
+        .addVotes(vote.certificate().getIncluded());
+    TestGroup home = cluster.getGroup(0);
+    List<Reply> replies =
+        home.executeBlock(List.of(home.createBatch(Principal.ofReplica(0, 0), request.build())));
+    return replies.subList(1, replies.size());
+  }
+
+  private DecisionOutcome verifyVotes(Attempt attempt, List<Reply> votes)
+      throws InvalidCertificateException {
+    Certificate certificate =
+        VoteCertificates.createCertificate(
+            attempt.toByteString(),
+            votes.getFirst().certificate(),
+            votes.stream().skip(1).map(Reply::certificate).toList());
+    return new CertificateVerifier(cluster.config, new DigestKeyring(COORDINATOR))
+        .verifyAnyFormat(certificate)
+        .result()
+        .getVerdict()
+        .getOutcome();
+  }
+}
