@@ -29,7 +29,6 @@ record FrameDispatcher(
     RelayService relayService,
     StreamService streamService,
     StatusService statusService,
-    HandoverPolicy handoverPolicy,
     ForkDetector forkDetector) {
 
   void dispatchFrame(Connection connection, Frame frame) {
@@ -73,7 +72,6 @@ record FrameDispatcher(
       case RELAY_REPLY -> relayService.onReply(connection, frame.getRelayReply());
       case STREAM -> streamService.onStreamRequest(connection, frame.getStream());
       case STATUS -> statusService.sendStatus(connection, frame.getStatus());
-      case STATUS_REPLY -> handoverPolicy.onStatus(peer, frame.getStatusReply());
       case EVIDENCE -> forkDetector.observeEvidence(frame.getEvidence());
       default -> {}
     }

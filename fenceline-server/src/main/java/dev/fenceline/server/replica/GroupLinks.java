@@ -35,7 +35,6 @@ final class GroupLinks {
   private record QueuedFrame(Connection connection, Frame frame, long queuedAtNanos) {}
 
   private final Environment environment;
-  private final Principal self;
   private final BitSet neighborGroups;
   private final Map<Principal, Link> links = new LinkedHashMap<>();
   private final List<QueuedFrame> queuedFrames = new ArrayList<>();
@@ -43,7 +42,7 @@ final class GroupLinks {
 
   GroupLinks(Environment environment) {
     this.environment = environment;
-    this.self = environment.keyring().getPrincipal();
+    Principal self = environment.keyring().getPrincipal();
     this.neighborGroups = environment.config().findNeighborGroups(self.group());
   }
 
@@ -85,9 +84,8 @@ final class GroupLinks {
         });
   }
 
-  void onTick(long nowNanos, long epoch) {
-    if (self.index() == Quorums.getLeaderIndex(epoch)
-        || self.index() == Quorums.getLeaderIndex(epoch + 1)) {
+  void onTick(long nowNanos, boolean isLeaderOrSuccessor) {
+    if (isLeaderOrSuccessor) {
       neighborGroups.stream().forEach(this::connectGroup);
     }
     sendQueuedFrames();

@@ -59,7 +59,7 @@ public final class Replica implements Endpoint, FramePreparer {
 
   /** Takes a periodic sample of the host's load, which can make a leader hand over. */
   public void recordHostLoad(HostLoad load) {
-    services.handoverPolicy.recordLoad(load);
+    services.starvationMonitor.recordLoad(load);
   }
 
   /** Adds evidence, if it verifies. */
@@ -145,7 +145,7 @@ public final class Replica implements Endpoint, FramePreparer {
     services.provisional.reclaim(now);
     services.relayService.onTick();
     services.keyExchange.onTick();
-    services.groupLinks.onTick(now, services.consensus.getEpoch());
+    services.groupLinks.onTick(now, services.consensus.isLeaderOrSuccessor());
     services.resultForwarder.onTick(now);
     services.readBarrier.onTick(now);
     services.speculationService.onTick(now);

@@ -54,7 +54,7 @@ final class ReplicaServices {
   final ResultForwarder resultForwarder;
   final Resolver resolver;
   final RelayService relayService;
-  final HandoverPolicy handoverPolicy;
+  final StarvationMonitor starvationMonitor;
   final StatusService statusService;
   final FrameDispatcher dispatcher;
   final ClientConnections clients;
@@ -109,7 +109,7 @@ final class ReplicaServices {
         new Resolver(
             environment, consensus, chain, submitService, groupLinks, verifier, forkDetector);
     relayService = new RelayService(environment, consensus, onRelayedFrame);
-    handoverPolicy = new HandoverPolicy(environment, consensus);
+    starvationMonitor = new StarvationMonitor(environment, consensus);
     statusService =
         new StatusService(
             environment,
@@ -121,7 +121,7 @@ final class ReplicaServices {
             speculationService,
             streamService,
             configService,
-            handoverPolicy,
+            starvationMonitor,
             restoreStatus);
     dispatcher =
         new FrameDispatcher(
@@ -138,7 +138,6 @@ final class ReplicaServices {
             relayService,
             streamService,
             statusService,
-            handoverPolicy,
             forkDetector);
   }
 

@@ -37,7 +37,7 @@ final class StatusService {
   private final SpeculationService speculationService;
   private final StreamService streamService;
   private final ConfigService configService;
-  private final HandoverPolicy handoverPolicy;
+  private final StarvationMonitor starvationMonitor;
 
   StatusService(
       Environment environment,
@@ -49,7 +49,7 @@ final class StatusService {
       SpeculationService speculationService,
       StreamService streamService,
       ConfigService configService,
-      HandoverPolicy handoverPolicy,
+      StarvationMonitor starvationMonitor,
       RestoreStatus restoreStatus) {
     this.restoreStatus = restoreStatus;
     this.environment = environment;
@@ -61,7 +61,7 @@ final class StatusService {
     this.speculationService = speculationService;
     this.streamService = streamService;
     this.configService = configService;
-    this.handoverPolicy = handoverPolicy;
+    this.starvationMonitor = starvationMonitor;
   }
 
   ReplicaStatus getStatus(boolean includeDetails) {
@@ -85,7 +85,7 @@ final class StatusService {
             .setStaleEpochCount(chain.getStaleEpochCount())
             .setConfigGeneration(configService.getGeneration())
             .setIsConfigChangePending(configService.isChangePending())
-            .setHostLoad(handoverPolicy.getLoad())
+            .setHostLoad(starvationMonitor.getLoad())
             .setRefusalCount(
                 submitService.getRefusalCount() + speculationService.getRefusalCount());
     submitService.addLatencies(status);

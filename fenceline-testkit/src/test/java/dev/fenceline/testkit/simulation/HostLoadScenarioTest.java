@@ -2,8 +2,10 @@ package dev.fenceline.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.wire.HostLoad;
 import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +28,11 @@ final class HostLoadScenarioTest {
     scenario.commitCommands(0, 2, Duration.ofMillis(200));
   }
 
+  @BeforeEach
+  void passMinimumEpochAge() {
+    scenario.cluster.runFor(Duration.ofSeconds(5));
+  }
+
   @Test
   void handsOverAfterTwoConsecutiveSamples() {
     recordLoad(1, 30, 1);
@@ -41,13 +48,17 @@ final class HostLoadScenarioTest {
   @CsvSource({
     "the leader is busy but not starved, 100, 0, 30, 0",
     "the leader is nearly idle, 20, 25, 5, 0",
-    "the next leader has two replicas, 80, 25, 60, 0",
-    "the next leader is starved too, 80, 25, 35, 20",
-    "the load of the next leader is unknown, 80, 25, 0, 0"
+    "every follower is starved too, 80, 25, 35, 20"
   })
   void keepsTheLeadership(
-      String reason, int busyPercent, int stealPercent, int nextBusyPercent, int nextStealPercent) {
-    recordLoad(1, nextBusyPercent, nextStealPercent);
+      String reason,
+      int busyPercent,
+      int stealPercent,
+      int followerBusyPercent,
+      int followerStealPercent) {
+    for (int index = 1; index < Quorums.GROUP_SIZE; index++) {
+      recordLoad(index, followerBusyPercent, followerStealPercent);
+    }
     for (int count = 0; count < 3; count++) {
       recordLoad(0, busyPercent, stealPercent);
     }
