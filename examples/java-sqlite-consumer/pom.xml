@@ -8,6 +8,12 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
   </properties>
+  <repositories>
+    <repository>
+      <id>fenceline-release-archive</id>
+      <url>${project.baseUri}../../maven</url>
+    </repository>
+  </repositories>
   <dependencies>
     <dependency>
       <groupId>dev.fenceline</groupId>
