@@ -70,8 +70,9 @@ final class Admission {
       BalanceRange balances =
           footprint.hasLedgerLine ? holds.computeBalances(effect.resource.balance, own) : null;
       if ((balances != null && !footprint.acceptsBalances(balances.low, balances.high))
-          || holds.hasRival(
-              footprint, own, rival -> isConflict(footprint, rival.getUnion(), balances))
+          || ((isExclusive || holds.mayConflict(footprint, balances))
+              && holds.hasRival(
+                  footprint, own, rival -> isConflict(footprint, rival.getUnion(), balances)))
           || conflictsWithClaims(footprint, contention, balances, decisionId, age)) {
         return true;
       }

@@ -9,11 +9,31 @@ import org.jspecify.annotations.Nullable;
 
 /** The commits on one resource that wait for a hold with a lower proposal, with running sums. */
 final class CommitQueue {
-  /** A commit's effects on the resource. */
-  record QueuedChain(Commit commit, ResolvedEffect chain) implements Comparable<QueuedChain> {
+  /** A commit's effects on the resource. It copies what the queue reads, to save cache misses. */
+  record QueuedChain(
+      Commit commit,
+      ResolvedEffect chain,
+      long timestamp,
+      long balanceChange,
+      int effectCount,
+      int leaseEffectCount)
+      implements Comparable<QueuedChain> {
+    static QueuedChain summarizeChain(Commit commit, ResolvedEffect chain) {
+      long balanceChange = 0;
+      int effectCount = 0;
+      int leaseEffectCount = 0;
+      for (ResolvedEffect effect = chain; effect != null; effect = effect.next) {
+        balanceChange += effect.operation == EffectCursor.POST_LEDGER_LINE ? effect.first : 0;
+        effectCount++;
+        leaseEffectCount += effect.isLeaseEffect() ? 1 : 0;
+      }
+      return new QueuedChain(
+          commit, chain, commit.timestamp, balanceChange, effectCount, leaseEffectCount);
+    }
+
     @Override
     public int compareTo(QueuedChain other) {
-      return Long.compare(commit.timestamp, other.commit.timestamp);
+      return Long.compare(timestamp, other.timestamp);
     }
   }
 
@@ -40,7 +60,7 @@ final class CommitQueue {
 
   /** Requires a queue that is not empty. */
   long getLowestTimestamp() {
-    return chains.element().commit().timestamp;
+    return chains.element().timestamp();
   }
 
   /** Returns the sum of the queued ledger lines, which may wrap. */
@@ -58,10 +78,11 @@ final class CommitQueue {
 
   void addChain(Commit commit, ResolvedEffect chain) {
     if (chains.isEmpty()) {
-      chains = new PriorityQueue<>(1);
+      chains = new PriorityQueue<>(4);
     }
-    chains.add(new QueuedChain(commit, chain));
-    addToSums(chain, 1);
+    QueuedChain queued = QueuedChain.summarizeChain(commit, chain);
+    chains.add(queued);
+    addToSums(queued, 1);
     if (admittedTimestamps != null) {
       admittedTimestamps.add(commit.admittedTimestamp);
     }
@@ -70,7 +91,7 @@ final class CommitQueue {
   /** Removes the chain with the lowest commit timestamp. */
   QueuedChain removeFirst() {
     QueuedChain removed = chains.remove();
-    addToSums(removed.chain(), -1);
+    addToSums(removed, -1);
     if (admittedTimestamps != null) {
       admittedTimestamps.remove(removed.commit().admittedTimestamp);
     }
@@ -90,11 +111,9 @@ final class CommitQueue {
     return admittedTimestamps.first();
   }
 
-  private void addToSums(ResolvedEffect chain, int sign) {
-    for (ResolvedEffect effect = chain; effect != null; effect = effect.next) {
-      balanceChange += effect.operation == EffectCursor.POST_LEDGER_LINE ? sign * effect.first : 0;
-      effectCount += sign;
-      leaseEffectCount += effect.isAcquire() || effect.isRelease() ? sign : 0;
-    }
+  private void addToSums(QueuedChain queued, int sign) {
+    balanceChange += sign * queued.balanceChange;
+    effectCount += sign * queued.effectCount;
+    leaseEffectCount += sign * queued.leaseEffectCount;
   }
 }

@@ -25,8 +25,8 @@ final class Footprint {
   final int effectCount;
   final Windows acquired;
   final Windows released;
+  final boolean expectsVersion;
   private final boolean hasWrite;
-  private final boolean expectsVersion;
 
   Footprint(ResolvedEffect chain) {
     this.chain = chain;
@@ -100,6 +100,18 @@ final class Footprint {
 
   boolean acceptsBalances(long low, long high) {
     return minimumBalance <= low && high <= maximumBalance;
+  }
+
+  /** Returns the lowest balance after all reserved debits that keeps a hold feasible. */
+  long computeFloor() {
+    long floor = minimumBalance - debit;
+    return floor > minimumBalance ? Long.MIN_VALUE : floor;
+  }
+
+  /** Returns the highest balance after all reserved credits that keeps a hold feasible. */
+  long computeCeiling() {
+    long ceiling = maximumBalance + credit;
+    return ceiling < maximumBalance ? Long.MAX_VALUE : ceiling;
   }
 
   /** Returns whether the leases or the version of one can make the other fail. */

@@ -25,9 +25,12 @@ final class HoldIndex {
       Comparator.comparingLong(
           escrow -> Objects.requireNonNull(escrow.newestHold).proposedTimestamp);
   private static final Comparator<Escrow> BY_FLOOR =
-      Comparator.comparingLong(HoldIndex::computeFloor).reversed().thenComparing(BY_PROPOSAL);
+      Comparator.<Escrow>comparingLong(escrow -> escrow.getUnion().computeFloor())
+          .reversed()
+          .thenComparing(BY_PROPOSAL);
   private static final Comparator<Escrow> BY_CEILING =
-      Comparator.comparingLong(HoldIndex::computeCeiling).thenComparing(BY_PROPOSAL);
+      Comparator.<Escrow>comparingLong(escrow -> escrow.getUnion().computeCeiling())
+          .thenComparing(BY_PROPOSAL);
 
   /** Every escrow that has a hold. The other collections have only those with a union. */
   final Map<ReservedDecision, Escrow> escrows = new LinkedHashMap<>();
@@ -47,10 +50,10 @@ final class HoldIndex {
   private final NavigableSet<Long> runEnds = new TreeSet<>();
 
   void addUnion(Escrow escrow) {
-    if (computeFloor(escrow) != Long.MIN_VALUE) {
+    if (escrow.getUnion().computeFloor() != Long.MIN_VALUE) {
       floors.add(escrow);
     }
-    if (computeCeiling(escrow) != Long.MAX_VALUE) {
+    if (escrow.getUnion().computeCeiling() != Long.MAX_VALUE) {
       ceilings.add(escrow);
     }
     Windows acquired = escrow.getUnion().acquired;
@@ -155,19 +158,5 @@ final class HoldIndex {
       }
     }
     return false;
-  }
-
-  /** Returns the lowest balance after all reserved debits that keeps the escrow feasible. */
-  private static long computeFloor(Escrow escrow) {
-    Footprint union = escrow.getUnion();
-    long floor = union.minimumBalance - union.debit;
-    return floor > union.minimumBalance ? Long.MIN_VALUE : floor;
-  }
-
-  /** Returns the highest balance after all reserved credits that keeps the escrow feasible. */
-  private static long computeCeiling(Escrow escrow) {
-    Footprint union = escrow.getUnion();
-    long ceiling = union.maximumBalance + union.credit;
-    return ceiling < union.maximumBalance ? Long.MAX_VALUE : ceiling;
   }
 }

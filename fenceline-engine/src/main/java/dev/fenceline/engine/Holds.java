@@ -5,12 +5,15 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The holds on one resource. Each query leaves out the decision {@code own}, and takes logarithmic
- * time in the number of other decisions. See journal/hold-indexes.md.
+ * The holds on one resource. Each query leaves out the decision {@code own}, and takes amortized
+ * logarithmic time in the number of other decisions. See journal/hold-indexes.md.
  */
 final class Holds {
   /** Up to this many effects, a scan is faster than maintaining an index. */
   static final int MAX_SCANNED_EFFECTS = 16;
+
+  /** A summary is scanned too, but in one array. It can grow to twice this size. */
+  private static final int MAX_SUMMARIZED_EFFECTS = 256;
 
   /** The fields of {@link ReservedResources}, which has this object while it is not empty. */
   char nameHash;
@@ -28,7 +31,14 @@ final class Holds {
   private @Nullable Hold firstUnelapsed;
 
   private @Nullable Escrow firstStale;
+  private @Nullable HoldSummary summary;
+
+  /** Created by a query that the summary cannot answer. */
   private @Nullable HoldIndex index;
+
+  /** The effects added since a query used {@code index}. */
+  private int unqueriedEffectCount;
+
   private int effectCount;
 
   /** Sums over the unions of the escrows. */
@@ -47,34 +57,44 @@ final class Holds {
 
   /** Requires a proposal that is not below that of any other hold. */
   Hold addHold(ReservedDecision decision, ReservedAttempt reserved, Footprint footprint) {
-    if (index == null && effectCount + footprint.effectCount > MAX_SCANNED_EFFECTS) {
-      createIndex();
-    }
-    Escrow escrow = findEscrow(decision);
+    dropStaleCaches();
+    // The holds of a decision's only attempt are the newest ones.
+    boolean isNew =
+        last == null
+            || (decision.attempts.size() == 1
+                && last.proposedTimestamp != reserved.proposedTimestamp());
+    Escrow escrow = isNew ? null : findEscrow(decision);
+    Hold hold = new Hold(escrow == null ? new Escrow(decision) : escrow, reserved, footprint);
+    invalidateUnion(hold.escrow);
+    hold.escrow.addHold(hold);
     if (escrow == null) {
-      escrow = new Escrow(decision);
-      queueStale(escrow);
       if (index != null) {
-        index.escrows.put(decision, escrow);
+        index.escrows.put(decision, hold.escrow);
       }
+      setUnion(hold.escrow, footprint);
     }
-    invalidateUnion(escrow);
-    Hold hold = new Hold(escrow, reserved, footprint);
-    escrow.addHold(hold);
+    if (summary != null) {
+      summary.addFootprint(footprint);
+    }
     linkHolds(last, hold);
     last = hold;
     firstUnelapsed = firstUnelapsed == null ? hold : firstUnelapsed;
     effectCount += footprint.effectCount;
+    unqueriedEffectCount += footprint.effectCount;
     return hold;
   }
 
   void removeHold(Hold hold) {
     invalidateUnion(hold.escrow);
     hold.escrow.removeHold(hold);
+    if (hold.escrow.newestHold == null && hold.escrow.equals(firstStale)) {
+      firstStale = hold.escrow.nextStale;
+    }
     linkHolds(hold.previous, hold.next);
     firstUnelapsed = hold.equals(firstUnelapsed) ? hold.next : firstUnelapsed;
     effectCount -= hold.footprint.effectCount;
     if (first == null) {
+      summary = null;
       index = null;
       firstStale = null;
     } else if (index != null && hold.escrow.newestHold == null) {
@@ -115,19 +135,30 @@ final class Holds {
     return writerCount - (excluded != null && excluded.hasWrite() ? 1 : 0);
   }
 
+  /** Returns false only if {@link #hasRival} would for the conflicts of {@link HoldSummary}. */
+  boolean mayConflict(Footprint footprint, @Nullable BalanceRange balances) {
+    if (summary == null && effectCount > 1 && effectCount <= MAX_SUMMARIZED_EFFECTS) {
+      summary = new HoldSummary();
+      for (Hold hold = first; hold != null; hold = hold.next) {
+        summary.addFootprint(hold.footprint);
+      }
+    }
+    return summary == null ? first != null : summary.mayConflict(footprint, balances);
+  }
+
   /**
    * Returns whether an escrow satisfies {@code isConflict}, which must be one of the conditions
    * that {@link HoldIndex#hasRival} lists for {@code footprint}.
    */
   boolean hasRival(
       Footprint footprint, @Nullable ReservedDecision own, Predicate<Escrow> isConflict) {
-    refreshUnions();
+    prepareSearch();
     return index == null ? scanRivals(own, isConflict) : index.hasRival(footprint, own, isConflict);
   }
 
   /** Returns whether a hold acquires the lease that {@code release} names. */
   boolean acquiresLease(ResolvedEffect release, @Nullable ReservedDecision own) {
-    refreshUnions();
+    prepareSearch();
     Predicate<Escrow> isAcquirer = escrow -> escrow.acquiresLease(release);
     return index == null
         ? scanRivals(own, isAcquirer)
@@ -139,7 +170,7 @@ final class Holds {
    * cursor over consecutive leases that holds release too, toward {@code endTime}.
    */
   boolean skipReleasedLeases(Calendar calendar, long endTime, @Nullable ReservedDecision own) {
-    refreshUnions();
+    prepareSearch();
     long start = calendar.getStart();
     return index == null
         ? scanRivals(own, escrow -> escrow.getUnion().releasesLease(start))
@@ -165,12 +196,15 @@ final class Holds {
   }
 
   private @Nullable Footprint findUnion(@Nullable ReservedDecision decision) {
-    refreshUnions();
-    Escrow escrow = decision == null ? null : findEscrow(decision);
+    Escrow escrow = decision == null ? null : findEscrow(decision); refreshUnions();
     return escrow == null ? null : escrow.union;
   }
 
   private @Nullable Escrow findEscrow(ReservedDecision decision) {
+    if (last != null && !last.escrow.isRivalOf(decision)) {
+      return last.escrow;
+    }
+    createIndexIfLarge();
     if (index != null) {
       return index.escrows.get(decision);
     }
@@ -194,7 +228,28 @@ final class Holds {
     }
   }
 
-  private void createIndex() {
+  /** The effects that were added or removed since then pay for creating either one again. */
+  private void dropStaleCaches() {
+    if (unqueriedEffectCount > effectCount) {
+      index = null;
+    }
+    if (summary != null
+        && summary.getEffectCount()
+            > 2 * Math.clamp(effectCount, MAX_SCANNED_EFFECTS, MAX_SUMMARIZED_EFFECTS)) {
+      summary = null;
+    }
+  }
+
+  private void prepareSearch() {
+    createIndexIfLarge();
+    refreshUnions();
+  }
+
+  private void createIndexIfLarge() {
+    unqueriedEffectCount = 0;
+    if (index != null || effectCount <= MAX_SCANNED_EFFECTS) {
+      return;
+    }
     HoldIndex created = new HoldIndex();
     for (Hold hold = first; hold != null; hold = hold.next) {
       invalidateUnion(hold.escrow);
@@ -210,13 +265,9 @@ final class Holds {
         index.removeUnion(escrow);
       }
       escrow.union = null;
-      queueStale(escrow);
+      escrow.nextStale = firstStale;
+      firstStale = escrow;
     }
-  }
-
-  private void queueStale(Escrow escrow) {
-    escrow.nextStale = firstStale;
-    firstStale = escrow;
   }
 
   /** It runs before a query, so an attempt's candidates are merged once rather than one by one. */
@@ -227,13 +278,18 @@ final class Holds {
       escrow.nextStale = null;
       Hold hold = escrow.newestHold;
       if (hold != null) {
-        escrow.union =
-            hold.sibling == null ? hold.footprint : Footprint.createUnion(escrow.listFootprints());
-        addToSums(escrow.union, 1);
-        if (index != null) {
-          index.addUnion(escrow);
-        }
+        setUnion(
+            escrow,
+            hold.sibling == null ? hold.footprint : Footprint.createUnion(escrow.listFootprints()));
       }
+    }
+  }
+
+  private void setUnion(Escrow escrow, Footprint union) {
+    escrow.union = union;
+    addToSums(union, 1);
+    if (index != null) {
+      index.addUnion(escrow);
     }
   }
 
