@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 final class SegmentPool {
   private static final int MAX_SPARE_COUNT = 16;
 
+  /** A new segment costs a page fault for each 4 KiB, so a store in use keeps its spare ones. */
+  private static final int IDLE_CALLS_BEFORE_TRIM = 20;
+
   /** Lists of released segments, so that a fence releases any number in constant time. */
   private final Deque<List<Segment>> releasedLists = new ArrayDeque<>();
 
@@ -17,6 +20,7 @@ final class SegmentPool {
   private final List<Segment> spareSegments = new ArrayList<>();
 
   private long allocatedByteCount;
+  private int idleCallCount;
 
   /** Returns the size of all segments that are not yet freed. */
   long getAllocatedByteCount() {
@@ -25,6 +29,7 @@ final class SegmentPool {
 
   /** Returns an empty segment. It first frees as many released bytes as it allocates. */
   Segment allocateSegment(int capacity) {
+    idleCallCount = 0;
     for (int index = spareSegments.size() - 1; index >= 0; index--) {
       if (spareSegments.get(index).getCapacity() == capacity) {
         spareSegments.get(index).clear();
@@ -55,13 +60,13 @@ final class SegmentPool {
     releasedLists.add(segments);
   }
 
-  /** Frees up to {@code byteLimit} of released segments, and the oldest spare one. */
+  /** Frees up to {@code byteLimit} of released segments, and an idle pool's oldest spare one. */
   void freeSegments(long byteLimit) {
     Segment released;
     for (long freedBytes = 0; freedBytes < byteLimit && (released = pollSegment()) != null; ) {
       freedBytes += freeSegment(released);
     }
-    if (!spareSegments.isEmpty()) {
+    if (!spareSegments.isEmpty() && ++idleCallCount > IDLE_CALLS_BEFORE_TRIM) {
       freeSegment(spareSegments.removeFirst());
     }
   }
