@@ -15,10 +15,13 @@ import dev.fenceline.testkit.history.Call;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the client's results to history records. */
 final class Calls {
+  private static final Pattern NUMBER = Pattern.compile("[0-9]+");
+
   private Calls() {}
 
   /** Returns a future that also fails if {@code call} throws a refusal. */
@@ -41,6 +44,13 @@ final class Calls {
 
   static String formatError(@Nullable Throwable failure) {
     return failure == null ? "" : String.valueOf(unwrapFailure(failure).getMessage());
+  }
+
+  /**
+   * Returns the code and the message without its numbers, which identify the limit that refused.
+   */
+  static String formatErrorKind(@Nullable Throwable failure) {
+    return "(%s) %s".formatted(NUMBER.matcher(formatError(failure)).replaceAll("N"), unwrapFailure(failure).getCode());
   }
 
   static Call.Outcome convertOutcome(Outcome outcome) {

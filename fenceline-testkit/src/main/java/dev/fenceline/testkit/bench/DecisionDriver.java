@@ -150,7 +150,7 @@ final class DecisionDriver implements DecisionListener {
     if (outcome == null) {
       run.measurements()
           .recordLatency(plan, Series.REFUSAL, span.endNanos() - plan.getChoiceNanos());
-      run.measurements().recordError(plan, "choice " + Calls.unwrapFailure(failure).getCode());
+      run.measurements().recordError(plan, "choice " + Calls.formatErrorKind(failure));
     }
     if (plan.action() == Action.COMMIT) {
       recordCommitCall(outcome, span.endNanos());
