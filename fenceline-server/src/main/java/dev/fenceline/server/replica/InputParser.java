@@ -10,8 +10,10 @@ import dev.fenceline.protocol.limit.MessageLimits;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.BlockPayload;
 import dev.fenceline.protocol.wire.SignedBatch;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,15 @@ final class InputParser {
   private static final MessageLimits PAYLOAD_LIMITS =
       MessageLimits.compileType(BlockPayload.getDescriptor());
 
+  private static final int RECENT_BATCH_COUNT = 256;
+
+  /**
+   * A batch that has timed out reaches a leader 8 times and a follower twice, just when they are
+   * short of CPU time. The references are weak, so the table retains no memory of its own.
+   */
+  private final List<WeakReference<ParsedBatch>> recentBatches =
+      new ArrayList<>(Collections.nCopies(RECENT_BATCH_COUNT, new WeakReference<>(null)));
+
   private final ClusterConfig config;
   private final int group;
   private @Nullable Prepared prepared;
@@ -53,10 +64,15 @@ final class InputParser {
   }
 
   ParsedBatch parseBatch(SignedBatch signed) {
-    ParsedBatch parsed = prepared == null ? null : prepared.batch;
-    return parsed != null && parsed.signed().equals(signed)
-        ? parsed
-        : ParsedBatch.parseBatch(config, group, signed);
+    int slot =
+        (signed.getSignature().hashCode() + signed.getBody().size()) & (RECENT_BATCH_COUNT - 1);
+    ParsedBatch parsed =
+        prepared == null || prepared.batch == null ? recentBatches.get(slot).get() : prepared.batch;
+    if (parsed == null || !parsed.signed().equals(signed)) {
+      parsed = ParsedBatch.parseBatch(config, group, signed);
+      recentBatches.set(slot, new WeakReference<>(parsed));
+    }
+    return parsed;
   }
 
   /** A certified block is exempt from the limits, which may have changed since it was proposed. */
@@ -87,7 +103,7 @@ final class InputParser {
           throw new IllegalArgumentException(
               "the block's batches exceed " + BlockValidator.MAX_BATCH_BYTES_PER_BLOCK + " bytes");
         }
-        ParsedBatch batch = ParsedBatch.parseBatch(config, group, signed);
+        ParsedBatch batch = parseBatch(signed);
         batch.checkRequestKinds(group);
         requestCount += batch.requests().size();
         if (requestCount > BlockValidator.MAX_REQUESTS_PER_BLOCK) {
