@@ -196,7 +196,8 @@ final class Holds {
   }
 
   private @Nullable Footprint findUnion(@Nullable ReservedDecision decision) {
-    Escrow escrow = decision == null ? null : findEscrow(decision); refreshUnions();
+    Escrow escrow = decision == null ? null : findEscrow(decision);
+    refreshUnions();
     return escrow == null ? null : escrow.union;
   }
 

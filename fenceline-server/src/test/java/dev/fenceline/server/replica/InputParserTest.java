@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.Batches;
+import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ClusterGenerator;
 import dev.fenceline.protocol.config.ClusterLayout;
@@ -93,6 +94,21 @@ class InputParserTest {
     ByteString payload = createPayload(1, List.of(Request.getDefaultInstance()));
 
     expectOnlyCertified(payload.concat(ByteString.fromHex("f80701")), "number=127");
+  }
+
+  @Test
+  void parsesTheCopiesOfABatchOnceButNotAnotherBodyUnderItsSignature() {
+    List<Request> requests = List.of(Request.getDefaultInstance());
+    ParsedBatch first = parser.parseBatch(Batches.signBatch(keyring, 0, requests, 1).batch());
+    assertThat(parser.parseBatch(Batches.signBatch(keyring, 0, requests, 1).batch()))
+        .isSameAs(first);
+
+    Batches.Signed other = Batches.signBatch(keyring, 0, requests, 2);
+    assertThat(
+            parser
+                .parseBatch(first.signed().toBuilder().setBody(other.batch().getBody()).build())
+                .digest())
+        .isEqualTo(other.digest());
   }
 
   @Test

@@ -50,7 +50,9 @@ final class Calls {
    * Returns the code and the message without its numbers, which identify the limit that refused.
    */
   static String formatErrorKind(@Nullable Throwable failure) {
-    return "(%s) %s".formatted(NUMBER.matcher(formatError(failure)).replaceAll("N"), unwrapFailure(failure).getCode());
+    return "(%s) %s"
+        .formatted(
+            NUMBER.matcher(formatError(failure)).replaceAll("N"), unwrapFailure(failure).getCode());
   }
 
   static Call.Outcome convertOutcome(Outcome outcome) {
