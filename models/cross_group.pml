@@ -1,11 +1,11 @@
 /*
- * The commit of one decision across a home group and 2 participant groups, with replays.
+ * The commit of one decision across a home group and 2 participant groups, with the home last.
  *
  * Each group is one state machine, which fence.pml justifies. Two attempts of the decision race.
  * Every request and certificate that has ever existed can be delivered to its group at any time,
  * any number of times, or never; that covers coordinators that crash, retry and race. The groups'
  * clocks are unrelated, so an attempt expires in each of them at any time. A leader can put any
- * subset of the existing votes or verdicts in a block.
+ * subset of the existing verdicts in a block.
  *
  * The properties:
  *   one winner   at most one attempt commits, even after the home has pruned the decision
@@ -13,10 +13,9 @@
  *   atomicity    no participant releases a reservation of the attempt that commits
  *   completion   from every state, Resolve and its verdict alone settle every reservation, and the
  *                winner is then applied in every participant
- *   early retry  an attempt whose votes imply a release never commits, although its Commit is signed
  *
  * Broken variants: RELEASE_ON_TIMEOUT, RESERVE_AFTER_EXPIRY, UNRECORDED_RELEASE, EARLY_PRUNING,
- * ABSENCE_RELEASES, IGNORE_IMPLIED_RELEASE.
+ * ABSENCE_RELEASES.
  */
 
 #ifndef ATTEMPT_COUNT
@@ -32,7 +31,6 @@ typedef Participation {
   byte applied_count;
   /* Certificates, which can be replayed forever. */
   bool has_reserved_vote;
-  bool has_blocked_vote;
   bool has_finalize_acknowledgement
 }
 
@@ -52,7 +50,6 @@ byte a, p;
 #define ATTEMPT attempts[a]
 #define PART attempts[a].participants[p]
 #define IN_BOTH(field) (ATTEMPT.participants[0].field && ATTEMPT.participants[1].field)
-#define IN_EITHER(field) (ATTEMPT.participants[0].field || ATTEMPT.participants[1].field)
 
 inline execute_reserve() {
   if
@@ -63,7 +60,7 @@ inline execute_reserve() {
 #endif
      if
      :: PART.state = RESERVED; PART.has_reserved_vote = true
-     :: PART.state = SETTLED; PART.has_blocked_vote = true /* INFEASIBLE or BLOCKED */
+     :: PART.state = SETTLED /* INFEASIBLE or BLOCKED */
      fi
   :: else
   fi
@@ -81,8 +78,7 @@ inline record_commit() {
   ATTEMPT.has_commit_certificate = true;
   has_outcome = true;
   commit_count++;
-  assert(commit_count == 1); /* one winner */
-  assert(!IN_EITHER(has_blocked_vote)) /* early retry */
+  assert(commit_count == 1) /* one winner */
 }
 
 inline execute_commit() {
@@ -91,10 +87,6 @@ inline execute_commit() {
      if
      :: IN_BOTH(has_reserved_vote) && !has_outcome ->
         record_commit()
-#ifdef IGNORE_IMPLIED_RELEASE
-     /* The blocked candidate fails at home, and a lower rank needs no participant. */
-     :: IN_EITHER(has_blocked_vote) && !has_outcome -> record_commit()
-#endif
      :: record_release() /* a declined vote, a stale epoch, the expiry, or an infeasible home part */
      fi
   :: else
