@@ -146,6 +146,11 @@ public final class FaultyCoordinator {
       return frame;
     }
 
+    private static ByteString toggleParallelism(ByteString bytes) {
+      Attempt attempt = Forgeries.parseTrusted(Attempt.parser(), bytes);
+      return attempt.toBuilder().setIsParallel(!attempt.getIsParallel()).build().toByteString();
+    }
+
     private Request alterRequest(Request request) {
       RandomGenerator random = environment.random();
       ByteString attempt =
@@ -159,12 +164,16 @@ public final class FaultyCoordinator {
           Forgeries.mutateField(Forgeries.parseTrusted(Attempt.parser(), attempt), random)
               .toByteString();
       Request.Builder builder = Request.newBuilder();
-      return switch (random.nextInt(6)) {
+      return switch (random.nextInt(7)) {
         case 0 -> builder.setResolve(ResolveRequest.newBuilder().setAttempt(attempt)).build();
         case 1 -> builder.setCommit(CommitRequest.newBuilder().setAttempt(attempt)).build();
         case 2 -> builder.setCommit(request.getCommit().toBuilder().setAttempt(altered)).build();
         case 3 -> builder.setReserve(ReserveRequest.newBuilder().setAttempt(altered)).build();
         case 4 -> builder.setReserve(ReserveRequest.newBuilder().setAttempt(attempt)).build();
+        case 5 ->
+            builder
+                .setCommit(request.getCommit().toBuilder().setAttempt(toggleParallelism(attempt)))
+                .build();
         default -> Forgeries.mutateField(request, random);
       };
     }

@@ -101,6 +101,13 @@ final class ForwardingBehaviors {
               .toBuilder();
       if (result.hasVerdict()) {
         result.getVerdictBuilder().getReleaseBuilder().setReason(ReleaseReason.CANCELLED);
+      } else if (result.getVote().getCandidatesList().stream()
+          .anyMatch(candidate -> candidate.getStatus() == CandidateStatus.RESERVED)) {
+        result
+            .getVoteBuilder()
+            .clearCandidates()
+            .getDeclinedBuilder()
+            .setReason(ReleaseReason.EXPIRED);
       } else {
         result
             .getVoteBuilder()
