@@ -4,6 +4,7 @@ import { isDeepStrictEqual } from "node:util";
 import { verifySignature } from "./ed25519.mjs";
 import { narrowInteger } from "./json.mjs";
 import { Message } from "./protobuf.mjs";
+import { encodeBranch, findWinner } from "./votes.mjs";
 
 /**
  * @typedef {object} Cluster The parts of cluster.json that verification uses.
@@ -12,7 +13,7 @@ import { Message } from "./protobuf.mjs";
  * @property {Record<string, {groups: number[], zone_overrides?: Record<string, number>}>} terminals
  */
 
-const TAG = { LEAF: 0, NODE: 1, RECEIPT: 2 };
+const TAG = { LEAF: 0, NODE: 1, RECEIPT: 2, BRANCH: 4, ATTEMPT: 5 };
 const RESULTS = ["VERDICT", "VOTE", "APPLIED", "READ", "WATERMARK", "ACKNOWLEDGED", "REFUSED"];
 const OUTCOMES = ["COMMITTED", "REJECTED", "ABORTED"];
 
@@ -68,9 +69,29 @@ function verifyBytes(cluster, base64) {
   checkCondition(typeof base64 === "string" && !/\s/.test(base64), "bytes is not Base64");
   // Unlike Buffer.from, atob rejects characters outside the alphabet.
   const certificate = new Message(Buffer.from(atob(base64), "latin1"));
-  checkCondition(certificate.getUint32(1) === 1, "format_version is not 1");
-  const included = certificate.getMessage(2);
-  const proof = certificate.getMessage(3);
+  const version = certificate.getUint32(1);
+  checkCondition(version === 1 || version === 2, "format_version is not 1 or 2");
+  const certified = verifyResult(cluster, certificate.getMessage(2), certificate.getMessage(3));
+  const { receipt, group, signers, result } = certified;
+  return {
+    format_version: version,
+    cluster_id: receipt.getBytes(1).toString("hex"),
+    group,
+    result: RESULTS.find((_, index) => result.listBytes(index + 1).length > 0),
+    ...(result.listBytes(1).length > 0 ? readVerdict(cluster, group, result.getMessage(1)) : {}),
+    ...(version === 2 ? verifyVotes(cluster, certificate, certified) : {}),
+    receipt: {
+      sequence: narrowInteger(receipt.getInt64(3)),
+      epoch: narrowInteger(receipt.getInt64(4)),
+    },
+    signers,
+  };
+}
+
+/** @typedef {{receipt: Message, group: number, signers: number[], result: Message}} Certified */
+
+/** @type {(cluster: Cluster, included: Message, proof: Message) => Certified} */
+function verifyResult(cluster, included, proof) {
   const receipt = verifyReceiptChain(cluster, proof.listBytes(1));
   const group = receipt.getUint32(2);
   const signers = verifySignatures(cluster, group, proof);
@@ -83,17 +104,45 @@ function verifyBytes(cluster, base64) {
       [1, 2, 3, 4, 5].every((number) => result.listBytes(number).length === 0),
     "the receipt declares a restore without operator_signature",
   );
+  return { receipt, group, signers, result };
+}
+
+/** @type {(cluster: Cluster, certificate: Message, home: Certified) => Record<string, unknown>} */
+function verifyVotes(cluster, certificate, home) {
+  const attempt = new Message(certificate.getBytes(4));
+  const attemptId = computeHash(TAG.ATTEMPT, certificate.getBytes(4));
+  checkCondition(attempt.getInt64(10) !== 0n, "the attempt is not parallel");
+  const askedGroups = attempt
+    .listMessages(4)
+    .filter((fence) => fence.getInt64(5) === 0n || fence.getUint32(1) === home.group)
+    .map((fence) => fence.getUint32(1));
+  const participants = certificate
+    .listMessages(5)
+    .map((vote) => verifyResult(cluster, vote.getMessage(1), vote.getMessage(2)));
+  /** @type {Map<number, Message>} */
+  const votes = new Map();
+  for (const { group, result } of [home, ...participants]) {
+    const vote = result.getMessage(2);
+    checkCondition(
+      askedGroups.includes(group) &&
+        !votes.has(group) &&
+        vote.getBytes(2).equals(attemptId) &&
+        vote.listBytes(5).length === 0,
+      `the result of group=${group} is repeated or declined, or is no vote that the attempt asks for`,
+    );
+    votes.set(group, vote);
+  }
+  const winner = findWinner(attempt, home.group, votes);
+  checkCondition(winner !== undefined, "the votes commit no candidate");
+  const key = attempt.getMessage(1);
   return {
-    format_version: 1,
-    cluster_id: receipt.getBytes(1).toString("hex"),
-    group,
-    result: RESULTS.find((_, index) => result.listBytes(index + 1).length > 0),
-    ...(result.listBytes(1).length > 0 ? readVerdict(cluster, group, result.getMessage(1)) : {}),
-    receipt: {
-      sequence: narrowInteger(receipt.getInt64(3)),
-      epoch: narrowInteger(receipt.getInt64(4)),
-    },
-    signers,
+    result: "VERDICT",
+    decision: readDecision(cluster, home.group, key),
+    outcome: "COMMITTED",
+    branch_id: computeHash(TAG.BRANCH, encodeBranch(key, winner.parts)).toString("hex"),
+    commit_timestamp: narrowInteger(winner.timestamp),
+    epoch: narrowInteger(winner.epoch),
+    sequence: narrowInteger(home.result.getMessage(2).getInt64(6)),
   };
 }
 
@@ -122,7 +171,7 @@ function verifyReceiptChain(cluster, receipts) {
 
 /** @type {(cluster: Cluster, group: number, proof: Message) => number[]} */
 function verifySignatures(cluster, group, proof) {
-  const signatures = proof.listBytes(2).map((bytes) => new Message(bytes));
+  const signatures = proof.listMessages(2);
   const signers = signatures.map((signature) => signature.getUint32(1));
   checkCondition(
     signers.length === 5 &&
@@ -169,24 +218,29 @@ function verifyMerklePath(included, receipt) {
   );
 }
 
-/** @type {(cluster: Cluster, group: number, verdict: Message) => Record<string, unknown>} */
-function readVerdict(cluster, group, verdict) {
-  const key = verdict.getMessage(1);
+/** @type {(cluster: Cluster, group: number, key: Message) => Record<string, unknown>} */
+function readDecision(cluster, group, key) {
   const home = key.getBytes(1).toString();
   checkCondition(
     findGroup(cluster, home) === group,
     `group=${group} is not the decision's home group`,
   );
+  return {
+    home,
+    date: narrowInteger(key.getInt64(2)),
+    name: key.getBytes(3).toString(),
+    is_compensation: key.getInt64(4) !== 0n,
+  };
+}
+
+/** @type {(cluster: Cluster, group: number, verdict: Message) => Record<string, unknown>} */
+function readVerdict(cluster, group, verdict) {
+  const decision = readDecision(cluster, group, verdict.getMessage(1));
   if (verdict.listBytes(3).length === 0) return {};
   const outcome = verdict.getMessage(3);
   const kind = OUTCOMES[outcome.getUint32(1) - 1];
   return {
-    decision: {
-      home,
-      date: narrowInteger(key.getInt64(2)),
-      name: key.getBytes(3).toString(),
-      is_compensation: key.getInt64(4) !== 0n,
-    },
+    decision,
     outcome: kind,
     ...(kind === "COMMITTED"
       ? {

@@ -27,6 +27,19 @@ for (const [name, certificate] of Object.entries(vectors.invalid)) {
   test(`rejects ${name}`, () => assert.throws(() => verifyCertificate(cluster, certificate)));
 }
 
+const voteCluster = readVectorFile("format-2/cluster.json");
+const voteVectors = readVectorFile("format-2/vectors.json");
+
+for (const [name, certificate] of Object.entries(voteVectors.valid)) {
+  test(`accepts the votes ${name}`, () =>
+    assert.equal(verifyCertificate(voteCluster, certificate).outcome, "COMMITTED"));
+}
+
+for (const [name, document] of Object.entries(voteVectors.invalid)) {
+  test(`rejects the votes ${name}`, () =>
+    assert.throws(() => verifyDocument(voteCluster, document), { name: "Error" }));
+}
+
 test("maps each zone to its group", () => {
   for (const [zone, group] of Object.entries(vectors.zone_groups)) {
     assert.equal(findGroup(cluster, zone), group, zone);

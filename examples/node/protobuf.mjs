@@ -55,6 +55,11 @@ export class Message {
     return this.#byteStrings.get(number) ?? [];
   }
 
+  /** @type {(number: number) => Message[]} */
+  listMessages(number) {
+    return this.listBytes(number).map((bytes) => new Message(bytes));
+  }
+
   /** @type {(number: number) => Buffer} */
   getBytes(number) {
     return this.listBytes(number).at(-1) ?? Buffer.alloc(0);

@@ -122,6 +122,7 @@ class Workload:
                 fields = {"branch_ids": ids, "ranking": ranking}
         for _ in range(generator.choice([1, 3, 6])):
             timeout_ms = generator.choice(TIMEOUTS_MS)
+            fields["certificate_format"] = generator.choice([1, 2, 2])
             call = gateway.call_decision("commit", decision, timeout_ms=timeout_ms, **fields)
             if call["response"].get("certificate") or self.stop_event.is_set():
                 return

@@ -239,7 +239,7 @@ test("fits 200 groups on one screen, and lists the unhealthy ones first", async 
         date: 0,
         name: "call-7",
         group: 141,
-        home_group: 140,
+        awaited_group: 140,
         age_ms: 9000,
         resource: "T42/quay-2/berth-1",
       },

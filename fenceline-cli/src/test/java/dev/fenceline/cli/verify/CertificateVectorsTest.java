@@ -62,7 +62,18 @@ final class CertificateVectorsTest {
   }
 
   @Test
-  void mapsEachZoneToItsGroup() {
+void acceptsExactlyTheValidVectorsOfFormat2() throws IOException {
+Path directory = VECTOR_DIRECTORY.resolve("format-2");
+JsonNode voteVectors = Json.parseValue(Files.readAllBytes(directory.resolve("vectors.json")));
+for (String kind : List.of("valid", "invalid")) {
+assertThat(voteVectors.get(kind)).isNotEmpty();
+for (Map.Entry<String, JsonNode> vector : voteVectors.get(kind).properties()) {
+assertThat(verifyText(directory, vector.getValue().toString()).output()).as(vector.getKey()).startsWithIgnoringCase(kind);
+}
+}
+}
+
+@Test void mapsEachZoneToItsGroup() {
     ClusterConfig config = ClusterDirectory.open(VECTOR_DIRECTORY).getConfig();
     assertThat(vectors.get("zone_groups").properties())
         .isNotEmpty()
@@ -102,7 +113,11 @@ final class CertificateVectorsTest {
   }
 
   private CommandResult verifyText(String text) throws IOException {
+return verifyText(VECTOR_DIRECTORY, text);
+}
+
+private CommandResult verifyText(Path directory, String text) throws IOException {
     Path file = Files.writeString(root.resolve("certificate.json"), text);
-    return CommandResult.runCommand("certificate", "verify", "--directory", VECTOR_DIRECTORY, file);
+    return CommandResult.runCommand("certificate", "verify", "--directory", directory, file);
   }
 }

@@ -25,7 +25,7 @@ import { createElement, createTable, formatNumber, getElement, setContent } from
  * @property {Group[]} groups
  * @property {string[]} alarms
  * @property {{group: number, resource: string, hold_count: number}[]} hot_resources
- * @property {(DecisionKey & {group: number, home_group: number, age_ms: number, resource: string})[]} waiting_reservations
+ * @property {(DecisionKey & {group: number, awaited_group: number, age_ms: number, resource: string})[]} waiting_reservations
  * @property {DecisionKey[]} recent_decisions
  */
 
@@ -275,7 +275,11 @@ function renderContention(status) {
         { title: "Decision", getContent: createDecisionLink },
         { title: "Resource", getContent: (row) => row.resource },
         { title: "In group", isNumber: true, getContent: (row) => String(row.group) },
-        { title: "Waits for group", isNumber: true, getContent: (row) => String(row.home_group) },
+        {
+          title: "Waits for group",
+          isNumber: true,
+          getContent: (row) => String(row.awaited_group),
+        },
         {
           title: "Age (s)",
           isNumber: true,
