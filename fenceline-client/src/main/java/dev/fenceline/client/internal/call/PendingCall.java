@@ -30,6 +30,10 @@ public abstract class PendingCall<T> {
     fail(cause);
   }
 
+  protected final long getDeadlineNanos() {
+    return deadlineNanos;
+  }
+
   protected final boolean isFinished() {
     return isFinished;
   }

@@ -128,7 +128,7 @@ abstract sealed class AttemptRun permits HomeLastRun, ParallelRun {
     return Objects.requireNonNull(lastAnsweredRequest);
   }
 
-  protected final long getElapsedNanos() {
+  final long getElapsedNanos() {
     return scheduler.getMonotonicNanos() - startNanos;
   }
 

@@ -229,6 +229,20 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
         ageProof = ageProof == null ? certificate : ageProof;
         isBlockedAtHome |= ended.isBlockedOnlyAtHome();
       }
+      case QUOTA_EXCEEDED -> {
+        // An attempt that is in flight at the deadline would make the outcome unknown.
+        long retryNanos =
+            Timing.MAX_BACKOFF_NANOS
+                + Math.max(Timing.MIN_TIMEOUT_NANOS, 2 * ended.getElapsedNanos());
+        if (getDeadlineNanos() - attempts.getNowNanos() < retryNanos) {
+          fail(
+              new FencelineException(
+                  FencelineException.Code.RESOURCE_EXHAUSTED,
+                  "every attempt was released, and the last exceeded a quota: "
+                      + Names.quote(release.getMessage())));
+          return;
+        }
+      }
       case EXPIRED -> {
         decision.expiredAttemptCount++;
         renewLaunches(ended);

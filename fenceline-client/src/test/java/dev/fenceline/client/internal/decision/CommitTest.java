@@ -224,6 +224,19 @@ final class CommitTest extends ScriptedTestBase {
   }
 
   @Test
+  void refusesACommitWhoseAttemptsExceedAQuotaUntilTheDeadline() {
+    var outcome = client.commit(ID, List.of(createBranch("a", 0)), Duration.ofSeconds(1));
+    home.acknowledge(QUORUM);
+    int attemptCount = 0;
+    for (; !outcome.isDone(); attemptCount++) {
+      home.answerBatch(attempt -> createReleased(attempt, ReleaseReason.QUOTA_EXCEEDED));
+      cluster.scheduler.advance(60);
+    }
+    assertThat(attemptCount).isGreaterThan(10);
+    assertThat(getFailureCode(outcome)).isEqualTo(FencelineException.Code.RESOURCE_EXHAUSTED);
+  }
+
+  @Test
   void movesToTheNewLeaderWithoutATimeout() {
     var outcome = startCommit(createBranch("a", 0));
     ParsedBatch sent = home.takeBatch();
