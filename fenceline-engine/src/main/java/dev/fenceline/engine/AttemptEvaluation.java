@@ -48,16 +48,16 @@ final class AttemptEvaluation {
   }
 
   /** Returns an outcome or a release. Throws, with nothing committed, if the attempt is invalid. */
-  Judgement judgeAttempt(byte[][] parts) throws RefusalException {
+  EncodedVerdict judgeAttempt(byte[][] parts) throws RefusalException {
     for (int index = 0; index < parts.length; index++) {
       EffectFailure failure = findRemoteFailure(index);
       if (failure != null) {
         failures.add(failure);
         continue;
       }
-      Judgement judgement = judgeCandidate(index, parts[index]);
-      if (judgement != null) {
-        return judgement;
+      EncodedVerdict verdict = judgeCandidate(index, parts[index]);
+      if (verdict != null) {
+        return verdict;
       }
     }
     if (!attempt.attempt().getIsLast()) {
@@ -67,11 +67,11 @@ final class AttemptEvaluation {
     finishOutcome(startOutcome(OutcomeKind.REJECTED));
     failures.forEach(
         failure -> writer.putBytes(DecisionOutcome.FAILURES_FIELD_NUMBER, failure.toByteArray()));
-    return new Judgement(true, writer.takeMessage());
+    return new EncodedVerdict(true, writer.takeMessage());
   }
 
   /** Returns null, and records the failure, if the home part is infeasible. */
-  private @Nullable Judgement judgeCandidate(int index, byte @Nullable [] partBytes)
+  private @Nullable EncodedVerdict judgeCandidate(int index, byte @Nullable [] partBytes)
       throws RefusalException {
     int coordinator = attempt.getCoordinator();
     ResolvedPart part = null;
@@ -164,7 +164,7 @@ final class AttemptEvaluation {
     return limit;
   }
 
-  private Judgement commitCandidate(int index, @Nullable ResolvedPart part) {
+  private EncodedVerdict commitCandidate(int index, @Nullable ResolvedPart part) {
     long timestamp = state.clock.issueCommitTimestamp();
     for (PartReference reference : attempt.listPartsIfRemote(index)) {
       if (reference.getGroup() != state.group) {
@@ -185,7 +185,7 @@ final class AttemptEvaluation {
             .putNumber(DecisionOutcome.CANDIDATE_INDEX_FIELD_NUMBER, index)
             .putBytes(DecisionOutcome.BRANCH_FIELD_NUMBER, attempt.getSerializedCandidate(index))
             .putNumber(DecisionOutcome.COMMIT_TIMESTAMP_FIELD_NUMBER, timestamp));
-    return new Judgement(true, writer.takeMessage());
+    return new EncodedVerdict(true, writer.takeMessage());
   }
 
   private MessageWriter startOutcome(OutcomeKind kind) {
@@ -200,8 +200,8 @@ final class AttemptEvaluation {
         .putNumber(DecisionOutcome.SEQUENCE_FIELD_NUMBER, state.sequence);
   }
 
-  private Judgement createRelease(Release release) {
-    return Judgement.fromRelease(release.toBuilder().addAllFailures(failures).build());
+  private EncodedVerdict createRelease(Release release) {
+    return EncodedVerdict.fromRelease(release.toBuilder().addAllFailures(failures).build());
   }
 
   /** Returns the default instance if {@code group} has not evaluated the candidate. */

@@ -43,9 +43,9 @@ final class HomeRequests {
     ParsedAttempt attempt = Objects.requireNonNull(request.attempt());
     state.authorizer.checkHomeGroup(attempt.homeGroup());
     state.authorizer.checkAttemptSender(sender, attempt);
-    Judgement judgement = findJudgement(attempt, decisionId);
-    if (judgement != null) {
-      return encodeVerdict(attempt, judgement);
+    EncodedVerdict verdict = findVerdict(attempt, decisionId);
+    if (verdict != null) {
+      return encodeVerdict(attempt, verdict);
     }
     ReservedAttempt bound = state.reservations.findBoundAttempt(attempt.attempt().getDecision());
     if (bound != null && bound.attempt().id().equals(attempt.id())) {
@@ -54,15 +54,15 @@ final class HomeRequests {
     state.retention.checkDate(attempt.getDate());
     GroupFence fence = attempt.getHomeFence();
     if (isExpired(fence)) {
-      return encodeVerdict(attempt, Judgement.fromRelease(Results.EXPIRED));
+      return encodeVerdict(attempt, EncodedVerdict.fromRelease(Results.EXPIRED));
     }
     if (fence.getEpoch() != state.epoch) {
       state.staleEpochCount++;
-      judgement = Judgement.fromRelease(Results.createStaleEpochRelease(fence, state.epoch));
+      verdict = EncodedVerdict.fromRelease(Results.createStaleEpochRelease(fence, state.epoch));
     } else if (bound != null) {
-      judgement = Judgement.fromRelease(Results.RIVAL_ATTEMPT);
+      verdict = EncodedVerdict.fromRelease(Results.RIVAL_ATTEMPT);
     } else if (!state.budget.hasRoom(sender)) {
-      judgement = Judgement.fromRelease(state.budget.createRelease(sender));
+      verdict = EncodedVerdict.fromRelease(state.budget.createRelease(sender));
     } else {
       try {
         state.checkExpiryCap(fence);
@@ -72,20 +72,20 @@ final class HomeRequests {
         if (redirection == null && attempt.isParallel()) {
           return parallelAttempts.castVote(attempt, decisionId, request.getAgeProof(), parts);
         }
-        judgement =
+        verdict =
             redirection != null
-                ? Judgement.fromRelease(redirection)
+                ? EncodedVerdict.fromRelease(redirection)
                 : new AttemptEvaluation(state, writer, request, decisionId).judgeAttempt(parts);
       } catch (RefusalException exception) {
-        judgement = Judgement.fromRelease(Results.createInvalidRelease(exception));
+        verdict = EncodedVerdict.fromRelease(Results.createInvalidRelease(exception));
       }
     }
-    if (judgement.isOutcome) {
-      recordOutcome(decisionId, judgement);
+    if (verdict.isOutcome) {
+      recordOutcome(decisionId, verdict);
     } else {
-      state.decisions.recordRelease(attempt, decisionId, judgement.message);
+      state.decisions.recordRelease(attempt, decisionId, verdict.message);
     }
-    return encodeVerdict(attempt, judgement);
+    return encodeVerdict(attempt, verdict);
   }
 
   ByteString resolveAttempt(Principal sender, ParsedAttempt attempt, List<Certificate> votes)
@@ -125,19 +125,19 @@ final class HomeRequests {
               .setEpoch(state.epoch)
               .setSequence(state.sequence)
               .build();
-      recordOutcome(decisionId, Judgement.fromOutcome(outcome));
+      recordOutcome(decisionId, EncodedVerdict.fromOutcome(outcome));
     }
     return Results.encodeVerdict(verdict.setOutcome(outcome));
   }
 
   /** Returns the decision's recorded outcome, or else the attempt's recorded release. */
-  private @Nullable Judgement findJudgement(ParsedAttempt attempt, RowKey decisionId) {
+  private @Nullable EncodedVerdict findVerdict(ParsedAttempt attempt, RowKey decisionId) {
     DecisionRow row = state.decisions.getRow(decisionId);
     if (DecisionIndex.isDecided(row)) {
-      return Judgement.fromOutcome(row.getOutcome());
+      return EncodedVerdict.fromOutcome(row.getOutcome());
     }
     Release release = state.decisions.findRelease(attempt, row);
-    return release == null ? null : Judgement.fromRelease(release);
+    return release == null ? null : EncodedVerdict.fromRelease(release);
   }
 
   /** Returns a release if the implicit date of {@code decision} stands for another date. */
@@ -154,14 +154,14 @@ final class HomeRequests {
             .build();
   }
 
-  private ByteString encodeVerdict(ParsedAttempt attempt, Judgement judgement) {
+  private ByteString encodeVerdict(ParsedAttempt attempt, EncodedVerdict verdict) {
     return UnsafeByteOperations.unsafeWrap(
         writer
             .putBytes(Verdict.DECISION_FIELD_NUMBER, attempt.getSerializedDecision())
             .putBytes(Verdict.ATTEMPT_ID_FIELD_NUMBER, attempt.id())
             .putBytes(
-                judgement.isOutcome ? Verdict.OUTCOME_FIELD_NUMBER : Verdict.RELEASE_FIELD_NUMBER,
-                judgement.message)
+                verdict.isOutcome ? Verdict.OUTCOME_FIELD_NUMBER : Verdict.RELEASE_FIELD_NUMBER,
+                verdict.message)
             .takeAsField(Result.VERDICT_FIELD_NUMBER));
   }
 
@@ -181,7 +181,7 @@ final class HomeRequests {
     return fence.getExpiryMs() <= state.clock.getNowMs();
   }
 
-  private void recordOutcome(RowKey decisionId, Judgement outcome) {
+  private void recordOutcome(RowKey decisionId, EncodedVerdict outcome) {
     state.decisions.recordOutcome(decisionId, outcome.message);
     state.claims.removeClaim(decisionId);
   }

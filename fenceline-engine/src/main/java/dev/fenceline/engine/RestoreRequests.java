@@ -5,6 +5,7 @@ import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Applied;
@@ -64,6 +65,9 @@ final class RestoreRequests {
         state.restores.voidLostBlocks(state.authorizer.verifyProof(request.getVoidLostBlocks()));
         parallelAttempts.removeLostVotes();
       }
+      case COUNT_VOTE -> {
+        return countVote(request);
+      }
       case ACCEPT -> {
         int byteCount = request.getAccept().size();
         checkArgument(
@@ -106,6 +110,19 @@ final class RestoreRequests {
     return null;
   }
 
+  private @Nullable ByteString countVote(RestoreRequest request) throws RefusalException {
+    state.restores.checkNotSuspended();
+    state.budget.addCertificate(request.getCountVote());
+    CertificateVerifier.CertifiedResult vote =
+        state.authorizer.verifyCertificate("count_vote", request.getCountVote());
+    ParallelAttempts.Settled settled =
+        parallelAttempts.addVote(vote.receipt().getGroup(), vote.result().getVote());
+    return settled == null
+        ? null
+        : Results.encodeVerdict(
+            settled.verdict().toBuilder().setAttemptId(Restores.computeRequestDigest(request)));
+  }
+
   private RestoreAnswer.Builder inspectState(RestoreInspection inspection) throws RefusalException {
     RestoreAnswer.Builder answer = RestoreAnswer.newBuilder();
     for (WinnerPart part : inspection.getPartsList()) {
@@ -131,11 +148,9 @@ final class RestoreRequests {
             .setDigest(Digests.computeDigest(Digests.Domain.PART, commit.part.bytes));
       }
     }
-    if (state.restores.isSuspended()) {
-      for (ReservedAttempt bound : state.reservations.listAttemptsOfHome(state.group)) {
-        answer.addBoundDecisions(
-            Restores.computeFingerprint(bound.attempt().attempt().getDecision()));
-      }
+    for (ReservedAttempt bound : state.reservations.listAttemptsOfHome(state.group)) {
+      answer.addBoundDecisions(
+          Restores.computeFingerprint(bound.attempt().attempt().getDecision()));
     }
     return answer.setReservationCount(
         state.reservations.listAttemptsOfHome(inspection.getHomeGroup()).size());

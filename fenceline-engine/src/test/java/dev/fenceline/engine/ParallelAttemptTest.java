@@ -11,6 +11,7 @@ import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.CandidateStatus;
@@ -207,6 +208,43 @@ final class ParallelAttemptTest {
         .isEqualTo(ReleaseReason.STALE_EPOCH);
   }
 
+  @Test
+  void commitsWithALostVoteThatTheOperatorBringsFromACertificate() {
+    Attempt attempt = createAttempt(List.of(HOME_LEASE, FIRST_LEASE));
+    cluster.commitAttempt(attempt);
+    Certificate vote = cluster.reserveAttempt(1, attempt).certificate();
+    TestRestore restore = new TestRestore(cluster, 1, 0);
+
+    Reply reply =
+        TestRestore.submitStep(cluster.getGroup(0), restore.createStep().setCountVote(vote));
+    assertThat(reply.getOutcome().getKind()).isEqualTo(OutcomeKind.COMMITTED);
+  }
+
+  @Test
+  void reportsTwoOutcomesThatAParticipantHasCausedWithoutDisablingTheHome() {
+    Attempt attempt = createAttempt(List.of(FIRST_LEASE));
+    Certificate committed =
+        VoteCertificates.createCertificate(
+            attempt.toByteString(),
+            cluster.commitAttempt(attempt).certificate(),
+            List.of(cluster.reserveAttempt(1, attempt).certificate()));
+    new TestRestore(cluster, 1, 0).importEverything();
+    forwardVote(resolveVote(COORDINATOR, attempt));
+    Certificate aborted = cluster.abortDecision(attempt.getDecision()).certificate();
+
+    ForkDetector detector = new ForkDetector(createVerifier(), _ -> {});
+    for (Certificate certificate : List.of(committed, aborted)) {
+      detector.observeOutcome(
+          certificate, VoteCertificates.parseAnyFormat(certificate).result().getVerdict());
+    }
+    assertThat(detector.listUnattributedForks()).hasSize(1);
+    assertThat(detector.listForks()).isEmpty();
+  }
+
+  private CertificateVerifier createVerifier() {
+    return new CertificateVerifier(cluster.config, new DigestKeyring(COORDINATOR));
+  }
+
   @SafeVarargs
   @SuppressWarnings("varargs")
   private Attempt createAttempt(List<Effect>... branches) {
@@ -239,10 +277,6 @@ final class ParallelAttemptTest {
             attempt.toByteString(),
             votes.getFirst().certificate(),
             votes.stream().skip(1).map(Reply::certificate).toList());
-    return new CertificateVerifier(cluster.config, new DigestKeyring(COORDINATOR))
-        .verifyAnyFormat(certificate)
-        .result()
-        .getVerdict()
-        .getOutcome();
+    return createVerifier().verifyAnyFormat(certificate).result().getVerdict().getOutcome();
   }
 }

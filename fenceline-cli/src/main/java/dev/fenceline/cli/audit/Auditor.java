@@ -7,6 +7,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.crypto.Ed25519Keyring;
@@ -45,6 +46,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Searches files, replicas and the external service for conflicting certificates. */
 final class Auditor {
@@ -79,7 +81,8 @@ final class Auditor {
   }
 
   List<Fork> listForks() {
-    return detector.listForks();
+    return Stream.concat(detector.listForks().stream(), detector.listUnattributedForks().stream())
+        .toList();
   }
 
   /** Returns the restore of each group that is suspended. */
@@ -126,8 +129,9 @@ final class Auditor {
 
   void addCertificate(String source, Certificate certificate) {
     try {
-      Verdict verdict = verifier.verifyCertificate(certificate).result().getVerdict();
-      addProof(source, certificate.getProof());
+      Verdict verdict = verifier.verifyAnyFormat(certificate).result().getVerdict();
+      VoteCertificates.splitCertificate(certificate)
+          .forEach(part -> addProof(source, part.getProof()));
       detector.observeOutcome(certificate, verdict);
     } catch (InvalidCertificateException exception) {
       warnings.accept(source + " has an invalid certificate: " + exception.getMessage());
@@ -143,7 +147,7 @@ final class Auditor {
       for (int group = 0; group < directory.getConfig().groupCount(); group++) {
         searchGroup(probe, group);
       }
-      for (Fork fork : listForks()) {
+      for (Fork fork : detector.listForks()) {
         listReplicas(fork.group()).forEach(replica -> probe.sendEvidence(replica, fork.evidence()));
         if (ledger.isConsumed(fork.group())) {
           awaitLedger(fork.group(), ledger.reportFork(fork));

@@ -4,7 +4,6 @@ import dev.fenceline.cli.restore.RestoreSession.Inspection;
 import dev.fenceline.cli.verify.CertificateFiles;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.GroupConfigs;
 import dev.fenceline.protocol.restore.Restores;
@@ -65,6 +64,9 @@ public final class LossSurvey {
    */
   LostDecisions collectLoss(CertificateFiles files, boolean voidsLostBlocks) throws IOException {
     searchLedger();
+    if (voidsLostBlocks) {
+      files.visitCertificates(new LostVotes(session, restored)::completeCommit);
+    }
     for (int otherGroup : session.listOtherGroups(group)) {
       try {
         searchGroup(otherGroup, voidsLostBlocks);
@@ -164,14 +166,9 @@ public final class LossSurvey {
   }
 
   private void addCertificate(String source, Certificate certificate) throws IOException {
-    try {
-      Verdict verdict = session.verifier.verifyAnyFormat(certificate).result().getVerdict();
-      if (verdict.hasOutcome()) {
-        lost.addVerdict(source, verdict);
-      }
-    } catch (InvalidCertificateException exception) {
-      throw new IOException(
-          source + " has an invalid certificate: " + exception.getMessage(), exception);
+    Verdict verdict = session.verifyCertificate(source, certificate).result().getVerdict();
+    if (verdict.hasOutcome()) {
+      lost.addVerdict(source, verdict);
     }
   }
 

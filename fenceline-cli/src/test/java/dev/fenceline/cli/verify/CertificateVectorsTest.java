@@ -12,6 +12,7 @@ import dev.fenceline.testkit.fixture.Forgery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,18 +63,21 @@ final class CertificateVectorsTest {
   }
 
   @Test
-void acceptsExactlyTheValidVectorsOfFormat2() throws IOException {
-Path directory = VECTOR_DIRECTORY.resolve("format-2");
-JsonNode voteVectors = Json.parseValue(Files.readAllBytes(directory.resolve("vectors.json")));
-for (String kind : List.of("valid", "invalid")) {
-assertThat(voteVectors.get(kind)).isNotEmpty();
-for (Map.Entry<String, JsonNode> vector : voteVectors.get(kind).properties()) {
-assertThat(verifyText(directory, vector.getValue().toString()).output()).as(vector.getKey()).startsWithIgnoringCase(kind);
-}
-}
-}
+  void acceptsExactlyTheValidVectorsOfFormat2() throws IOException {
+    Path directory = VECTOR_DIRECTORY.resolve("format-2");
+    JsonNode voteVectors = Json.parseValue(Files.readAllBytes(directory.resolve("vectors.json")));
+    for (String kind : List.of("valid", "invalid")) {
+      assertThat(voteVectors.get(kind)).isNotEmpty();
+      for (Map.Entry<String, JsonNode> vector : voteVectors.get(kind).properties()) {
+        assertThat(verifyText(directory, vector.getValue().toString()).output())
+            .as(vector.getKey())
+            .startsWithIgnoringCase(kind);
+      }
+    }
+  }
 
-@Test void mapsEachZoneToItsGroup() {
+  @Test
+  void mapsEachZoneToItsGroup() {
     ClusterConfig config = ClusterDirectory.open(VECTOR_DIRECTORY).getConfig();
     assertThat(vectors.get("zone_groups").properties())
         .isNotEmpty()
@@ -113,10 +117,10 @@ assertThat(verifyText(directory, vector.getValue().toString()).output()).as(vect
   }
 
   private CommandResult verifyText(String text) throws IOException {
-return verifyText(VECTOR_DIRECTORY, text);
-}
+    return verifyText(VECTOR_DIRECTORY, text);
+  }
 
-private CommandResult verifyText(Path directory, String text) throws IOException {
+  private CommandResult verifyText(Path directory, String text) throws IOException {
     Path file = Files.writeString(root.resolve("certificate.json"), text);
     return CommandResult.runCommand("certificate", "verify", "--directory", directory, file);
   }

@@ -140,9 +140,9 @@ public final class EvidenceVerifier {
 
   private Fork verifyOutcomes(Evidence evidence) throws InvalidCertificateException {
     ConflictingOutcomes outcomes = evidence.getOutcomes();
-    CertifiedResult certified = verifier.verifyCertificate(outcomes.getFirst());
+    CertifiedResult certified = verifier.verifyAnyFormat(outcomes.getFirst());
     Verdict first = certified.result().getVerdict();
-    CertifiedResult secondCertified = verifier.verifyCertificate(outcomes.getSecond());
+    CertifiedResult secondCertified = verifier.verifyAnyFormat(outcomes.getSecond());
     Verdict second = secondCertified.result().getVerdict();
     if (!first.hasOutcome() || !second.hasOutcome()) {
       throw new InvalidCertificateException("a certificate of the evidence holds no outcome");

@@ -1,6 +1,8 @@
 package dev.fenceline.protocol.evidence;
 
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.certificate.VoteCertificates;
+import dev.fenceline.protocol.wire.ConflictingOutcomes;
 import dev.fenceline.protocol.wire.Evidence;
 import java.util.List;
 
@@ -11,8 +13,22 @@ import java.util.List;
  *     epoch; empty if the evidence proves the conflict without identifying them
  */
 public record Fork(int group, String description, List<Integer> doubleSigners, Evidence evidence) {
+  /**
+   * Returns false if an outcome rests on participants' votes. The cause may then be in a
+   * participant, and {@code group} is only the decision's home.
+   */
+  public boolean identifiesGroup() {
+    ConflictingOutcomes outcomes = evidence.getOutcomes();
+    return outcomes.getFirst().getFormatVersion() != VoteCertificates.FORMAT_VERSION
+        && outcomes.getSecond().getFormatVersion() != VoteCertificates.FORMAT_VERSION;
+  }
+
   /** Returns one line for a log or a terminal. */
   public String formatAlarm() {
+    if (!identifiesGroup()) {
+      return "%s: its home group=%d or a participant has forked, or has lost a vote in a restore"
+          .formatted(description, group);
+    }
     return "fork in group=%d: %s; double signers: %s"
         .formatted(
             group,

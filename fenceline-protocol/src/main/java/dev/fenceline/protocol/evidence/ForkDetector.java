@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
@@ -11,7 +12,6 @@ import dev.fenceline.protocol.wire.ConflictingOutcomes;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.Receipt;
-import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -48,6 +48,7 @@ public final class ForkDetector {
   private final LinkedHashMap<ByteString, byte[]> outcomes = new LinkedHashMap<>();
 
   private final Map<Integer, Fork> forks = new TreeMap<>();
+  private final Map<Integer, Fork> unattributedForks = new TreeMap<>();
 
   /** Calls {@code onFork} at most once for each group, inside the call that finds the fork. */
   public ForkDetector(CertificateVerifier verifier, Consumer<Fork> onFork) {
@@ -107,7 +108,7 @@ public final class ForkDetector {
   private void compareOutcomes(byte[] known, Certificate certificate, DecisionOutcome outcome) {
     try {
       Certificate first = Certificate.parseFrom(known);
-      Verdict verdict = Result.parseFrom(first.getIncluded().getResult()).getVerdict();
+      Verdict verdict = VoteCertificates.parseAnyFormat(first).result().getVerdict();
       if (!verdict.getOutcome().equals(outcome)) {
         observeEvidence(
             Evidence.newBuilder()
@@ -146,7 +147,9 @@ public final class ForkDetector {
     } catch (InvalidCertificateException exception) {
       return false;
     }
-    if (forks.putIfAbsent(fork.group(), fork) == null) {
+    if (!fork.identifiesGroup()) {
+      unattributedForks.putIfAbsent(fork.group(), fork);
+    } else if (forks.putIfAbsent(fork.group(), fork) == null) {
       onFork.accept(fork);
     }
     return true;
@@ -159,5 +162,13 @@ public final class ForkDetector {
   /** Returns the first fork of each group, in group order. */
   public List<Fork> listForks() {
     return List.copyOf(forks.values());
+  }
+
+  /**
+   * Returns, for each home group, the first conflict that identifies no group. It disables none, or
+   * a faulty participant could disable every home.
+   */
+  public List<Fork> listUnattributedForks() {
+    return List.copyOf(unattributedForks.values());
   }
 }

@@ -5,20 +5,20 @@ import dev.fenceline.protocol.wire.Release;
 import dev.fenceline.protocol.wire.Verdict;
 
 /** The state of a {@link Verdict}: a serialized {@link DecisionOutcome} or {@link Release}. */
-final class Judgement {
+final class EncodedVerdict {
   final boolean isOutcome;
   final byte[] message;
 
-  Judgement(boolean isOutcome, byte[] message) {
+  EncodedVerdict(boolean isOutcome, byte[] message) {
     this.isOutcome = isOutcome;
     this.message = message;
   }
 
-  static Judgement fromOutcome(DecisionOutcome outcome) {
-    return new Judgement(true, outcome.toByteArray());
+  static EncodedVerdict fromOutcome(DecisionOutcome outcome) {
+    return new EncodedVerdict(true, outcome.toByteArray());
   }
 
-  static Judgement fromRelease(Release release) {
-    return new Judgement(false, release.toByteArray());
+  static EncodedVerdict fromRelease(Release release) {
+    return new EncodedVerdict(false, release.toByteArray());
   }
 }
