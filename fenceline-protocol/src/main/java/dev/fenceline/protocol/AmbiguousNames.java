@@ -63,21 +63,20 @@ public final class AmbiguousNames {
   }
 
   private static Optional<String> describeAmbiguity(String field, String name, boolean isPath) {
-    boolean isPrintableAscii = true;
-    for (int index = 0; index < name.length(); index++) {
-      char character = name.charAt(index);
-      if (character > ' ' && character <= '~') {
-        continue;
-      }
-      if (character != ' ') {
-        isPrintableAscii = false;
-      } else if (index == 0 || (isPath && name.charAt(index - 1) == '/')) {
+    return Names.isGraphicAscii(name)
+        ? Optional.empty()
+        : describeSpaces(field, name, isPath).or(() -> describeUnicode(field, name));
+  }
+
+  private static Optional<String> describeSpaces(String field, String name, boolean isPath) {
+    for (int index = name.indexOf(' '); index >= 0; index = name.indexOf(' ', index + 1)) {
+      if (index == 0 || (isPath && name.charAt(index - 1) == '/')) {
         return formatCause(field, name, index, "a leading space");
       } else if (index == name.length() - 1 || (isPath && name.charAt(index + 1) == '/')) {
         return formatCause(field, name, index, "a trailing space");
       }
     }
-    return isPrintableAscii ? Optional.empty() : describeUnicode(field, name);
+    return Optional.empty();
   }
 
   private static Optional<String> describeUnicode(String field, String name) {

@@ -63,26 +63,40 @@ public final class Names {
     return quoted.append('"').toString();
   }
 
-  private static void checkPath(String field, String path, int expectedSegmentCount, String form) {
-    int segmentCount = 1;
-    char previous = '/';
-    boolean isValid = true;
-    boolean isAscii = true;
-    for (int index = 0; index < path.length(); index++) {
-      char character = path.charAt(index);
-      if (character == '/') {
-        segmentCount++;
-        isValid &= previous != '/';
-      } else if (character < ' ' || character > '~') {
-        isAscii = false;
-        isValid &= !Character.isISOControl(character);
-      }
-      previous = character;
+  /**
+   * Returns whether {@code text} has only ASCII letters, digits and punctuation, as most names do.
+   * The loop has no branch, since a client checks about 250 names for each decision.
+   */
+  static boolean isGraphicAscii(String text) {
+    int signs = 0;
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      signs |= (character - '!') | ('~' - character);
     }
-    if (!isAscii || path.isEmpty() || path.length() > Limits.MAX_NAME_BYTES) {
+    return signs >= 0;
+  }
+
+  /** Returns 0 if a segment is empty. */
+  private static int countSegments(String path) {
+    int segmentCount = 1;
+    int start = 0;
+    for (int end = path.indexOf('/'); end >= 0; end = path.indexOf('/', start)) {
+      if (end == start) {
+        return 0;
+      }
+      segmentCount++;
+      start = end + 1;
+    }
+    return start == path.length() ? 0 : segmentCount;
+  }
+
+  private static void checkPath(String field, String path, int expectedSegmentCount, String form) {
+    boolean isGraphicAscii = isGraphicAscii(path);
+    if (!isGraphicAscii || path.isEmpty() || path.length() > Limits.MAX_NAME_BYTES) {
       checkText(field, path, 1, Limits.MAX_NAME_BYTES);
     }
-    if (!isValid || previous == '/' || segmentCount != expectedSegmentCount) {
+    if (countSegments(path) != expectedSegmentCount
+        || (!isGraphicAscii && path.chars().anyMatch(Character::isISOControl))) {
       throw new IllegalArgumentException(
           "%s %s must have the form %s, without control characters"
               .formatted(field, quote(path), form));

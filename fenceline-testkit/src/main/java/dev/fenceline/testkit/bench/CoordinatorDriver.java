@@ -17,7 +17,7 @@ final class CoordinatorDriver {
   private static final int DECISIONS_PER_READ = 10;
   private static final int MAX_EVENTS_PER_TURN = 128;
 
-  /** A launch may wait this long, so that it shares a wake-up with a choice or another launch. */
+  /** A launch may wait this long, so that several are encoded while the CPU's caches are warm. */
   private static final long MAX_LAUNCH_DELAY_NANOS = 4_000_000;
 
   /** Each wake-up costs CPU time, so a choice may wait this long. The wait counts as latency. */
@@ -66,20 +66,21 @@ final class CoordinatorDriver {
 
   private void runDueEvents() {
     long turnStartNanos = run.clock().getNanos();
+    boolean areLaunchesDue = getLaunchDeadline() <= turnStartNanos;
     for (int count = 0; count < MAX_EVENTS_PER_TURN; count++) {
       long nowNanos = run.clock().getNanos();
       long choiceNanos = thinking.getFirstTime();
       PlannedDecision plan = upcoming.peek();
       if (choiceNanos <= nowNanos) {
         makeChoice(thinking.removeFirst());
-      } else if (plan != null && plan.launchNanos() <= nowNanos) {
+      } else if (areLaunchesDue && plan != null && plan.launchNanos() <= nowNanos) {
         launchDecision(upcoming.remove());
         readAhead();
       } else if (plan == null && thinking.getSize() == 0) {
         endCall(null);
         return;
       } else {
-        long wakeNanos = Math.min(choiceNanos, plan == null ? Long.MAX_VALUE : getDeadline(plan));
+        long wakeNanos = Math.min(choiceNanos, getLaunchDeadline());
         scheduler.schedule(
             Math.max(wakeNanos, turnStartNanos + MIN_TURN_INTERVAL_NANOS) - nowNanos,
             this::runDueEvents);
@@ -133,6 +134,14 @@ final class CoordinatorDriver {
     } else if (--pendingCount == 0) {
       completion.complete(null);
     }
+  }
+
+  private long getLaunchDeadline() {
+    long deadlineNanos = Long.MAX_VALUE;
+    for (PlannedDecision plan : upcoming) {
+      deadlineNanos = Math.min(deadlineNanos, getDeadline(plan));
+    }
+    return deadlineNanos;
   }
 
   private static long getDeadline(PlannedDecision plan) {

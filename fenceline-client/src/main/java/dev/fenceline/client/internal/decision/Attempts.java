@@ -46,8 +46,7 @@ final class Attempts {
     this.fallbackPolicy = fallbackPolicy;
     this.recentLeases =
         new RecentLeases(
-            Timing.toNanos(environment.config().getSetting(Setting.PROVISIONAL_TTL_MS)),
-            environment.scheduler().getMonotonicNanos());
+            Timing.toNanos(environment.config().getSetting(Setting.PROVISIONAL_TTL_MS)));
     this.windowsByHomeGroup = new TimestampWindow[environment.config().groupCount()];
     Arrays.setAll(windowsByHomeGroup, group -> new TimestampWindow());
   }

@@ -33,6 +33,8 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
   /** An urgent launch takes up to this many lingering ones with it, which saves their frame. */
   private static final int MAX_EXPEDITED_LAUNCHES = 8;
 
+  private static final int RELAYED_LINGER_DIVISOR = 8;
+
   final GroupSession session;
 
   private final Scheduler scheduler;
@@ -77,7 +79,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
   /** Runs a launch, unless it is running. An urgent one does not wait for the linger. */
   void requestRun(PartLaunch launch, boolean isUrgent) {
     if (launch.request != null && isUrgent) {
-      launch.request.bypassLateRelay();
+      launch.request.bypassLateRelay(List.of(launch));
     }
     if (launch.state == PartLaunch.State.SENT || launch.state == PartLaunch.State.ENDED) {
       return;
@@ -124,19 +126,17 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
     launch.decision.onRunFinished(launch, previousEpoch);
   }
 
-  /** A relayed frame needs no packet of its own, so it lingers for one tick at most. */
+  /** A relayed frame needs no packet of its own, so it lingers less. */
   @Override
   public long computeLingerNanos(long nowNanos) {
     if (!urgent.isEmpty() || queued.size() >= MAX_LINGERING_LAUNCHES) {
       return 0;
     }
-    long lingerNanos =
-        Math.min(
-            maxLingerNanos, liveDecisionCount.getAsInt() * Timing.LAUNCH_LINGER_NANOS_PER_DECISION);
+    long lingerNanos = liveDecisionCount.getAsInt() * Timing.LAUNCH_LINGER_NANOS_PER_DECISION;
     if (sender.canRelay()) {
-      lingerNanos = Math.min(lingerNanos, Timing.TICK_NANOS);
+      lingerNanos = Math.min(lingerNanos / RELAYED_LINGER_DIVISOR, 2 * Timing.TICK_NANOS);
     }
-    return lastFlushNanos + lingerNanos - nowNanos;
+    return lastFlushNanos + Math.min(lingerNanos, maxLingerNanos) - nowNanos;
   }
 
   @Override

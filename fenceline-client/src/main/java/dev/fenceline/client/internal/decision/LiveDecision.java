@@ -92,6 +92,10 @@ final class LiveDecision {
     return branches;
   }
 
+  List<PartLaunch> getLaunches() {
+    return launches;
+  }
+
   /** Returns a launch in the home group, whether or not a branch has a part there. */
   PartLaunch getHomeLaunch() {
     return Objects.requireNonNull(homeLaunch);

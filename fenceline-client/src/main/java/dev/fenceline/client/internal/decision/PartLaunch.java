@@ -236,6 +236,9 @@ final class PartLaunch {
 
   /** Returns the replicas that have acknowledged in the current epoch, or 0 if fewer than 5. */
   private int findQuorumMask(Answers run) {
+    if (Integer.bitCount(run.acknowledgedMask) < Quorums.QUORUM) {
+      return 0;
+    }
     int mask = 0;
     for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
       mask |= run.epochs[index] == session.view.getEpoch() ? run.acknowledgedMask & 1 << index : 0;

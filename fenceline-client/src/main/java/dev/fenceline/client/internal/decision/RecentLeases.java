@@ -2,8 +2,6 @@ package dev.fenceline.client.internal.decision;
 
 import dev.fenceline.protocol.effect.EffectCursor;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
  * The leases that this client has committed recently. A hint is as old as the think time, and the
@@ -11,82 +9,37 @@ import java.util.Map;
  * candidates of an attempt, so a hash collision changes no outcome. See journal/extra-rounds.md.
  */
 final class RecentLeases {
-  /** One resource's leases in commit order, each as its start, its end and its commit time. */
-  private static final class Windows {
-    private static final int STRIDE = 3;
+  static final int BUCKET_COUNT = 1 << 12;
 
-    private long[] values = new long[2 * STRIDE];
-    private int length;
+  // The offsets of a lease's fields.
+  private static final int RESOURCE_HASH = 0;
+  private static final int START = 1;
+  private static final int END = 2;
+  private static final int COMMIT_NANOS = 3;
+  private static final int STRIDE = 4;
 
-    void addWindow(long start, long end, long nowNanos) {
-      if (length == values.length) {
-        values = Arrays.copyOf(values, 2 * length);
-      }
-      values[length++] = start;
-      values[length++] = end;
-      values[length++] = nowNanos;
-    }
+  private static final long[] EMPTY_BUCKET = {};
 
-    void removeWindow(long start) {
-      for (int offset = length - STRIDE; offset >= 0; offset -= STRIDE) {
-        if (values[offset] == start) {
-          length -= STRIDE;
-          System.arraycopy(values, offset + STRIDE, values, offset, length - offset);
-          return;
-        }
-      }
-    }
+  /** Leases in commit order, by resource hash. A lookup touches one object, for one cache miss. */
+  private final long[][] buckets = new long[BUCKET_COUNT][];
 
-    boolean hasOverlap(long start, long end, long sinceNanos) {
-      for (int offset = length - STRIDE;
-          offset >= 0 && values[offset + 2] - sinceNanos >= 0;
-          offset -= STRIDE) {
-        if (values[offset] < end && start < values[offset + 1]) {
-          return true;
-        }
-      }
-      return false;
-    }
-
-    /** Returns whether no window remains. */
-    boolean removeWindowsBefore(long limitNanos) {
-      int offset = 0;
-      while (offset < length && values[offset + 2] - limitNanos < 0) {
-        offset += STRIDE;
-      }
-      length -= offset;
-      System.arraycopy(values, offset, values, 0, length);
-      return length == 0;
-    }
-  }
-
-  private final Map<Long, Windows> windowsByResourceHash = new HashMap<>();
+  private final int[] bucketLengths = new int[BUCKET_COUNT];
   private final long retentionNanos;
-  private long lastPruneNanos;
+  private int nextPrunedIndex;
 
   /** {@code retentionNanos} is the highest age of a hint. */
-  RecentLeases(long retentionNanos, long nowNanos) {
+  RecentLeases(long retentionNanos) {
     this.retentionNanos = retentionNanos;
-    this.lastPruneNanos = nowNanos;
+    Arrays.fill(buckets, EMPTY_BUCKET);
   }
 
   void recordCommit(byte[] part, long nowNanos) {
-    if (nowNanos - lastPruneNanos > retentionNanos / 2) {
-      lastPruneNanos = nowNanos;
-      windowsByResourceHash
-          .values()
-          .removeIf(windows -> windows.removeWindowsBefore(nowNanos - retentionNanos));
-    }
+    removeExpiredLeases(nowNanos);
     for (EffectCursor cursor = new EffectCursor(part); cursor.advance(); ) {
       if (cursor.getOperation() == EffectCursor.ACQUIRE_LEASE) {
-        windowsByResourceHash
-            .computeIfAbsent(cursor.getResourceHash(), hash -> new Windows())
-            .addWindow(cursor.getFirstOperand(), cursor.getSecondOperand(), nowNanos);
+        addLease(cursor, nowNanos);
       } else if (cursor.getOperation() == EffectCursor.RELEASE_LEASE) {
-        Windows windows = windowsByResourceHash.get(cursor.getResourceHash());
-        if (windows != null) {
-          windows.removeWindow(cursor.getFirstOperand());
-        }
+        releaseLease(cursor);
       }
     }
   }
@@ -94,15 +47,75 @@ final class RecentLeases {
   /** Returns whether {@code part} overlaps a lease that was committed since {@code sinceNanos}. */
   boolean hasOverlap(byte[] part, long sinceNanos) {
     for (EffectCursor cursor = new EffectCursor(part); cursor.advance(); ) {
-      Windows windows =
-          cursor.getOperation() == EffectCursor.ACQUIRE_LEASE
-              ? windowsByResourceHash.get(cursor.getResourceHash())
-              : null;
-      if (windows != null
-          && windows.hasOverlap(cursor.getFirstOperand(), cursor.getSecondOperand(), sinceNanos)) {
+      if (cursor.getOperation() == EffectCursor.ACQUIRE_LEASE && hasOverlap(cursor, sinceNanos)) {
         return true;
       }
     }
     return false;
+  }
+
+  private boolean hasOverlap(EffectCursor lease, long sinceNanos) {
+    long hash = lease.getResourceHash();
+    long[] bucket = buckets[getBucketIndex(hash)];
+    for (int offset = bucketLengths[getBucketIndex(hash)] - STRIDE;
+        offset >= 0 && bucket[offset + COMMIT_NANOS] - sinceNanos >= 0;
+        offset -= STRIDE) {
+      // Unlike two comparisons of the bounds, this one is predictable.
+      if (Math.max(bucket[offset + START], lease.getFirstOperand())
+              < Math.min(bucket[offset + END], lease.getSecondOperand())
+          && bucket[offset + RESOURCE_HASH] == hash) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void addLease(EffectCursor lease, long nowNanos) {
+    long hash = lease.getResourceHash();
+    int index = getBucketIndex(hash);
+    int offset = bucketLengths[index];
+    if (offset == buckets[index].length) {
+      buckets[index] = Arrays.copyOf(buckets[index], 2 * (offset + STRIDE));
+    }
+    long[] bucket = buckets[index];
+    bucket[offset + RESOURCE_HASH] = hash;
+    bucket[offset + START] = lease.getFirstOperand();
+    bucket[offset + END] = lease.getSecondOperand();
+    bucket[offset + COMMIT_NANOS] = nowNanos;
+    bucketLengths[index] += STRIDE;
+  }
+
+  /** Makes the released window empty. */
+  private void releaseLease(EffectCursor release) {
+    long hash = release.getResourceHash();
+    long[] bucket = buckets[getBucketIndex(hash)];
+    for (int offset = bucketLengths[getBucketIndex(hash)] - STRIDE; offset >= 0; offset -= STRIDE) {
+      if (bucket[offset + START] == release.getFirstOperand()
+          && bucket[offset + RESOURCE_HASH] == hash) {
+        bucket[offset + END] = bucket[offset + START];
+        return;
+      }
+    }
+  }
+
+  /** Prunes one bucket, in rotation. Pruning all at once would move megabytes. */
+  private void removeExpiredLeases(long nowNanos) {
+    int index = getBucketIndex(nextPrunedIndex++);
+    long[] bucket = buckets[index];
+    int offset = 0;
+    while (offset < bucketLengths[index]
+        && nowNanos - bucket[offset + COMMIT_NANOS] > retentionNanos) {
+      offset += STRIDE;
+    }
+    int length = bucketLengths[index] - offset;
+    bucketLengths[index] = length;
+    if (8 * length < bucket.length) {
+      buckets[index] = new long[2 * length];
+    }
+    System.arraycopy(bucket, offset, buckets[index], 0, length);
+  }
+
+  private static int getBucketIndex(long hash) {
+    return (int) hash & (BUCKET_COUNT - 1);
   }
 }

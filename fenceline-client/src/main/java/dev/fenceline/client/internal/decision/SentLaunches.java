@@ -20,14 +20,14 @@ final class SentLaunches extends PendingRequest {
     this.launches = launches;
   }
 
-  /** Repeats directly the launches that a commit is waiting for, if the relay is late. */
-  void bypassLateRelay() {
+  /** Repeats directly the candidates that a commit is waiting for, if the relay is late. */
+  void bypassLateRelay(List<PartLaunch> candidates) {
     if (getRoute() != Route.RELAY
         || computeLatenessNanos(session.requests.getAgeNanos(this)) <= Timing.HEDGE_DELAY_NANOS) {
       return;
     }
     List<PartLaunch> awaited =
-        getRunningLaunches().stream()
+        candidates.stream()
             .filter(launch -> launch.decision.isAwaited() && !launch.isHedged)
             .toList();
     if (!awaited.isEmpty() && session.router.tryBypassRelay()) {
@@ -88,7 +88,7 @@ final class SentLaunches extends PendingRequest {
     if (!repeated.isEmpty()) {
       requestAllHints(repeated);
     }
-    bypassLateRelay();
+    bypassLateRelay(getRunningLaunches());
   }
 
   /** Repeats {@code repeated} to the replicas that have sent no hints, on the request's route. */

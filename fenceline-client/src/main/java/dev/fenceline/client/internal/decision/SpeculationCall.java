@@ -33,14 +33,11 @@ final class SpeculationCall extends PendingCall<List<Speculation>> {
 
   @Override
   protected String describeWait() {
-    for (EncodedBranch branch : decision.getBranches()) {
-      for (EncodedBranch.Part part : branch.parts) {
-        if (part.launch != null && !part.launch.isAcknowledged()) {
-          return part.launch.describeWait();
-        }
-      }
-    }
-    return "acknowledgements";
+    return decision.getLaunches().stream()
+        .filter(SpeculationCall::isAwaited)
+        .findFirst()
+        .map(PartLaunch::describeWait)
+        .orElse("acknowledgements");
   }
 
   void checkLaunches() {
@@ -51,21 +48,22 @@ final class SpeculationCall extends PendingCall<List<Speculation>> {
       return;
     }
     boolean isComplete = true;
-    for (EncodedBranch branch : decision.getBranches()) {
-      for (EncodedBranch.Part part : branch.parts) {
-        PartLaunch launch = part.launch;
-        if (launch != null && !launch.isAcknowledged()) {
-          isComplete = false;
-          if (launch.failure != null) {
-            fail(launch.failure);
-            return;
-          }
+    for (PartLaunch launch : decision.getLaunches()) {
+      if (isAwaited(launch)) {
+        isComplete = false;
+        if (launch.failure != null) {
+          fail(launch.failure);
+          return;
         }
       }
     }
     if (isComplete) {
       completeSpeculations();
     }
+  }
+
+  private static boolean isAwaited(PartLaunch launch) {
+    return !launch.isAcknowledged() && !launch.branches.isEmpty();
   }
 
   private void completeSpeculations() {

@@ -11,7 +11,7 @@ final class RecentLeasesTest {
   private static final String BERTH = "T01/quay-1/berth-1";
   private static final long RETENTION_NANOS = 1000;
 
-  private final RecentLeases leases = new RecentLeases(RETENTION_NANOS, 0);
+  private final RecentLeases leases = new RecentLeases(RETENTION_NANOS);
 
   private static byte[] createLease(String resource, long start, long end) {
     return PartCodec.encodePart(List.of(new Effect.AcquireLease(resource, start, end, "holder")));
@@ -42,7 +42,9 @@ final class RecentLeasesTest {
   void prunesLeasesThatAreOlderThanAnyHint() {
     leases.recordCommit(createLease(BERTH, 0, 10), 1);
     leases.recordCommit(createLease(BERTH, 20, 30), 400);
-    leases.recordCommit(createLease(BERTH, 40, 50), RETENTION_NANOS + 100);
+    for (int count = 0; count < RecentLeases.BUCKET_COUNT; count++) {
+      leases.recordCommit(createLease(BERTH, 40, 50), RETENTION_NANOS + 100);
+    }
     assertThat(leases.hasOverlap(createLease(BERTH, 0, 10), 0)).isFalse();
     assertThat(leases.hasOverlap(createLease(BERTH, 20, 30), 0)).isTrue();
   }
