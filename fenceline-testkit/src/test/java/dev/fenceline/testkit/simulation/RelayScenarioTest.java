@@ -127,6 +127,17 @@ final class RelayScenarioTest {
         .matches(held -> held.frame().getLaunch().getLaunchesCount() == 1);
   }
 
+  @Test
+  void relaysABurstOfChoicesThatHadNoThinkTime() {
+    startCluster(Map.of());
+    recordFrames(Frame::hasLaunch);
+    launchDecisions("late", 40).stream()
+        .map(Decision::commit)
+        .toList()
+        .forEach(scenario::awaitResult);
+    assertThat(frames).isEmpty();
+  }
+
   /** Each launch has about 1 kB. */
   private List<Decision> launchDecisions(String prefix, int count) {
     FencelineClient client = scenario.cluster.getCoordinator(0).getClient();

@@ -15,10 +15,13 @@ import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.LaunchAnswer;
 import dev.fenceline.protocol.wire.LaunchReply;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
@@ -50,7 +53,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
   private final Map<Long, PartLaunch> launchesById = new LinkedHashMap<>();
 
   private final List<PartLaunch> queued = new ArrayList<>();
-  private final List<PartLaunch> urgent = new ArrayList<>();
+  private final Set<PartLaunch> urgent = new LinkedHashSet<>();
   private long lastFlushNanos;
 
   Launcher(
@@ -141,7 +144,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
 
   @Override
   public OptionalLong flushMessages() {
-    if (!urgent.isEmpty() && (!sender.canRelay() || session.router.tryBypassRelay())) {
+    if (!urgent.isEmpty() && (!sender.canRelay() || session.router.tryBypassRelay(urgent.size()))) {
       flushUrgentLaunches();
     }
     long nowNanos = scheduler.getMonotonicNanos();
@@ -219,7 +222,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
   }
 
   private void flushUrgentLaunches() {
-    if (queued.size() <= urgent.size() + MAX_EXPEDITED_LAUNCHES) {
+    if (!sender.canRelay() && queued.size() <= urgent.size() + MAX_EXPEDITED_LAUNCHES) {
       urgent.addAll(queued);
       queued.clear();
     }
@@ -227,7 +230,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
   }
 
   /** Empties {@code source}, and sends those of its launches that still wait for a frame. */
-  private void sendLaunches(List<PartLaunch> source, boolean mayRelay) {
+  private void sendLaunches(Collection<PartLaunch> source, boolean mayRelay) {
     long nowNanos = scheduler.getMonotonicNanos();
     FencelineException distrust = session.health.findDistrust();
     List<PartLaunch> candidates = List.copyOf(source);

@@ -12,6 +12,9 @@ import java.util.List;
 
 /** The launches of one flush that still lack their acknowledgements or hints. */
 final class SentLaunches extends PendingRequest {
+  /** In one frame. It is below the burst of the retry budget. */
+  private static final int MAX_HEDGED_LAUNCHES = 4;
+
   private final GroupSession session;
   private final List<PartLaunch> launches;
 
@@ -29,8 +32,9 @@ final class SentLaunches extends PendingRequest {
     List<PartLaunch> awaited =
         candidates.stream()
             .filter(launch -> launch.decision.isAwaited() && !launch.isHedged)
+            .limit(MAX_HEDGED_LAUNCHES)
             .toList();
-    if (!awaited.isEmpty() && session.router.tryBypassRelay()) {
+    if (!awaited.isEmpty() && session.router.tryBypassRelay(awaited.size())) {
       awaited.forEach(launch -> launch.isHedged = true);
       for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
         resendLaunches(index, awaited);

@@ -146,7 +146,7 @@ public final class RequestTable {
       if (request.route == Route.RELAY && count > 0) {
         retransmitRequest(request, nowNanos);
         suspendRelay();
-      } else if (request.route != Route.RELAY || router.tryBypassRelay()) {
+      } else if (request.route != Route.RELAY || router.tryBypassRelay(1)) {
         retransmitRequest(request, nowNanos);
       }
     }

@@ -55,9 +55,9 @@ public final class Router {
         && isReliable(ReplicaHealth.Duty.RELAY, leaderIndex);
   }
 
-  /** Returns whether a request may go directly to save time, and if so counts it. */
-  public boolean tryBypassRelay() {
-    return !isRelayAvailable() || policy.bypasses.tryTakeTokens(1);
+  /** Returns whether {@code count} launches or reads may go directly, and if so counts them. */
+  public boolean tryBypassRelay(int count) {
+    return !isRelayAvailable() || policy.bypasses.tryTakeTokens(count);
   }
 
   /**
