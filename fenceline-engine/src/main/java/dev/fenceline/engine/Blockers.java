@@ -9,7 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * a replica, and affects no result.
  */
 final class Blockers {
-  /** The blocker that the settlement of any reservation releases. */
+  /** The blocker that the settlement of any reservation releases, and any step of a backlog. */
   static final long ANY_RESERVATION = Long.MAX_VALUE;
 
   private static final long NO_LIMIT = Long.MAX_VALUE;

@@ -43,6 +43,9 @@ final class Commit implements ResidentRows.Source {
   /** Whether the commit has a row and counts against a quota. */
   boolean isTracked;
 
+  /** The key of its row in the {@link CommitBacklog}, if it is there. */
+  @Nullable RowKey backlogKey;
+
   boolean isHome;
 
   /** False for a commit of rules version 1. */
@@ -107,6 +110,17 @@ final class Commit implements ResidentRows.Source {
         new Commit(serializedDecision, decisionId, coordinator, branchId, timestamp, otherPart);
     copy.hasLeaseOrigins = hasLeaseOrigins;
     return copy;
+  }
+
+  List<ResolvedEffect> listQueuedChains() {
+    return queuedChains.stream().mapToObj(part.effects::get).toList();
+  }
+
+  ResolvedEffect findQueuedChain(Resource resource) {
+    return listQueuedChains().stream()
+        .filter(chain -> chain.resource.equals(resource))
+        .findFirst()
+        .orElseThrow();
   }
 
   boolean hasEffectOn(Resource resource) {

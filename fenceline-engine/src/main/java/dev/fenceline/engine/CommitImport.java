@@ -161,10 +161,7 @@ final class CommitImport {
             "the commit is not the next on resource " + Names.quote(resource.getName()));
       }
     }
-    for (Resource resource : resources) {
-      state.commitOrder.applyFirstQueued(resource).origins = applied.getOriginsList();
-      resource.dropContentionIfEmpty();
-    }
+    state.commitOrder.reinstateFirstQueued(resources, applied.getOriginsList());
   }
 
   /** The queues that the decision's reservations blocked wait for their own lost results. */

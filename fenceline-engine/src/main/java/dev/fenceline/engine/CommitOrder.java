@@ -7,11 +7,15 @@ import dev.fenceline.engine.state.ResidentRows;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.wire.QueuedCommitRow;
+import dev.fenceline.protocol.wire.ResultOrigin;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * Applies commits to each resource in timestamp order. A commit changes the committed state at
@@ -22,7 +26,14 @@ final class CommitOrder {
   private static final Comparator<Commit> BY_TIMESTAMP =
       Comparator.comparingLong(commit -> commit.timestamp);
 
+  /** A checkpoint moves a commit to the backlog once its timestamp is this far in the past. */
+  private static final long BACKLOG_AGE_MICROS = 1_000_000;
+
+  /** A block applies commits from the backlog until it has read this much. */
+  private static final long BACKLOG_BYTES_PER_BLOCK = 1 << 20;
+
   private final ResourceTable resources;
+  private final CommitBacklog backlog;
   private final DecisionIndex decisions;
   private final Quotas quotas;
   private final Claims claims;
@@ -43,7 +54,9 @@ final class CommitOrder {
       DecisionIndex decisions,
       Quotas quotas,
       Claims claims,
-      ResourceRedoLog redoLog) {
+      ResourceRedoLog redoLog,
+      CommitBacklog backlog) {
+    this.backlog = backlog;
     this.resources = resources;
     this.decisions = decisions;
     this.quotas = quotas;
@@ -52,19 +65,19 @@ final class CommitOrder {
   }
 
   void restoreCommits(StateReader reader) {
+    backlog.restoreBacklogs();
     for (QueuedCommitRow row : rows.loadRows(reader, QueuedCommitRow.parser())) {
       Commit commit = Commit.restoreCommit(row, resources);
-      commit.queuedChains.stream()
-          .forEach(index -> queueChain(commit, commit.part.effects.get(index)));
+      commit.listQueuedChains().forEach(chain -> queueChain(commit, chain));
       trackCommit(commit);
     }
   }
 
   boolean isQueued(RowKey decisionId) {
-    return queuedCommits.containsKey(decisionId);
+    return queuedCommits.containsKey(decisionId) || backlog.findCommitKey(decisionId) != null;
   }
 
-  /** Returns the queued commits in timestamp order. */
+  /** Returns the queued commits that are in memory, in timestamp order. */
   List<Commit> listQueuedCommits() {
     return queuedCommits.values().stream().sorted(BY_TIMESTAMP).toList();
   }
@@ -112,11 +125,11 @@ final class CommitOrder {
     }
   }
 
-  /** Applies the queued commits that no reservation on {@code resource} can precede. */
+  /** Applies the commits in memory that nothing else on {@code resource} can precede. */
   void drainQueue(Resource resource) {
     Contention contention = resource.contention;
     while (contention != null
-        && !contention.queue.isEmpty()
+        && contention.queue.isFirstInMemory()
         && contention.queue.getLowestTimestamp() <= contention.getLowestProposal()) {
       applyFirstQueued(resource);
     }
@@ -126,14 +139,62 @@ final class CommitOrder {
   /** Drains every resource that has a queued commit. */
   void drainQueues() {
     for (Commit commit : listQueuedCommits()) {
-      for (int index : commit.queuedChains.stream().toArray()) {
-        drainQueue(commit.part.effects.get(index).resource);
+      commit.listQueuedChains().forEach(chain -> drainQueue(chain.resource));
+    }
+  }
+
+  /** Applies the next commits of the backlog in timestamp order, before a block's requests. */
+  void drainBacklog() {
+    NavigableMap<Long, ResourceBacklog> applicable = new TreeMap<>();
+    backlog.listBacklogs().forEach(candidate -> addIfApplicable(candidate, applicable));
+    for (long byteCount = 0; !applicable.isEmpty() && byteCount < BACKLOG_BYTES_PER_BLOCK; ) {
+      Commit commit = backlog.readCommit(applicable.pollFirstEntry().getValue().readCommitKey(0));
+      byteCount += CommitBacklog.computeByteCount(commit);
+      for (ResolvedEffect chain : commit.listQueuedChains()) {
+        ResourceBacklog queue =
+            Objects.requireNonNull(chain.resource.getOrCreateContention().queue.backlog);
+        if (queue.getFirstTimestamp() == commit.timestamp && queue.isApplicable()) {
+          applyBacklogChain(queue, commit, chain);
+          drainQueue(chain.resource);
+          addIfApplicable(queue, applicable);
+        }
       }
     }
   }
 
-  /** Applies the first commit in the queue of {@code resource}, and returns it. */
-  Commit applyFirstQueued(Resource resource) {
+  private static void addIfApplicable(
+      ResourceBacklog queue, Map<Long, ResourceBacklog> byFirstTimestamp) {
+    if (queue.isApplicable()) {
+      byFirstTimestamp.put(queue.getFirstTimestamp(), queue);
+    }
+  }
+
+  private void applyBacklogChain(ResourceBacklog queue, Commit commit, ResolvedEffect chain) {
+    backlog.removeChain(queue, commit, chain);
+    commit.queuedChains.clear(chain.index);
+    applyChain(commit, chain);
+  }
+
+  /**
+   * Repeats a lost result of the one commit that is first in the queues of {@code queuedResources}.
+   */
+  void reinstateFirstQueued(List<Resource> queuedResources, List<ResultOrigin> origins) {
+    Commit commit = null;
+    for (Resource resource : queuedResources) {
+      CommitQueue queue = resource.getOrCreateContention().queue;
+      if (queue.isFirstInMemory()) {
+        commit = applyFirstQueued(resource);
+      } else {
+        ResourceBacklog stored = Objects.requireNonNull(queue.backlog);
+        commit = commit == null ? backlog.readCommit(stored.readCommitKey(0)) : commit;
+        applyBacklogChain(stored, commit, commit.findQueuedChain(resource));
+      }
+      commit.origins = origins;
+      resource.dropContentionIfEmpty();
+    }
+  }
+
+  private Commit applyFirstQueued(Resource resource) {
     CommitQueue.QueuedChain queued = resource.getOrCreateContention().queue.removeFirst();
     queued.commit().queuedChains.clear(queued.chain().index);
     applyChain(queued.commit(), queued.chain());
@@ -156,9 +217,12 @@ final class CommitOrder {
       decisions.copyAppliedIfNeeded(commit, result);
       commit.appliedLocations.add(commit.lastLocation);
 
+      if (commit.backlogKey != null) {
+        backlog.updateCommit(commit);
+      }
       if (commit.queuedChains.isEmpty()) {
         completeCommit(commit);
-      } else {
+      } else if (commit.isTracked) {
         rows.putRow(commit.timestamp, commit);
       }
     }
@@ -168,8 +232,19 @@ final class CommitOrder {
     visibleCommits.clear();
   }
 
+  /** Moves the old commits to the backlog, in the checkpoint at {@code sequence}. */
+  void moveOldCommits(long nowTimestamp, long sequence) {
+    for (Commit commit : listQueuedCommits()) {
+      if (nowTimestamp - commit.timestamp >= BACKLOG_AGE_MICROS
+          && backlog.tryAddCommit(commit, sequence)) {
+        untrackCommit(commit);
+      }
+    }
+  }
+
   void captureChanges(Checkpoint checkpoint) {
     rows.captureChanges(checkpoint);
+    backlog.captureChanges(checkpoint);
   }
 
   private static void queueChain(Commit commit, ResolvedEffect chain) {
@@ -201,9 +276,13 @@ final class CommitOrder {
   private void completeCommit(Commit commit) {
     decisions.recordApplied(commit);
     if (commit.isTracked) {
-      queuedCommits.remove(commit.decisionId);
-      quotas.removeUsage(commit.coordinator, Quotas.computeCost(commit.part));
-      rows.deleteRow(commit.timestamp);
+      untrackCommit(commit);
     }
+  }
+
+  private void untrackCommit(Commit commit) {
+    queuedCommits.remove(commit.decisionId);
+    quotas.removeUsage(commit.coordinator, Quotas.computeCost(commit.part));
+    rows.deleteRow(commit.timestamp);
   }
 }

@@ -7,7 +7,10 @@ import java.util.PriorityQueue;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** The commits on one resource that wait for a hold with a lower proposal, with running sums. */
+/**
+ * The commits on one resource that wait for a hold with a lower proposal, with running sums. Those
+ * in its {@code backlog} count unless a method says otherwise.
+ */
 final class CommitQueue {
   /** A commit's effects on the resource. It copies what the queue reads, to save cache misses. */
   record QueuedChain(
@@ -49,31 +52,46 @@ final class CommitQueue {
   private int effectCount;
   private int leaseEffectCount;
 
+  /** Null if all commits are in memory. */
+  @Nullable ResourceBacklog backlog;
+
   boolean isEmpty() {
-    return chains.isEmpty();
+    return chains.isEmpty() && backlog == null;
   }
 
-  /** Returns a view, in no particular order. */
+  long getCommitCount() {
+    return chains.size() + (backlog == null ? 0 : backlog.getCommitCount());
+  }
+
+  /** Returns whether there is a commit, and the first is in memory. */
+  boolean isFirstInMemory() {
+    return !chains.isEmpty() && chains.element().timestamp() == getLowestTimestamp();
+  }
+
+  /** Returns a view of the chains in memory, in no particular order. */
   Collection<QueuedChain> listChains() {
     return chains;
   }
 
   /** Requires a queue that is not empty. */
   long getLowestTimestamp() {
-    return chains.element().timestamp();
+    return Math.min(
+        chains.isEmpty() ? Long.MAX_VALUE : chains.element().timestamp(),
+        backlog == null ? Long.MAX_VALUE : backlog.getFirstTimestamp());
   }
 
   /** Returns the sum of the queued ledger lines, which may wrap. */
   long getBalanceChange() {
-    return balanceChange;
+    return balanceChange + (backlog == null ? 0 : backlog.getSums().getBalanceChange());
   }
 
+  /** Counts only the effects in memory. */
   int getEffectCount() {
     return effectCount;
   }
 
-  int getLeaseEffectCount() {
-    return leaseEffectCount;
+  boolean hasLeaseEffect() {
+    return leaseEffectCount > 0 || (backlog != null && backlog.getSums().getLeaseEffectCount() > 0);
   }
 
   void addChain(Commit commit, ResolvedEffect chain) {
@@ -88,17 +106,34 @@ final class CommitQueue {
     }
   }
 
-  /** Removes the chain with the lowest commit timestamp. */
+  /** Removes the chain with the lowest commit timestamp. Requires {@link #isFirstInMemory}. */
   QueuedChain removeFirst() {
     QueuedChain removed = chains.remove();
+    subtractChain(removed);
+    return removed;
+  }
+
+  /** Requires a chain in memory. It is fastest for the first one. */
+  void removeChain(QueuedChain removed) {
+    chains.remove(removed);
+    subtractChain(removed);
+  }
+
+  private void subtractChain(QueuedChain removed) {
     addToSums(removed, -1);
     if (admittedTimestamps != null) {
       admittedTimestamps.remove(removed.commit().admittedTimestamp);
     }
-    return removed;
   }
 
+  /** With a backlog, the result is a lower bound. */
   long findOldestAdmission() {
+    return Math.min(
+        findOldestAdmissionInMemory(),
+        backlog == null ? Long.MAX_VALUE : backlog.getSums().getOldestAdmittedTimestamp());
+  }
+
+  private long findOldestAdmissionInMemory() {
     if (chains.isEmpty()) {
       return Long.MAX_VALUE;
     }

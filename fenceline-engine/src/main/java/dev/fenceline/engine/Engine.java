@@ -177,6 +177,11 @@ public final class Engine implements StateMachine {
   }
 
   @Override
+  public boolean isBacklogDue() {
+    return state.isBacklogDue();
+  }
+
+  @Override
   public boolean isClockAdvanceDue(long wallClockMs) {
     return state.reservations.findElapsedTimestampLimit(getGroupClockMs(wallClockMs))
         > state.clock.getTimestamp();

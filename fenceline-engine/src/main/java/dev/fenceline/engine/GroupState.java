@@ -42,6 +42,7 @@ final class GroupState {
   final Reservations reservations;
   final Claims claims;
   final Admission admission;
+  final CommitBacklog backlog;
   final CommitOrder commitOrder;
   final Outbox outbox;
   final ResourceRedoLog redoLog;
@@ -109,7 +110,8 @@ final class GroupState {
     reservations = new Reservations(group, quotas);
     claims = new Claims(config, rules, authorizer, clock, quotas);
     admission = new Admission(config, group, reservations, claims, budget);
-    commitOrder = new CommitOrder(resources, decisions, quotas, claims, redoLog);
+    backlog = new CommitBacklog(reader, new WriteBuffer(reader, hashSeed), resources, authorizer);
+    commitOrder = new CommitOrder(resources, decisions, quotas, claims, redoLog, backlog);
     outbox = new Outbox(reader, lastReceipt.getSequence());
     recentRecords = new ExpiringRecords(reader, clock.getNowMs());
     redoLog.replayRows(reader, outbox, retention.getPrunedSequence());
@@ -137,6 +139,19 @@ final class GroupState {
     budget.startBlock();
     claims.removeExpired();
     recentRecords.removeExpired(clock.getNowMs());
+    if (isBacklogDue()) {
+      commitOrder.drainBacklog();
+      reservations.blockers.onSettled(Blockers.ANY_RESERVATION);
+    }
+  }
+
+  boolean isBacklogDue() {
+    for (ResourceBacklog queue : backlog.listBacklogs()) {
+      if (queue.isApplicable()) {
+        return !restores.isSuspended();
+      }
+    }
+    return false;
   }
 
   void recordConfigVote(Principal sender, ConfigVote vote) throws RefusalException {
@@ -200,6 +215,9 @@ final class GroupState {
     decisions.captureChanges(checkpoint);
     reservations.captureChanges(checkpoint);
     claims.captureChanges(checkpoint);
+    if (rules.isAtLeast(RulesVersion.V2)) {
+      commitOrder.moveOldCommits(clock.getTimestamp(), sequence);
+    }
     commitOrder.captureChanges(checkpoint);
     recentRecords.captureChanges(checkpoint, clock.getNowMs());
     outbox.captureChanges(checkpoint);
@@ -225,6 +243,7 @@ final class GroupState {
   void onCheckpointStored(long storedSequence) {
     resources.onCheckpointStored(storedSequence);
     decisions.onCheckpointStored(storedSequence);
+    backlog.onCheckpointStored(storedSequence);
     outbox.onCheckpointStored(storedSequence);
   }
 

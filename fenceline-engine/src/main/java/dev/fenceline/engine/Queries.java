@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.engine.state.Outbox;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.RulesVersion;
@@ -21,6 +22,8 @@ import dev.fenceline.protocol.wire.HistoryQuery;
 import dev.fenceline.protocol.wire.HistoryRecord;
 import dev.fenceline.protocol.wire.OutcomeAnswer;
 import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.ResourceAnswer;
+import dev.fenceline.protocol.wire.ResourceQuery;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -68,13 +71,7 @@ final class Queries {
     Answer.Builder answer = Answer.newBuilder();
     try {
       switch (query.getKindCase()) {
-        case RESOURCE -> {
-          Resource resource = state.resources.getResource(query.getResource().getResource());
-          int queuedCount =
-              resource.contention == null ? 0 : resource.contention.queue.getEffectCount();
-          state.budget.addCost((long) queuedCount * BlockBudget.EFFECT_COST);
-          answer.setResource(VisibleState.readResource(resource, query.getResource()));
-        }
+        case RESOURCE -> answer.setResource(readResource(query.getResource()));
         case HISTORY -> answer.setHistory(readHistory(query.getHistory()));
         case OUTCOME ->
             answer.setOutcome(readOutcome(query.getOutcome(), query.getIsDateImplicit()));
@@ -139,6 +136,22 @@ final class Queries {
     } catch (IllegalArgumentException exception) {
       throw new RefusalException(exception);
     }
+  }
+
+  private ResourceAnswer readResource(ResourceQuery query) throws RefusalException {
+    Resource resource = state.resources.getResource(query.getResource());
+    long backlogByteCount = VisibleState.countBacklogBytes(resource);
+    if (backlogByteCount > Quotas.TOTAL_BYTES) {
+      throw new RefusalException(
+          ErrorCode.RESOURCE_EXHAUSTED,
+          "resource %s has %s bytes of commits that wait for a reservation"
+              .formatted(Names.quote(resource.getName()), backlogByteCount));
+    }
+    long queuedCount =
+        (resource.contention == null ? 0 : resource.contention.queue.getEffectCount())
+            + backlogByteCount / Quotas.LIMIT_BYTES_PER_EFFECT;
+    state.budget.addCost(queuedCount * BlockBudget.EFFECT_COST);
+    return VisibleState.readResource(resource, query, state.backlog);
   }
 
   private HistoryAnswer readHistory(HistoryQuery query) {

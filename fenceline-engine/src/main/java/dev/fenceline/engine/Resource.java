@@ -60,7 +60,7 @@ final class Resource extends RowCache.Entry {
 
   /** Returns the version that the resource has once its queued commits are applied. */
   long getCommittedVersion() {
-    return contention == null ? version : version + contention.queue.listChains().size();
+    return contention == null ? version : version + contention.queue.getCommitCount();
   }
 
   Contention getOrCreateContention() {

@@ -17,8 +17,15 @@ final class ResourceBarrier implements StateMachine.Barrier {
 
   @Override
   public long findBlocker() {
+    if (isCleared()) {
+      return NO_BLOCKER;
+    }
     // The lowest proposal is either an awaited entry, or what keeps one in the queue.
-    return isCleared() ? NO_BLOCKER : blockers.awaitSettlement(contention.getLowestProposal());
+    ResourceBacklog backlog = contention.queue.backlog;
+    return blockers.awaitSettlement(
+        backlog != null && backlog.isApplicable()
+            ? Blockers.ANY_RESERVATION
+            : contention.getLowestProposal());
   }
 
   private boolean isCleared() {
@@ -27,6 +34,10 @@ final class ResourceBarrier implements StateMachine.Barrier {
         return false;
       }
       lastCommitTimestamp = timestamp;
+      ResourceBacklog backlog = contention.queue.backlog;
+      if (backlog != null && backlog.getSums().getOldestAdmittedTimestamp() <= timestamp) {
+        lastCommitTimestamp = Math.max(timestamp, backlog.getSums().getLastTimestamp());
+      }
       for (CommitQueue.QueuedChain queued : contention.queue.listChains()) {
         if (queued.commit().admittedTimestamp <= timestamp) {
           lastCommitTimestamp = Math.max(lastCommitTimestamp, queued.commit().timestamp);

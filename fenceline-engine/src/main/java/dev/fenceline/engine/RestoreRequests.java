@@ -15,6 +15,7 @@ import dev.fenceline.protocol.wire.DecisionRow;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.PartReference;
+import dev.fenceline.protocol.wire.QueuedCommitRow;
 import dev.fenceline.protocol.wire.ReinstatedResult;
 import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.protocol.wire.RestoreInspection;
@@ -23,6 +24,9 @@ import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.protocol.wire.WinnerPart;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the steps of the operator's acceptance of a restore. See docs/restore.md. */
@@ -134,26 +138,42 @@ final class RestoreRequests {
               || state.commitOrder.isQueued(decisionId)
               || state.decisions.getRow(decisionId).getAppliedLocationsCount() > 0);
     }
+    List<WinnerPart> queued = new ArrayList<>();
     for (Commit commit : state.commitOrder.listQueuedCommits()) {
       if (commit.timestamp > inspection.getAfterTimestamp()
-          && answer.getQueuedPartsCount() < Limits.MAX_REQUESTS_PER_BATCH
           && state.authorizer.checkDecision(commit.parseDecision()) == inspection.getHomeGroup()) {
-        answer
-            .addQueuedPartsBuilder()
-            .setDecision(commit.parseDecision())
-            .setBranchId(commit.branchId)
-            .setCommitTimestamp(commit.timestamp)
-            .getPartBuilder()
-            .setGroup(state.group)
-            .setDigest(Digests.computeDigest(Digests.Domain.PART, commit.part.bytes));
+        queued.add(describePart(commit.createRow()));
       }
     }
     for (ReservedAttempt bound : state.reservations.listAttemptsOfHome(state.group)) {
       answer.addBoundDecisions(
           Restores.computeFingerprint(bound.attempt().attempt().getDecision()));
     }
+    for (RowKey key :
+        state.backlog.listCommitKeys(
+            inspection.getHomeGroup(),
+            inspection.getAfterTimestamp(),
+            Limits.MAX_REQUESTS_PER_BATCH)) {
+      queued.add(describePart(state.backlog.readRow(key)));
+    }
+    queued.stream()
+        .sorted(Comparator.comparingLong(WinnerPart::getCommitTimestamp))
+        .limit(Limits.MAX_REQUESTS_PER_BATCH)
+        .forEach(answer::addQueuedParts);
     return answer.setReservationCount(
         state.reservations.listAttemptsOfHome(inspection.getHomeGroup()).size());
+  }
+
+  private WinnerPart describePart(QueuedCommitRow commit) {
+    return WinnerPart.newBuilder()
+        .setDecision(commit.getDecision())
+        .setBranchId(commit.getBranchId())
+        .setCommitTimestamp(commit.getCommitTimestamp())
+        .setPart(
+            PartReference.newBuilder()
+                .setGroup(state.group)
+                .setDigest(Digests.computeDigest(Digests.Domain.PART, commit.getPart())))
+        .build();
   }
 
   private @Nullable ByteString importOutcome(RestoreRequest request) throws RefusalException {

@@ -150,6 +150,9 @@ public interface StateMachine {
 
   int getReservationCount();
 
+  /** Returns whether the next block would apply commits of the backlog, even without requests. */
+  boolean isBacklogDue();
+
   /** Returns whether a block made now would let launches pass a reservation that is in doubt. */
   boolean isClockAdvanceDue(long wallClockMs);
 

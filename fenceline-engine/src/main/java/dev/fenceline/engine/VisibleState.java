@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class VisibleState {
   private VisibleState() {}
 
-  static ResourceAnswer readResource(Resource resource, ResourceQuery query) {
-    List<ResolvedEffect> queued = listQueuedEffects(resource);
+  static ResourceAnswer readResource(
+      Resource resource, ResourceQuery query, CommitBacklog commits) {
+    List<ResolvedEffect> queued = listQueuedEffects(resource, commits);
     // Each queued effect hides at most one lease, and one more shows whether the page is the last.
     Map<Long, LeaseRecord> leases =
         readLeases(resource.calendar, query, query.getLeaseLimit() + queued.size() + 1);
@@ -39,17 +40,34 @@ final class VisibleState {
         .build();
   }
 
+  /** Returns the size of the commits in the backlog that {@link #readResource} must read. */
+  static long countBacklogBytes(Resource resource) {
+    ResourceBacklog backlog =
+        resource.contention == null ? null : resource.contention.queue.backlog;
+    return backlog == null || backlog.getSums().getLeaseEffectCount() == 0
+        ? 0
+        : backlog.getSums().getByteCount();
+  }
+
   static long readBalance(Resource resource) {
     Contention contention = resource.contention;
     return resource.balance - (contention == null ? 0 : contention.queue.getBalanceChange());
   }
 
   /** Lists the queued effects in the order of their application, if any of them changes a lease. */
-  private static List<ResolvedEffect> listQueuedEffects(Resource resource) {
+  private static List<ResolvedEffect> listQueuedEffects(Resource resource, CommitBacklog commits) {
     List<ResolvedEffect> effects = new ArrayList<>();
     Contention contention = resource.contention;
-    if (contention != null && contention.queue.getLeaseEffectCount() > 0) {
+    if (contention != null && contention.queue.hasLeaseEffect()) {
       List<CommitQueue.QueuedChain> chains = new ArrayList<>(contention.queue.listChains());
+      ResourceBacklog backlog = contention.queue.backlog;
+      if (backlog != null && countBacklogBytes(resource) > 0) {
+        for (long offset = 0; offset < backlog.getCommitCount(); offset++) {
+          Commit commit = commits.readCommit(backlog.readCommitKey(offset));
+          chains.add(
+              CommitQueue.QueuedChain.summarizeChain(commit, commit.findQueuedChain(resource)));
+        }
+      }
       Collections.sort(chains);
       for (CommitQueue.QueuedChain queued : chains) {
         for (ResolvedEffect effect = queued.chain(); effect != null; effect = effect.next) {

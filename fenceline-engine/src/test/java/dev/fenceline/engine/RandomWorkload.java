@@ -114,6 +114,11 @@ final class RandomWorkload {
     while (!pending.isEmpty()) {
       deliverMessages(pending.getFirst().group());
     }
+    for (TestGroup group : cluster.groups) {
+      while (group.engine.isBacklogDue()) {
+        group.executeBlock(List.of());
+      }
+    }
   }
 
   ResourceAnswer readResource(String resource) {

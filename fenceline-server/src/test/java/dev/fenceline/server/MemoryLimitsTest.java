@@ -70,7 +70,11 @@ class MemoryLimitsTest {
     limits.put(
         "the block under execution",
         parsedBytesPerByte * getConstant("server.replica.BlockValidator.MAX_BATCH_BYTES_PER_BLOCK")
-            + (unsettledBytes + Limits.MAX_BLOCK_BYTES) * 3 / 2
+            + (unsettledBytes
+                    + Limits.MAX_BLOCK_BYTES
+                    + getConstant("engine.CommitOrder.BACKLOG_BYTES_PER_BLOCK"))
+                * 3
+                / 2
             + blockCost / getConstant("engine.BlockBudget.ANSWER_BYTE_COST"));
     limits.put(
         "uncommitted blocks",
@@ -138,7 +142,11 @@ class MemoryLimitsTest {
     long changedCount =
         getConstant("engine.ResourceRedoLog.MAX_DIRTY_RESOURCES")
             + blockCost / (resourceBytes + getConstant("engine.BlockBudget.EFFECT_COST"));
-    assertThat((unsettledEffectCount + changedCount) * resourceBytes)
+    assertThat(
+            (unsettledEffectCount
+                    + changedCount
+                    + getConstant("engine.CommitBacklog.MAX_RESOURCE_COUNT"))
+                * resourceBytes)
         .isLessThanOrEqualTo(cacheBytes);
   }
 

@@ -42,7 +42,15 @@ public enum KeySpace {
    */
   APPLIED_COPY(20),
   /** By the last sequence of an interval of blocks, and a key. See {@link ChangeIndex}. */
-  CHANGE_INDEX(32);
+  CHANGE_INDEX(32),
+  /** By home group and commit timestamp: a queued commit that is not in memory. */
+  BACKLOG_COMMIT(33),
+  /** By the decision's key. The value is a key of {@link #BACKLOG_COMMIT}. */
+  BACKLOG_DECISION(34),
+  /** By resource name and index. The value is a key of {@link #BACKLOG_COMMIT}. */
+  BACKLOG_ENTRY(35),
+  /** By id. */
+  BACKLOG_RESOURCE(36);
 
   private final byte prefix;
 

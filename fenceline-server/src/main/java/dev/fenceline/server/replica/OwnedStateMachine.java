@@ -159,6 +159,11 @@ final class OwnedStateMachine implements StateMachine {
   }
 
   @Override
+  public boolean isBacklogDue() {
+    return getDelegate().isBacklogDue();
+  }
+
+  @Override
   public boolean isClockAdvanceDue(long wallClockMs) {
     return getDelegate().isClockAdvanceDue(wallClockMs);
   }

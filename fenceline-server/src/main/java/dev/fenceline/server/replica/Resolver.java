@@ -94,8 +94,10 @@ final class Resolver {
   }
 
   void onTick(long nowNanos) {
-    if (consensus.isLeader()
-        && chain.getEngine().isClockAdvanceDue(environment.scheduler().getWallClockMillis())) {
+    // Followers ask for the blocks of a backlog too, so that an idle leader cannot withhold them.
+    if ((consensus.isActive() && chain.getEngine().isBacklogDue())
+        || (consensus.isLeader()
+            && chain.getEngine().isClockAdvanceDue(environment.scheduler().getWallClockMillis()))) {
       submitService.submitOwnRequests(List.of(ADVANCE_CLOCK));
     }
     if (nowNanos - lastRoundNanos < INTERVAL_NANOS || !consensus.isActive()) {

@@ -1,0 +1,212 @@
+package dev.fenceline.engine;
+
+import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.engine.state.ResidentRows;
+import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.engine.state.WriteBuffer;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.wire.QueuedCommitRow;
+import dev.fenceline.protocol.wire.ResourceBacklogRow;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The queued commits that have moved from memory to the store, and so count against no quota. A
+ * reservation in doubt can then hold up any number of commits. See journal/commit-backlog.md.
+ */
+final class CommitBacklog {
+  /** A resource with a backlog cannot be evicted. A commit that needs one more stays in memory. */
+  static final int MAX_RESOURCE_COUNT = 4096;
+
+  /** The home group of a decision whose terminal the configuration no longer has. */
+  private static final int UNKNOWN_GROUP = Integer.MAX_VALUE;
+
+  private final StateReader reader;
+  private final WriteBuffer rows;
+  private final ResourceTable resources;
+  private final Authorizer authorizer;
+  private final ResidentRows resourceRows = new ResidentRows(KeySpace.BACKLOG_RESOURCE);
+  private final NavigableMap<Long, ResourceBacklog> backlogsById = new TreeMap<>();
+
+  /** The commits that a scan of the store may not find yet, by the checkpoint that adds them. */
+  private final NavigableMap<Long, List<RowKey>> unstoredKeys = new TreeMap<>();
+
+  CommitBacklog(
+      StateReader reader, WriteBuffer rows, ResourceTable resources, Authorizer authorizer) {
+    this.reader = reader;
+    this.rows = rows;
+    this.resources = resources;
+    this.authorizer = authorizer;
+  }
+
+  /** Measures the work and the memory of reading a commit. */
+  static long computeByteCount(Commit commit) {
+    Quotas.Cost cost = Quotas.computeCost(commit.part);
+    return Math.max(cost.byteCount(), cost.effectCount() * Quotas.LIMIT_BYTES_PER_EFFECT);
+  }
+
+  static long getTimestamp(RowKey commitKey) {
+    return ByteBuffer.wrap(commitKey.getBytes()).getLong(1 + Long.BYTES);
+  }
+
+  void restoreBacklogs() {
+    resourceRows.loadRows(reader, ResourceBacklogRow.parser()).forEach(this::attachBacklog);
+  }
+
+  /** Returns a view of the resources' backlogs, none of which is empty. */
+  Collection<ResourceBacklog> listBacklogs() {
+    return backlogsById.values();
+  }
+
+  @Nullable RowKey findCommitKey(RowKey decisionId) {
+    byte[] key = backlogsById.isEmpty() ? null : rows.getRow(createDecisionKey(decisionId));
+    return key == null ? null : new RowKey(key);
+  }
+
+  QueuedCommitRow readRow(RowKey key) {
+    return KeySpace.parseRow(
+        QueuedCommitRow.parser(), Objects.requireNonNull(rows.getRow(key), "backlog commit"));
+  }
+
+  /** Returns a new object. Its changes count once they pass {@link #updateCommit}. */
+  Commit readCommit(RowKey key) {
+    Commit commit = Commit.restoreCommit(readRow(key), resources);
+    commit.backlogKey = key;
+    return commit;
+  }
+
+  /** Returns the keys of a home's first {@code limit} commits above {@code afterTimestamp}. */
+  List<RowKey> listCommitKeys(int homeGroup, long afterTimestamp, int limit) {
+    List<RowKey> keys = new ArrayList<>();
+    Predicate<RowKey> isListed =
+        key ->
+            KeySpace.getNumber(key.getBytes()) == homeGroup
+                && getTimestamp(key) > afterTimestamp
+                && rows.getRow(key) != null;
+    reader.scan(
+        createCommitKey(homeGroup, Math.max(0, afterTimestamp)).getBytes(),
+        createCommitKey(homeGroup, Long.MAX_VALUE).getBytes(),
+        (key, _) -> {
+          if (isListed.test(new RowKey(key))) {
+            keys.add(new RowKey(key));
+          }
+          return keys.size() < limit;
+        });
+    unstoredKeys.values().forEach(added -> added.stream().filter(isListed).forEach(keys::add));
+    return keys.stream()
+        .distinct()
+        .sorted(Comparator.comparingLong(CommitBacklog::getTimestamp))
+        .limit(limit)
+        .toList();
+  }
+
+  /**
+   * Takes a commit out of its resources' queues in memory, in the checkpoint at {@code sequence}.
+   * Returns false, and changes nothing, if a later commit is in one of their backlogs already.
+   */
+  boolean tryAddCommit(Commit commit, long sequence) {
+    List<ResolvedEffect> chains = commit.listQueuedChains();
+    int resourceCount = backlogsById.size();
+    for (ResolvedEffect chain : chains) {
+      ResourceBacklog backlog = chain.resource.getOrCreateContention().queue.backlog;
+      if (backlog == null
+          ? ++resourceCount > MAX_RESOURCE_COUNT
+          : backlog.getSums().getLastTimestamp() > commit.timestamp) {
+        return false;
+      }
+    }
+    RowKey key = createCommitKey(findHomeGroup(commit), commit.timestamp);
+    commit.backlogKey = key;
+    unstoredKeys.computeIfAbsent(sequence, _ -> new ArrayList<>()).add(key);
+    rows.putRow(createDecisionKey(commit.decisionId), key.getBytes());
+    updateCommit(commit);
+    for (ResolvedEffect chain : chains) {
+      CommitQueue queue = chain.resource.getOrCreateContention().queue;
+      ResourceBacklog backlog =
+          queue.backlog == null ? createBacklog(chain.resource) : queue.backlog;
+      queue.removeChain(CommitQueue.QueuedChain.summarizeChain(commit, chain));
+      backlog.addLast(commit, chain);
+      resourceRows.putRow(backlog.getSums().getId(), backlog);
+    }
+    return true;
+  }
+
+  /** Removes the first commit of {@code backlog}, whose effects on it are {@code chain}. */
+  void removeChain(ResourceBacklog backlog, Commit commit, ResolvedEffect chain) {
+    long id = backlog.getSums().getId();
+    backlog.removeFirst(commit, chain);
+    if (backlog.getCommitCount() > 0) {
+      resourceRows.putRow(id, backlog);
+    } else {
+      resourceRows.deleteRow(id);
+      backlogsById.remove(id);
+      chain.resource.getOrCreateContention().queue.backlog = null;
+    }
+  }
+
+  /** Writes a commit's row, or deletes it if every resource has applied the commit. */
+  void updateCommit(Commit commit) {
+    RowKey key = Objects.requireNonNull(commit.backlogKey);
+    if (commit.queuedChains.isEmpty()) {
+      rows.deleteRow(key);
+      rows.deleteRow(createDecisionKey(commit.decisionId));
+    } else {
+      rows.putRow(key, commit.createRow().toByteArray());
+    }
+  }
+
+  void captureChanges(Checkpoint checkpoint) {
+    rows.captureChanges(checkpoint);
+    resourceRows.captureChanges(checkpoint);
+  }
+
+  void onCheckpointStored(long sequence) {
+    rows.onCheckpointStored(sequence);
+    unstoredKeys.headMap(sequence, true).clear();
+  }
+
+  private ResourceBacklog createBacklog(Resource resource) {
+    return attachBacklog(
+        ResourceBacklogRow.newBuilder()
+            .setId(backlogsById.isEmpty() ? 0 : backlogsById.lastKey() + 1)
+            .setResource(resource.getName())
+            .setOldestAdmittedTimestamp(Long.MAX_VALUE)
+            .build());
+  }
+
+  private ResourceBacklog attachBacklog(ResourceBacklogRow row) {
+    ResourceBacklog backlog =
+        new ResourceBacklog(resources.getResource(row.getResource()), rows, row);
+    backlog.resource.getOrCreateContention().queue.backlog = backlog;
+    backlogsById.put(row.getId(), backlog);
+    return backlog;
+  }
+
+  private int findHomeGroup(Commit commit) {
+    try {
+      return authorizer.checkDecision(commit.parseDecision());
+    } catch (RefusalException _) {
+      return UNKNOWN_GROUP;
+    }
+  }
+
+  private static RowKey createCommitKey(int homeGroup, long timestamp) {
+    return new RowKey(
+        KeySpace.BACKLOG_COMMIT.startKey(homeGroup, Long.BYTES).putLong(timestamp).array());
+  }
+
+  private static RowKey createDecisionKey(RowKey decisionId) {
+    byte[] suffix = decisionId.getBytes();
+    return new RowKey(KeySpace.BACKLOG_DECISION.startKey(0, suffix.length).put(suffix).array());
+  }
+}

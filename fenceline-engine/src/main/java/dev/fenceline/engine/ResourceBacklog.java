@@ -1,0 +1,91 @@
+package dev.fenceline.engine;
+
+import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.engine.state.ResidentRows;
+import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.engine.state.WriteBuffer;
+import dev.fenceline.protocol.wire.ResourceBacklogRow;
+import dev.fenceline.protocol.wire.ResourceBacklogRowOrBuilder;
+import java.util.Objects;
+
+/** One resource's queue of the commits in the {@link CommitBacklog}, with running sums. */
+final class ResourceBacklog implements ResidentRows.Source {
+  final Resource resource;
+  private final WriteBuffer rows;
+  private final ResourceBacklogRow.Builder sums;
+  private long firstTimestamp;
+
+  ResourceBacklog(Resource resource, WriteBuffer rows, ResourceBacklogRow row) {
+    this.resource = resource;
+    this.rows = rows;
+    this.sums = row.toBuilder();
+    updateFirstTimestamp();
+  }
+
+  ResourceBacklogRowOrBuilder getSums() {
+    return sums;
+  }
+
+  long getCommitCount() {
+    return sums.getEndIndex() - sums.getFirstIndex();
+  }
+
+  /** Returns the lowest commit timestamp, or {@link Long#MAX_VALUE} if there is no commit. */
+  long getFirstTimestamp() {
+    return firstTimestamp;
+  }
+
+  /** Returns whether there is a commit, and no reservation can precede the first. */
+  boolean isApplicable() {
+    return getCommitCount() > 0
+        && firstTimestamp <= resource.getOrCreateContention().getLowestProposal();
+  }
+
+  /** Returns the key of the commit that {@code offset} others precede. */
+  RowKey readCommitKey(long offset) {
+    return new RowKey(
+        Objects.requireNonNull(
+            rows.getRow(createEntryKey(sums.getFirstIndex() + offset)), "backlog entry"));
+  }
+
+  /** Requires a timestamp above that of the last commit. */
+  void addLast(Commit commit, ResolvedEffect chain) {
+    rows.putRow(
+        createEntryKey(sums.getEndIndex()), Objects.requireNonNull(commit.backlogKey).getBytes());
+    sums.setEndIndex(sums.getEndIndex() + 1)
+        .setLastTimestamp(commit.timestamp)
+        .setOldestAdmittedTimestamp(
+            Math.min(sums.getOldestAdmittedTimestamp(), commit.admittedTimestamp));
+    firstTimestamp = Math.min(firstTimestamp, commit.timestamp);
+    addToSums(commit, chain, 1);
+  }
+
+  /** Requires the first commit. */
+  void removeFirst(Commit commit, ResolvedEffect chain) {
+    rows.deleteRow(createEntryKey(sums.getFirstIndex()));
+    sums.setFirstIndex(sums.getFirstIndex() + 1);
+    updateFirstTimestamp();
+    addToSums(commit, chain, -1);
+  }
+
+  @Override
+  public ResourceBacklogRow createRow() {
+    return sums.build();
+  }
+
+  private void updateFirstTimestamp() {
+    firstTimestamp =
+        getCommitCount() == 0 ? Long.MAX_VALUE : CommitBacklog.getTimestamp(readCommitKey(0));
+  }
+
+  private void addToSums(Commit commit, ResolvedEffect chain, int sign) {
+    CommitQueue.QueuedChain queued = CommitQueue.QueuedChain.summarizeChain(commit, chain);
+    sums.setBalanceChange(sums.getBalanceChange() + sign * queued.balanceChange())
+        .setLeaseEffectCount(sums.getLeaseEffectCount() + (long) sign * queued.leaseEffectCount())
+        .setByteCount(sums.getByteCount() + sign * CommitBacklog.computeByteCount(commit));
+  }
+
+  private RowKey createEntryKey(long index) {
+    return new RowKey(KeySpace.BACKLOG_ENTRY.createKey(resource.name, index));
+  }
+}

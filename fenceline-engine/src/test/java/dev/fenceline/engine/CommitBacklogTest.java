@@ -1,0 +1,203 @@
+package dev.fenceline.engine;
+
+import static dev.fenceline.engine.TestCluster.acquireLease;
+import static dev.fenceline.engine.TestCluster.postLine;
+import static dev.fenceline.engine.TestCluster.releaseLease;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.Attempt;
+import dev.fenceline.protocol.wire.CandidateStatus;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.HistoryRecord;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.ResourceAnswer;
+import dev.fenceline.protocol.wire.ResourceQuery;
+import dev.fenceline.protocol.wire.RestoreAnswer;
+import dev.fenceline.protocol.wire.RestoreInspection;
+import dev.fenceline.protocol.wire.RestoreRequest;
+import dev.fenceline.protocol.wire.WinnerPart;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Commits of group 1 behind a reservation whose verdict is missing for seconds. */
+class CommitBacklogTest {
+  private static final String BERTH = "T01/z1/berth";
+  private static final String ACCOUNT = "T01/z1/account";
+
+  private final TestCluster cluster =
+      new TestCluster(Map.of(Setting.RESERVATION_QUOTA_BYTES, 100_000L), 1);
+  private final TestGroup group = cluster.getGroup(1);
+
+  @Test
+  void commitsFarBeyondTheQuotaAndAppliesInBoundedBlocks() {
+    Attempt blocker = reserveEffects(postLine(ACCOUNT, 1));
+    Effect[] lines = Collections.nCopies(256, postLine(ACCOUNT, 1)).toArray(Effect[]::new);
+    for (int count = 0; count < 80; count++) {
+      commitLocally(lines);
+    }
+    StateMachine.Barrier barrier = createBarrier(ACCOUNT);
+    assertThat(group.readResource(ACCOUNT).getBalance()).isZero();
+    assertThat(group.engine.isBacklogDue()).isFalse();
+
+    cluster.cancelAttempt(blocker);
+    List<Long> versions = new ArrayList<>();
+    while (group.engine.isBacklogDue()) {
+      long awaited = barrier.findBlocker();
+      group.executeBlock(List.of());
+      assertThat(group.engine.takeReleasedBlockers()).contains(awaited);
+      versions.add(group.readResource(ACCOUNT).getVersion());
+      assertThat(group.readResource(ACCOUNT).getBalance()).isEqualTo(256 * versions.getLast());
+    }
+
+    assertThat(versions).containsExactly(32L, 64L, 80L);
+    assertThat(TestGroup.isCleared(barrier)).isTrue();
+
+    group.store.scan(
+        KeySpace.BACKLOG_COMMIT.createKey(0),
+        KeySpace.BACKLOG_RESOURCE.createKey(Long.MAX_VALUE),
+        (key, _) -> {
+          throw new AssertionError("a row remains in the key space " + key[0]);
+        });
+  }
+
+  @Test
+  void ordersALateVerdictAmongTheCommitsOfTheBacklog() {
+    Attempt blocker = reserveEffects(postLine(ACCOUNT, 1));
+    commitLocally(postLine(ACCOUNT, 1));
+    Attempt late = cluster.createAttempt(postLine(ACCOUNT, 1), acquireLease(BERTH, 0, 10));
+    TestGroup.Reply verdict = cluster.commitAttempt(late, cluster.reserveAttempt(1, late));
+    commitLocally(postLine(ACCOUNT, 1), acquireLease(BERTH, 10, 20));
+    cluster.finalizeVerdict(1, verdict);
+    commitLocally(postLine(ACCOUNT, 1));
+    assertThat(group.readResource(BERTH).getVersion()).isEqualTo(2);
+    assertThat(group.readResource(ACCOUNT).getVersion()).isZero();
+
+    cluster.cancelAttempt(blocker);
+    commitLocally(new Effect.ExpectVersion(ACCOUNT, 4), postLine(ACCOUNT, 1));
+
+    assertThat(group.readHistory(ACCOUNT, 1, 10).getRecordsList())
+        .extracting(HistoryRecord::getCommitTimestamp)
+        .hasSize(5)
+        .isSorted();
+  }
+
+  @Test
+  void hidesItsLeasesFromReadsButNotFromAdmission() {
+    commitLocally(acquireLease(BERTH, 0, 10));
+    ResourceAnswer expected = group.readResource(BERTH);
+    reserveEffects(acquireLease(BERTH, 100, 110));
+    Attempt queued = commitLocally(releaseLease(BERTH, 0), acquireLease(BERTH, 5, 20));
+
+    assertThat(group.readResource(BERTH)).isEqualTo(expected);
+    assertThat(
+            cluster
+                .reserveAttempt(1, cluster.createAttempt(acquireLease(BERTH, 15, 16)))
+                .listStatuses())
+        .containsExactly(CandidateStatus.INFEASIBLE);
+    assertThat(
+            TestGroup.isCleared(
+                createBarrier(Query.newBuilder().setAppliedEffects(queued.getDecision()))))
+        .isFalse();
+  }
+
+  @Test
+  void refusesAReadThatWouldUndoMoreThanTheQuotasHold() {
+    reserveEffects(acquireLease(BERTH, 100, 110));
+    List<Effect> pairs = new ArrayList<>();
+    while (pairs.size() < Limits.MAX_EFFECTS_PER_BRANCH) {
+      Collections.addAll(pairs, acquireLease(BERTH, 0, 10), releaseLease(BERTH, 0));
+    }
+    for (int count = 0; count < 257; count++) {
+      commitLocally(pairs.toArray(Effect[]::new));
+    }
+
+    Answer answer =
+        group.readAnswer(
+            Query.newBuilder().setResource(ResourceQuery.newBuilder().setResource(BERTH)));
+
+    assertThat(answer.getRefusal().getCode()).isEqualTo(ErrorCode.RESOURCE_EXHAUSTED);
+  }
+
+  @Test
+  void listsItsCommitsForARestoredHome() {
+    reserveEffects(postLine(ACCOUNT, 1));
+    List<Long> timestamps = new ArrayList<>();
+    for (int count = 0; count < 3; count++) {
+      commitLocally(postLine(ACCOUNT, 1));
+      timestamps.add(cluster.commitRemotely(postLine(ACCOUNT, 1)).getCommitTimestamp());
+    }
+
+    RestoreAnswer answer =
+        TestRestore.submitStep(
+                group,
+                RestoreRequest.newBuilder()
+                    .setInspect(
+                        RestoreInspection.newBuilder().setAfterTimestamp(timestamps.removeFirst())))
+            .result()
+            .getRestore();
+
+    assertThat(answer.getQueuedPartsList())
+        .extracting(WinnerPart::getCommitTimestamp)
+        .isEqualTo(timestamps);
+  }
+
+  @Test
+  void reinstatesTheLostResultsOfABackupsBacklog() {
+    Attempt blocker = reserveEffects(postLine(ACCOUNT, 1), acquireLease(BERTH, 100, 110));
+    commitLocally(postLine(ACCOUNT, 2), acquireLease(BERTH, 0, 10));
+    commitLocally(postLine(ACCOUNT, 3));
+    long keptSequence = group.engine.getLastReceipt().getSequence();
+    cluster.cancelAttempt(blocker);
+    group.executeBlock(List.of());
+
+    TestRestore restore = new TestRestore(cluster, 1, keptSequence);
+    restore.importEverything();
+
+    assertThat(restore.lostResults).hasSize(2);
+    assertThat(restore.group.appliedResults).isEqualTo(restore.lostResults);
+  }
+
+  private Attempt reserveEffects(Effect... effects) {
+    Attempt attempt = cluster.createAttempt(effects);
+    assertThat(cluster.reserveAttempt(1, attempt).listStatuses())
+        .containsExactly(CandidateStatus.RESERVED);
+    return attempt;
+  }
+
+  /** Commits with group 1 as the home, and lets the commit reach the backlog if it is queued. */
+  private Attempt commitLocally(Effect... effects) {
+    Attempt attempt =
+        cluster.createAttempt(
+            cluster.createDecision().toBuilder().setHome("T01/z1").build(),
+            List.of(List.of(effects)));
+    assertThat(cluster.commitAttempt(attempt).getOutcome().getKind())
+        .isEqualTo(OutcomeKind.COMMITTED);
+    cluster.timeMs += 1_100;
+    group.executeBlock(List.of());
+    return attempt;
+  }
+
+  private StateMachine.Barrier createBarrier(String resource) {
+    return createBarrier(
+        Query.newBuilder().setResource(ResourceQuery.newBuilder().setResource(resource)));
+  }
+
+  private StateMachine.Barrier createBarrier(Query.Builder query) {
+    try {
+      return group.engine.createBarrier(Principal.OPERATOR, query.build());
+    } catch (RefusalException exception) {
+      throw new AssertionError(exception);
+    }
+  }
+}
