@@ -74,6 +74,13 @@ final class MonitoringServer {
           exchange,
           HttpURLConnection.HTTP_UNAVAILABLE,
           "state=" + status.getState() + ": " + status.getRecoveryCause());
+    } else if (path.equals("/readyz") && status.getMissingHistoryBlockCount() > 0) {
+      sendText(
+          exchange,
+          HttpURLConnection.HTTP_UNAVAILABLE,
+          "the replica votes, but still fetches the results of "
+              + status.getMissingHistoryBlockCount()
+              + " blocks");
     } else {
       sendText(exchange, HttpURLConnection.HTTP_OK, "ok");
     }

@@ -52,6 +52,10 @@ final class ReplicaMetrics {
     scrape.addGauge("epoch", "The current epoch.", status.getEpoch());
     scrape.addGauge(
         "committed_sequence", "The last committed block.", status.getCommittedSequence());
+    scrape.addGauge(
+        "missing_history_blocks",
+        "Blocks whose results are still to be fetched after a snapshot.",
+        status.getMissingHistoryBlockCount());
     scrape.addGauge("forks", "Groups with evidence of a fork.", status.getEvidenceCount());
     scrape.addGauge(
         "order_latency_p50_seconds",
