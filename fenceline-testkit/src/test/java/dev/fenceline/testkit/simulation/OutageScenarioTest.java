@@ -6,9 +6,11 @@ import dev.fenceline.client.Branch;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.Outcome;
+import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,5 +60,19 @@ final class OutageScenarioTest {
     failed.forEach(isPaused ? node -> node.getProcess().resume() : Node::start);
     scenario.awaitCommit(call);
     scenario.awaitCommit(unanswered);
+  }
+
+  @Test
+  void delaysOnlyTheDeliveryOnResourcesInDoubt() {
+    OutageStudy study =
+        new OutageStudy(
+            1,
+            OutageStudy.Failure.KILL_THREE,
+            Duration.ofSeconds(12),
+            Map.of(Setting.RESERVATION_QUOTA_BYTES, 512L << 10));
+
+    assertThat(study.independentCount).isPositive();
+    assertThat(study.delayedIndependentCount).isZero();
+    assertThat(study.waitingResources).isNotEmpty().isSubsetOf(study.reservedResources);
   }
 }

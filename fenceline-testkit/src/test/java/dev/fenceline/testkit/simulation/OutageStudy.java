@@ -1,10 +1,20 @@
 package dev.fenceline.testkit.simulation;
 
+import com.google.protobuf.ByteString;
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.CertificateFormat;
+import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Outcome;
-import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.BlockResults;
+import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.testkit.simulation.world.NetworkProfile;
 import dev.fenceline.testkit.workload.DecisionSource;
 import dev.fenceline.testkit.workload.PlannedDecision;
@@ -13,18 +23,27 @@ import dev.fenceline.testkit.workload.ProfileWorkload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the port profile on one terminal of 3 groups while group 0 fails, and reports how far the
- * failure spreads. A decision is unrelated if neither its home nor its first choice uses group 0.
+ * failure spreads. A decision is unrelated if neither its home nor its first choice uses group 0,
+ * and independent if no branch does.
  *
- * <p>Arguments: the seed, the {@link Failure} and its duration in seconds.
+ * <p>Arguments: the seed, the {@link Failure} and its duration in seconds. The property {@code
+ * certificate_format} selects the commit protocol.
  */
 final class OutageStudy {
   private static final int RATE = 500;
+  private static final CertificateFormat FORMAT =
+      CertificateFormat.fromVersion(Integer.getInteger("certificate_format", 2));
   private static final Duration WARMUP = Duration.ofSeconds(4);
   private static final Duration DRAIN = Duration.ofSeconds(12);
 
@@ -44,16 +63,33 @@ final class OutageStudy {
 
   private final long failureStartNanos;
   private final long failureEndNanos;
+
+  /** By the name of each independent commit during the failure, up to its last second. */
+  private final Map<String, Set<String>> unappliedResources = new HashMap<>();
+
+  private final int[] readBlockCounts = new int[3];
+  private int winnerCount;
+
+  /** The resources on which such a winner is not applied at the end of the failure. */
+  final Set<String> waitingResources = new HashSet<>();
+
+  /** The resources of the oldest reservations at that time, as the status lists them. */
+  final Set<String> reservedResources = new HashSet<>();
+
+  int independentCount;
+
+  /** Those without an outcome after 500 ms. */
+  int delayedIndependentCount;
+
+  private int waitingWinnerCount;
+  private long recoveryNanos;
   private int reservationCount;
 
-  OutageStudy(long seed, Failure failure, Duration duration) {
+  OutageStudy(long seed, Failure failure, Duration duration, Map<Setting, Long> settings) {
     var network = new NetworkProfile(900_000, 200_000, 1, 5_000_000_000L, 4096);
     cluster =
         new SimulatedCluster(
-            new ClusterPlan(
-                3, 2, LatencyStudy.readSettings(), network, 700_000, Map.of(), Set.of()),
-            seed,
-            null);
+            new ClusterPlan(3, 2, settings, network, 700_000, Map.of(), Set.of()), seed, null);
     cluster.runFor(Duration.ofSeconds(1));
     failureStartNanos = cluster.getQueue().getNowNanos() + WARMUP.toNanos();
     failureEndNanos = failureStartNanos + duration.toNanos();
@@ -67,6 +103,8 @@ final class OutageStudy {
     }
     cluster.runFor(WARMUP);
     runFailure(failure, duration);
+    cluster.runUntil(Duration.ofMinutes(5), "every winner is applied", this::areWinnersApplied);
+    recoveryNanos = cluster.getQueue().getNowNanos() - failureEndNanos;
     cluster.runFor(DRAIN);
     Collections.sort(latenciesNanos);
   }
@@ -76,7 +114,8 @@ final class OutageStudy {
         new OutageStudy(
             Long.parseLong(arguments[0]),
             Failure.valueOf(arguments[1]),
-            Duration.ofSeconds(Long.parseLong(arguments[2])));
+            Duration.ofSeconds(Long.parseLong(arguments[2])),
+            LatencyStudy.readSettings());
     System.out.printf(
         "%d unrelated decisions: over 50 ms %.1f%%, over 500 ms %.1f%%, no outcome %.1f%%;"
             + " %d reservations at the end%n",
@@ -85,6 +124,14 @@ final class OutageStudy {
         100 * study.computeShareAbove(Duration.ofMillis(500)),
         100 * study.computeShareAbove(Duration.ofHours(1)),
         study.reservationCount);
+    System.out.printf(
+        "%d independent decisions: %d without an outcome after 500 ms; %d of %d winners wait for delivery on %d resources, until %d ms after the failure%n",
+        study.independentCount,
+        study.delayedIndependentCount,
+        study.waitingWinnerCount,
+        study.winnerCount,
+        study.waitingResources.size(),
+        study.recoveryNanos / 1_000_000);
   }
 
   double computeShareAbove(Duration limit) {
@@ -114,12 +161,43 @@ final class OutageStudy {
     }
     cluster.runFor(duration);
     for (int group = 1; group < 3; group++) {
-      reservationCount += cluster.getLeader(group).getStatus().getReservationCount();
+      ReplicaStatus status = cluster.getLeader(group).getReplica().getStatus(true);
+      reservationCount += status.getReservationCount();
+      status
+          .getWaitingReservationsList()
+          .forEach(waiting -> reservedResources.addAll(waiting.getResourcesList()));
     }
+    removeAppliedEffects();
+    waitingWinnerCount = unappliedResources.size();
+    unappliedResources.values().forEach(waitingResources::addAll);
     if (isKilled) {
       failed.forEach(Node::start);
     } else {
       failed.forEach(node -> node.getProcess().resume());
+    }
+  }
+
+  private boolean areWinnersApplied() {
+    removeAppliedEffects();
+    return unappliedResources.isEmpty();
+  }
+
+  private void removeAppliedEffects() {
+    for (int group = 1; group < 3; group++) {
+      List<BlockResults> chain = cluster.getMonitor().getState().getChain(group);
+      for (; readBlockCounts[group] < chain.size(); readBlockCounts[group]++) {
+        for (ByteString result :
+            StreamBlock.selectApplied(chain.get(readBlockCounts[group]).getResultsList())) {
+          Applied applied = StreamBlock.parseResult(result).getApplied();
+          List<Effect> effects = PartCodec.decodePart(applied.getPart().toByteArray());
+          Set<String> resources =
+              unappliedResources.getOrDefault(applied.getDecision().getName(), new HashSet<>());
+          IntStream.range(0, effects.size())
+              .filter(index -> applied.getVersions(index) != 0)
+              .forEach(index -> resources.remove(effects.get(index).resource()));
+          unappliedResources.remove(applied.getDecision().getName(), Set.of());
+        }
+      }
     }
   }
 
@@ -131,7 +209,7 @@ final class OutageStudy {
           client.launch(client.createDecisionId(plan.home(), plan.name()), plan.branches());
       cluster.getQueue().schedule(plan.thinkNanos(), () -> chooseBranch(plan, decision));
     } catch (FencelineException _) {
-      recordLatency(plan, choiceNanos, false);
+      recordOutcome(plan, choiceNanos, null);
     }
   }
 
@@ -143,20 +221,38 @@ final class OutageStudy {
     }
     long choiceNanos = cluster.getQueue().getNowNanos();
     decision
-        .commit()
-        .whenComplete(
-            (outcome, _) -> recordLatency(plan, choiceNanos, outcome instanceof Outcome.Certified));
+        .commit(decision.getBranchIds(), ClientOptions.DEFAULTS.timeout(), FORMAT)
+        .whenComplete((outcome, _) -> recordOutcome(plan, choiceNanos, outcome));
   }
 
-  private void recordLatency(PlannedDecision plan, long choiceNanos, boolean hasOutcome) {
-    ClusterConfig config = cluster.getConfig();
-    if (choiceNanos >= failureStartNanos
-        && choiceNanos < failureEndNanos
-        && config.getGroup(plan.home()) != 0
-        && plan.branches().getFirst().effects().stream()
-            .noneMatch(effect -> config.getGroup(effect.resource()) == 0)) {
-      latenciesNanos.add(
-          hasOutcome ? cluster.getQueue().getNowNanos() - choiceNanos : Long.MAX_VALUE);
+  private void recordOutcome(PlannedDecision plan, long choiceNanos, @Nullable Outcome outcome) {
+    if (choiceNanos < failureStartNanos
+        || choiceNanos >= failureEndNanos
+        || cluster.getConfig().getGroup(plan.home()) == 0
+        || usesFailedGroup(plan.branches().getFirst())) {
+      return;
     }
+    long nowNanos = cluster.getQueue().getNowNanos();
+    latenciesNanos.add(
+        outcome instanceof Outcome.Certified ? nowNanos - choiceNanos : Long.MAX_VALUE);
+    if (plan.branches().stream().anyMatch(this::usesFailedGroup)) {
+      return;
+    }
+    independentCount++;
+    delayedIndependentCount += latenciesNanos.getLast() > 500_000_000 ? 1 : 0;
+    if (outcome instanceof Outcome.Committed committed
+        && nowNanos < failureEndNanos - 1_000_000_000) {
+      winnerCount++;
+      unappliedResources.put(
+          plan.name(),
+          plan.branches().get(committed.branchIndex().orElseThrow()).effects().stream()
+              .map(Effect::resource)
+              .collect(Collectors.toCollection(HashSet::new)));
+    }
+  }
+
+  private boolean usesFailedGroup(Branch branch) {
+    return branch.effects().stream()
+        .anyMatch(effect -> cluster.getConfig().getGroup(effect.resource()) == 0);
   }
 }
