@@ -9,7 +9,7 @@
   <artifactId>fenceline-cli</artifactId>
   <properties>
     <!-- In a short test, the optimizing compilers and page faults of 16 JVMs would use most of the CPU. -->
-    <it.server.options>-XX:TieredStopAtLevel=1 -XX:-AlwaysPreTouch</it.server.options>
+    <it.server.options>-XX:TieredStopAtLevel=1 -Dfenceline.populateHeap=false</it.server.options>
   </properties>
   <dependencies>
     <dependency>
@@ -52,7 +52,7 @@
             </goals>
             <configuration>
               <includeScope>runtime</includeScope>
-              <excludeArtifactIds>bcprov-jdk18on,fenceline-testkit</excludeArtifactIds>
+              <excludeArtifactIds>AmazonCorrettoCryptoProvider,bcprov-jdk18on,fenceline-testkit</excludeArtifactIds>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
             </configuration>
           </execution>
@@ -71,7 +71,7 @@
         </executions>
       </plugin>
       <plugin>
-        <!-- Checking this jar's self-contained signature costs each JVM 0.5 s: journal/start-up.md. -->
+        <!-- Signed jars take time to verify, and the AOT cache omits their classes: journal/start-up.md. -->
         <artifactId>maven-antrun-plugin</artifactId>
         <version>3.2.0</version>
         <executions>
@@ -85,7 +85,16 @@
                 <zip destfile="${project.build.directory}/bcprov-unsigned.jar">
                   <zipfileset src="${org.bouncycastle:bcprov-jdk18on:jar}" includes="org/**,META-INF/LICENSE.md"/>
                 </zip>
+                <zip destfile="${project.build.directory}/accp-unsigned.jar">
+                  <zipfileset src="${software.amazon.cryptools:AmazonCorrettoCryptoProvider:jar:linux-x86_64}" excludes="META-INF/PROVIDER.*,META-INF/MANIFEST.MF"/>
+                </zip>
+                <copy file="${project.build.directory}/accp-unsigned.jar" todir="${project.build.directory}/lib"/>
                 <copy file="${project.build.directory}/bcprov-unsigned.jar" todir="${project.build.directory}/lib"/>
+                <unzip dest="${project.build.directory}/lib/native" overwrite="false">
+                  <fileset dir="${project.build.directory}/lib" includes="accp-*.jar,netty-*-linux-x86_64.jar,rocksdbjni-*.jar"/>
+                  <patternset includes="**/libamazon*.so,**/libnetty*.so,librocksdbjni-linux64.so"/>
+                  <flattenmapper/>
+                </unzip>
               </target>
             </configuration>
           </execution>

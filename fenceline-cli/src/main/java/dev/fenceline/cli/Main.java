@@ -1,5 +1,6 @@
 package dev.fenceline.cli;
 
+import dev.fenceline.server.process.ServerJvm;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
@@ -25,6 +26,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
     description = "A Byzantine fault-tolerant commit service for speculative plan branches.",
     synopsisSubcommandLabel = "COMMAND")
 public final class Main {
+  private static final List<String> SERVER_COMMANDS =
+      List.of("replica", "faulty-replica", "ledger", "gateway");
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -47,6 +51,9 @@ public final class Main {
     if (encodingError.isPresent()) {
       System.err.println("fenceline: " + encodingError.get());
       System.exit(ExitCode.USAGE);
+    }
+    if (arguments.length > 0 && SERVER_COMMANDS.contains(arguments[0])) {
+      ServerJvm.configureWarmUp();
     }
     System.exit(createCommandLine(arguments).execute(arguments));
   }

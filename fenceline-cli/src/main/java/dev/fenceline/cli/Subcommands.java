@@ -13,6 +13,7 @@ import dev.fenceline.cli.ledger.LedgerCommand;
 import dev.fenceline.cli.replica.BackupCommand;
 import dev.fenceline.cli.replica.ReplicaCommand;
 import dev.fenceline.cli.replica.RestoreCommand;
+import dev.fenceline.cli.train.TrainCommand;
 import dev.fenceline.cli.verify.CertificateCommand;
 import dev.fenceline.cli.verify.CheckCommand;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ final class Subcommands {
 
     // Running a cluster.
     classes.add(ClusterCommand.class);
+    classes.add(TrainCommand.class);
     classes.add(GroupCommand.class);
 
     // Replicas and their data.

@@ -95,6 +95,8 @@ final class TlsContext {
       return builder
           .sslProvider(SslProvider.OPENSSL)
           .protocols(PROTOCOL)
+          // The store exists only in memory. PKCS12 would run PBKDF2 on each access to the key.
+          .keyStoreType("JKS")
           .trustManager(authority)
           .clientAuth(ClientAuth.REQUIRE)
           // Callers compare the peer's name with the expected principal; host names play no part.

@@ -57,7 +57,7 @@ public final class DemoCommand implements Callable<Integer> {
                     + ".");
         // In so short a run, the optimizing compiler would use more CPU than the replicas do.
         cluster.addJvmOption("-XX:TieredStopAtLevel=1");
-        cluster.addJvmOption("-XX:-AlwaysPreTouch");
+        cluster.addJvmOption("-Dfenceline.populateHeap=false");
         cluster.startWithoutGateway();
         isPassed = runDemo(cluster);
       }

@@ -99,6 +99,11 @@ public final class LocalCluster implements AutoCloseable {
     launcher.addJvmOption(option);
   }
 
+  /** Returns the {@code fenceline} arguments that run {@code member}. */
+  public List<String> getArguments(Principal member) {
+    return launcher.getArguments(member);
+  }
+
   public ClusterDirectory getDirectory() {
     return directory;
   }

@@ -14,15 +14,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
-/** Starts a member's JVM with this JVM's class path and the option files in bin/jvm. */
+/** Starts a member through bin/fenceline, with this JVM's JDK and jars. */
 final class ProcessLauncher {
-  private static final List<String> OPTION_VARIABLES =
-      List.of("FENCELINE_JAVA_OPTIONS", "FENCELINE_SERVER_JAVA_OPTIONS");
-  private static final Pattern WHITESPACE = Pattern.compile("\\s+");
-
   /** The size of the host for each of its replicas from which multicore.options applies. */
   private static final int MULTICORE_CORE_COUNT = 2;
 
@@ -70,9 +64,9 @@ final class ProcessLauncher {
     if (isDetached) {
       command.add("setsid");
     }
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(getJvmOptions(member));
-    command.addAll(List.of("-cp", getClassPath(arguments.getFirst()), Main.class.getName()));
+    Path launcher = findLauncher();
+    command.add(launcher.toString());
+    getJvmOptions(member, launcher).forEach(option -> command.add("-J" + option));
     command.addAll(arguments);
     Files.createDirectories(directory.getLogRoot());
     var builder =
@@ -84,43 +78,20 @@ final class ProcessLauncher {
         .environment()
         .put(DirectoryOption.DATA_ROOT_VARIABLE, directory.getDataRoot().toString());
     builder.environment().put(DirectoryOption.LOG_ROOT_VARIABLE, directory.getLogRoot().toString());
-    // Each further glibc arena retains freed memory.
-    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
-    builder.environment().putIfAbsent("MALLOC_MMAP_THRESHOLD_", "524288");
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    builder.environment().put("FENCELINE_NO_BUILD", "1");
     return builder.start();
   }
 
-  /** Only a faulty replica gets the testkit. */
-  private static String getClassPath(String command) {
-    return Pattern.compile(File.pathSeparator)
-        .splitAsStream(System.getProperty("java.class.path"))
-        .filter(entry -> command.equals("faulty-replica") || !entry.contains("/fenceline-testkit"))
-        .collect(Collectors.joining(File.pathSeparator));
-  }
-
-  private List<String> getJvmOptions(Principal member) throws IOException {
-    Path optionDirectory = findOptionDirectory();
+  private List<String> getJvmOptions(Principal member, Path launcher) {
     List<String> options = new ArrayList<>();
-    options.add("@" + optionDirectory.resolve("common.options"));
-    options.add("@" + optionDirectory.resolve("compiler.options"));
-    options.add("@" + optionDirectory.resolve("server.options"));
-    if (member.role() == Principal.Role.CONSUMER) {
-      options.add("@" + optionDirectory.resolve("ledger.options"));
-    } else if (member.role() == Principal.Role.COORDINATOR) {
-      options.add("@" + optionDirectory.resolve("gateway.options"));
-    } else if (isHostLarge(member)) {
-      options.add("@" + optionDirectory.resolve("multicore.options"));
+    if (member.role() == Principal.Role.REPLICA && isHostLarge(member)) {
+      options.add("@" + launcher.resolveSibling("jvm/multicore.options"));
     }
     if (!hasMemoryForEachReplica(member, PRETOUCH_MEMORY_BYTES)) {
-      options.add("-XX:-AlwaysPreTouch");
+      options.add("-Dfenceline.populateHeap=false");
     }
     options.addAll(addedJvmOptions);
-    for (String variable : OPTION_VARIABLES) {
-      WHITESPACE
-          .splitAsStream(System.getenv().getOrDefault(variable, ""))
-          .filter(option -> !option.isEmpty())
-          .forEach(options::add);
-    }
     return options;
   }
 
@@ -135,8 +106,8 @@ final class ProcessLauncher {
         >= byteCount * directory.getConfig().countHostReplicas(member);
   }
 
-  /** Finds bin/jvm above this class's jar, in a checkout or in an unpacked release. */
-  private static Path findOptionDirectory() throws IOException {
+  /** Finds bin/fenceline above this class's jar, in a checkout or in an unpacked release. */
+  private static Path findLauncher() throws IOException {
     Path location;
     try {
       location = Path.of(Main.class.getProtectionDomain().getCodeSource().getLocation().toURI());
@@ -144,10 +115,10 @@ final class ProcessLauncher {
       throw new IOException(exception);
     }
     for (Path parent = location.getParent(); parent != null; parent = parent.getParent()) {
-      if (Files.isDirectory(parent.resolve("bin/jvm"))) {
-        return parent.resolve("bin/jvm");
+      if (Files.isRegularFile(parent.resolve("bin/fenceline"))) {
+        return parent.resolve("bin/fenceline");
       }
     }
-    throw new IOException("no parent directory of " + location + " contains bin/jvm");
+    throw new IOException("no parent directory of " + location + " contains bin/fenceline");
   }
 }

@@ -133,7 +133,6 @@ public final class ReplicaProcess {
           metrics);
     }
     Runtime.getRuntime().addShutdownHook(new Thread(process::stopGracefully, "shutdown"));
-    WarmUpGroup.runHandovers();
     new CountDownLatch(1).await();
   }
 

@@ -6,7 +6,7 @@ import dev.fenceline.server.storage.DataDirectory;
 import dev.fenceline.server.storage.StateStore;
 import dev.fenceline.server.storage.StorageException;
 import dev.fenceline.server.storage.StorageThread;
-import dev.fenceline.server.storage.ThreadPriority;
+import dev.fenceline.server.storage.SystemCalls;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -99,8 +99,8 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         };
     checkpointThread = new StorageThread("state-checkpoints", onCheckpointFailure);
     backgroundThread = new StorageThread("state-background", onFailure);
-    checkpointThread.execute(() -> ThreadPriority.lowerPriority(options.niceIncrement));
-    backgroundThread.execute(() -> ThreadPriority.lowerPriority(options.niceIncrement));
+    checkpointThread.execute(() -> SystemCalls.lowerPriority(options.niceIncrement));
+    backgroundThread.execute(() -> SystemCalls.lowerPriority(options.niceIncrement));
   }
 
   /** RocksDB's threads inherit the priority of the thread that first opens a database. */
@@ -109,7 +109,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     FutureTask<Database> opening =
         new FutureTask<>(
             () -> {
-              ThreadPriority.lowerPriority(niceIncrement);
+              SystemCalls.lowerPriority(niceIncrement);
               return directory.openDatabase();
             });
     Thread.ofPlatform().name("state-open").start(opening);
