@@ -1,5 +1,6 @@
 package dev.fenceline.cli.bench;
 
+import dev.fenceline.protocol.Quorums;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import dev.fenceline.cli.cluster.LocalCluster;
 import dev.fenceline.client.ClientOptions;
@@ -24,6 +25,7 @@ final class FaultInjector {
     KILL,
     PAUSE,
     HANDOVER,
+    ROLLING_RESTART,
     KILL_ALL,
     KILL_LEDGER
   }
@@ -31,7 +33,7 @@ final class FaultInjector {
   @Option(
       names = "--fault",
       paramLabel = "KIND",
-      description = "kill, pause or handover of a leader; kill_all replicas; or kill_ledger.")
+      description = "kill, pause or handover of a leader; rolling_restart of the next index in every group; kill_all replicas; or kill_ledger.")
   @Nullable Fault fault;
 
   @Option(
@@ -68,8 +70,7 @@ final class FaultInjector {
         FencelineClient.open(directory.getRoot(), Principal.OPERATOR, ClientOptions.DEFAULTS)) {
       while (seconds < endSeconds) {
         sleepUntil(target.run(), seconds);
-        int group = events.size() % directory.getConfig().groupCount();
-        List<Principal> victims = selectVictims(target.cluster(), fault, group);
+        List<Principal> victims = selectVictims(target.cluster(), fault, events.size());
         String description =
             fault.name().toLowerCase(Locale.ROOT)
                 + (victims.size() == 1 ? " " + victims.getFirst() : "");
@@ -93,10 +94,15 @@ final class FaultInjector {
     Thread.sleep((long) Math.max(0, 1000 * (seconds - run.getElapsedSeconds())));
   }
 
-  private static List<Principal> selectVictims(LocalCluster cluster, Fault fault, int group)
+  private static List<Principal> selectVictims(LocalCluster cluster, Fault fault, int faultIndex)
       throws IOException {
     ClusterConfig config = cluster.getDirectory().getConfig();
+    int group = faultIndex % config.groupCount();
     return switch (fault) {
+      case ROLLING_RESTART ->
+          config.getPrincipals(Principal.Role.REPLICA).stream()
+              .filter(replica -> replica.index() == Math.floorMod(-1 - faultIndex, Quorums.GROUP_SIZE))
+              .toList();
       case KILL_ALL -> config.getPrincipals(Principal.Role.REPLICA);
       case KILL_LEDGER -> config.listLedgerShards();
       case KILL, PAUSE, HANDOVER ->
@@ -122,8 +128,12 @@ final class FaultInjector {
         sleepUntil(target.run(), repairAtSeconds);
         Subprocesses.sendSignal(leader, "CONT");
       }
-      case KILL, KILL_ALL, KILL_LEDGER -> {
-        target.cluster().kill(victims);
+      case KILL, KILL_ALL, KILL_LEDGER, ROLLING_RESTART -> {
+        if (fault == Fault.ROLLING_RESTART) {
+          target.cluster().stop(victims);
+        } else {
+          target.cluster().kill(victims);
+        }
         sleepUntil(target.run(), repairAtSeconds);
         double startSeconds = target.run().getElapsedSeconds();
         target.cpus().startMembers(target.cluster(), victims);

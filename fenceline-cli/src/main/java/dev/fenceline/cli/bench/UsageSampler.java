@@ -38,13 +38,14 @@ final class UsageSampler {
   private final Map<Long, Long> lastCpuNanosByPid = new HashMap<>();
   private final Map<Principal, Long> cpuNanos = new HashMap<>();
   private final Map<Role, Long> peakKibibytes = new EnumMap<>(Role.class);
-  private final long firstEpochSum;
+  private final Map<Integer, Long> epochsByGroup = new HashMap<>();
+  private long leaderChangeCount;
   private int measuredFromSecond;
   private int measuredToSecond;
 
   UsageSampler(LocalCluster cluster) {
     this.cluster = cluster;
-    firstEpochSum = sumEpochs(cluster.getStatus());
+    countLeaderChanges(cluster.getStatus());
   }
 
   /** Adds up CPU time from {@code fromSecond} to {@code toSecond} of the run. */
@@ -74,6 +75,7 @@ final class UsageSampler {
       if (run.getElapsedSeconds() < second + 1) {
         FaultInjector.sleepUntil(run, second);
         reports = cluster.getStatus();
+        countLeaderChanges(reports);
       }
       addSample(
           "provisional_entries", findMaximum(reports, ReplicaStatus::getProvisionalEntryCount));
@@ -110,8 +112,9 @@ final class UsageSampler {
       }
     }
     List<ReplicaReport> reports = cluster.getStatus();
+    countLeaderChanges(reports);
     return figures
-        .put("leader_changes", sumEpochs(reports) - firstEpochSum)
+        .put("leader_changes", leaderChangeCount)
         .put(
             "inactive_replicas",
             reports.stream().filter(r -> r.getState() != ReplicaReport.State.ACTIVE).count())
@@ -189,13 +192,18 @@ final class UsageSampler {
     return reports.stream().flatMap(r -> r.status().stream()).mapToLong(field).max().orElse(0);
   }
 
-  private static long sumEpochs(List<ReplicaReport> reports) {
+  /** Epochs can be skipped, so a group counts once if its epoch has risen since the last call. */
+  private void countLeaderChanges(List<ReplicaReport> reports) {
     Map<Integer, Long> epochs = new HashMap<>();
     for (ReplicaReport report : reports) {
       report
           .status()
           .ifPresent(s -> epochs.merge(report.replica().group(), s.getEpoch(), Math::max));
     }
-    return epochs.values().stream().mapToLong(Long::longValue).sum();
+    epochs.forEach(
+        (group, epoch) -> {
+          leaderChangeCount += epoch > epochsByGroup.getOrDefault(group, epoch) ? 1 : 0;
+          epochsByGroup.merge(group, epoch, Math::max);
+        });
   }
 }
