@@ -365,6 +365,7 @@ public final class ConsensusNode implements Consensus {
     }
     context.ranking.onTick();
     context.candidacy.onTick();
+    statusExchange.announceCandidacy();
     epoch.onTick();
     recovery.onTick();
     statusExchange.onTick();

@@ -114,7 +114,8 @@ final class EpochState {
     voter.onTick();
     if (context.isLeader()) {
       proposer.onTick();
-      if (context.getNowNanos() - startNanos > MIN_EPOCH_NANOS
+      if (context.isActive
+          && context.getNowNanos() - startNanos > MIN_EPOCH_NANOS
           && context.ranking.isLeaderOutranked()) {
         startHandover(
             Objects.requireNonNullElse(

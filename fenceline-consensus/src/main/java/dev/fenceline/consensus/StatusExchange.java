@@ -122,7 +122,6 @@ final class StatusExchange {
   }
 
   void onTick() {
-    announceCandidacy();
     long intervalNanos =
         context.isActive
             ? INTERVAL_NANOS

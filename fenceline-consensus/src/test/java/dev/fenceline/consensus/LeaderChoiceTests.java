@@ -65,6 +65,19 @@ final class LeaderChoiceTests {
   }
 
   @Test
+  void keepsFirstLeaderWhoseFollowersStartLate() {
+    group = new TestGroup(1, Map.of());
+    group.getReplica(0).start();
+    group.runFor(6 * SECOND);
+    group.extraDelayNanos[0] = 200 * MILLISECOND;
+    group.replicas.subList(1, 7).forEach(TestReplica::start);
+    group.runFor(100 * MILLISECOND);
+    group.healNetwork();
+    group.runFor(10 * SECOND);
+    assertThat(group.getHighestEpoch()).isZero();
+  }
+
+  @Test
   void skipsColdSuccessorAndSharedHosts() {
     group = new TestGroup(1, Map.of(), Set.of(2, 3));
     group.replicas.forEach(TestReplica::start);

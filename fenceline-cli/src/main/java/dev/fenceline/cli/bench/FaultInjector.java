@@ -1,11 +1,11 @@
 package dev.fenceline.cli.bench;
 
-import dev.fenceline.protocol.Quorums;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import dev.fenceline.cli.cluster.LocalCluster;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.json.Json;
@@ -33,7 +33,8 @@ final class FaultInjector {
   @Option(
       names = "--fault",
       paramLabel = "KIND",
-      description = "kill, pause or handover of a leader; rolling_restart of the next index in every group; kill_all replicas; or kill_ledger.")
+      description =
+          "kill, pause or handover of a leader; rolling_restart of the next index in every group; kill_all replicas; or kill_ledger.")
   @Nullable Fault fault;
 
   @Option(
@@ -101,7 +102,8 @@ final class FaultInjector {
     return switch (fault) {
       case ROLLING_RESTART ->
           config.getPrincipals(Principal.Role.REPLICA).stream()
-              .filter(replica -> replica.index() == Math.floorMod(-1 - faultIndex, Quorums.GROUP_SIZE))
+              .filter(
+                  replica -> replica.index() == Math.floorMod(-1 - faultIndex, Quorums.GROUP_SIZE))
               .toList();
       case KILL_ALL -> config.getPrincipals(Principal.Role.REPLICA);
       case KILL_LEDGER -> config.listLedgerShards();
