@@ -1,7 +1,7 @@
 package dev.fenceline.consensus;
 
+import dev.fenceline.doubles.RecordingConnection;
 import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.ConsensusMessage;
@@ -183,23 +183,17 @@ final class TestReplica implements Scheduler {
     }
   }
 
-  private final class TestConnection implements Connection {
-    private final Principal peer;
+  private final class TestConnection extends RecordingConnection {
 
     TestConnection(Principal peer) {
-      this.peer = peer;
-    }
-
-    @Override
-    public Principal getPeer() {
-      return peer;
+      super(peer);
     }
 
     @Override
     public boolean send(Frame frame) {
       sentMessageCount++;
       for (TestReplica recipient : group.replicas) {
-        if (recipient.index == peer.index()) {
+        if (recipient.index == getPeer().index()) {
           deliverMessage(recipient, frame.getConsensus());
         }
       }
@@ -209,16 +203,11 @@ final class TestReplica implements Scheduler {
     @Override
     public boolean isConnected() {
       for (TestReplica replica : group.replicas) {
-        if (replica.index == peer.index() && replica.isRunning) {
+        if (replica.index == getPeer().index() && replica.isRunning) {
           return true;
         }
       }
       return false;
-    }
-
-    @Override
-    public boolean isWritable() {
-      return isConnected();
     }
 
     @Override

@@ -6,8 +6,8 @@ import dev.fenceline.protocol.wire.Frame;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A connection that records what a node sends. */
-public final class RecordingConnection implements Connection {
+/** A connection that records what a node sends. A subclass can deliver the frames instead. */
+public class RecordingConnection implements Connection {
   public final List<Frame> frames = new ArrayList<>();
   private final Principal peer;
 
@@ -22,7 +22,7 @@ public final class RecordingConnection implements Connection {
 
   @Override
   public boolean send(Frame frame) {
-    return frames.add(frame);
+    return isConnected() && frames.add(frame);
   }
 
   @Override
@@ -32,7 +32,7 @@ public final class RecordingConnection implements Connection {
 
   @Override
   public boolean isWritable() {
-    return true;
+    return isConnected();
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.fenceline.server.snapshot;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.doubles.DigestKeyring;
+import dev.fenceline.doubles.RecordingConnection;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Principal;
@@ -9,7 +10,6 @@ import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.crypto.Keyring;
-import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.ManualScheduler;
 import dev.fenceline.protocol.runtime.Network;
@@ -142,33 +142,23 @@ final class SnapshotGroup {
     runUntil(() -> false, secondCount * SECOND_NANOS);
   }
 
-  private final class Link implements Connection {
+  private final class Link extends RecordingConnection {
     private final int sender;
-    private final Principal peer;
 
     Link(int sender, Principal peer) {
       this.sender = sender;
-      this.peer = peer;
-    }
-
-    @Override
-    public Principal getPeer() {
-      return peer;
+      super(peer);
     }
 
     @Override
     public boolean send(Frame frame) {
-      SnapshotMessage message = filter.filterMessage(sender, peer.index(), frame.getSnapshot());
+      SnapshotMessage message =
+          filter.filterMessage(sender, getPeer().index(), frame.getSnapshot());
       if (message != null) {
         scheduler.schedule(
             random.nextLong(2_000_000),
-            () -> transfers.get(peer.index()).onMessage(sender, message));
+            () -> transfers.get(getPeer().index()).onMessage(sender, message));
       }
-      return true;
-    }
-
-    @Override
-    public boolean isConnected() {
       return true;
     }
 
@@ -176,8 +166,5 @@ final class SnapshotGroup {
     public boolean isWritable() {
       return isWritable;
     }
-
-    @Override
-    public void close() {}
   }
 }

@@ -106,7 +106,7 @@ final class ExtraRoundTest extends ScriptedTestBase {
   private boolean isBatchUrgent(ScriptedGroup group) {
     List<Frame> frames = group.takeFrames(0, Frame.KindCase.SUBMIT);
     assertThat(frames).hasSize(1);
-    group.replicas.get(0).received.addAll(frames);
+    group.replicas.get(0).frames.addAll(frames);
     return frames.get(0).getSubmit().getIsUrgent();
   }
 }

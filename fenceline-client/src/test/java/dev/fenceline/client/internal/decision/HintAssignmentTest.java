@@ -128,7 +128,7 @@ final class HintAssignmentTest extends ScriptedTestBase {
   }
 
   private int findHintMask() {
-    List<Frame> launches = home.replicas.get(4).received.stream().filter(Frame::hasLaunch).toList();
+    List<Frame> launches = home.replicas.get(4).frames.stream().filter(Frame::hasLaunch).toList();
     return Router.ALL_REPLICAS
         & ~launches.get(launches.size() - 1).getLaunch().getHintlessReplicaMask();
   }

@@ -125,7 +125,7 @@ final class ReadTest extends ScriptedTestBase {
 
   private boolean isDigestOnly(int index) {
     cluster.scheduler.advance(0);
-    return home.replicas.get(index).received.get(0).getRead().getDigestOnly();
+    return home.replicas.get(index).frames.get(0).getRead().getDigestOnly();
   }
 
   private static Answer.Builder createBalance(long balance) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.doubles.DigestKeyring;
+import dev.fenceline.doubles.RecordingConnection;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.batch.ParsedAttempt;
@@ -38,32 +39,17 @@ import java.util.stream.IntStream;
 final class ScriptedGroup {
   static final int[] QUORUM = {0, 1, 2, 3, 4};
 
-  final class Replica implements Connection {
-    final List<Frame> received = new ArrayList<>();
+  final class Replica extends RecordingConnection {
     final int index;
     boolean isConnected = true;
 
     Replica(int index) {
+      super(Principal.ofReplica(group, index));
       this.index = index;
     }
 
     @Override
-    public Principal getPeer() {
-      return Principal.ofReplica(group, index);
-    }
-
-    @Override
-    public boolean send(Frame frame) {
-      return isConnected && received.add(frame);
-    }
-
-    @Override
     public boolean isConnected() {
-      return isConnected;
-    }
-
-    @Override
-    public boolean isWritable() {
       return isConnected;
     }
 
@@ -103,7 +89,7 @@ final class ScriptedGroup {
   /** Removes and returns the frames of one kind that a replica has received. */
   List<Frame> takeFrames(int index, Frame.KindCase kind) {
     cluster.scheduler.advance(0);
-    List<Frame> received = replicas.get(index).received;
+    List<Frame> received = replicas.get(index).frames;
     List<Frame> taken = received.stream().filter(frame -> frame.getKindCase() == kind).toList();
     received.removeAll(taken);
     return taken;

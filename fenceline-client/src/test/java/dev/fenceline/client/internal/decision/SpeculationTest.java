@@ -179,7 +179,7 @@ final class SpeculationTest extends ScriptedTestBase {
     home.acknowledge(QUORUM);
     decision.abandon();
     cluster.scheduler.advance(60_000);
-    assertThat(home.replicas.get(0).received).isEmpty();
+    assertThat(home.replicas.get(0).frames).isEmpty();
     assertThat(cluster.scheduler.isIdle()).isTrue();
   }
 
