@@ -10,6 +10,8 @@ import dev.fenceline.cli.decision.GroupCommand;
 import dev.fenceline.cli.decision.ResourceCommand;
 import dev.fenceline.cli.ledger.ExternalServiceCommand;
 import dev.fenceline.cli.ledger.LedgerCommand;
+import dev.fenceline.cli.membership.MemberCommand;
+import dev.fenceline.cli.membership.TerminalCommand;
 import dev.fenceline.cli.replica.BackupCommand;
 import dev.fenceline.cli.replica.ReplicaCommand;
 import dev.fenceline.cli.replica.RestoreCommand;
@@ -36,6 +38,8 @@ final class Subcommands {
     classes.add(ClusterCommand.class);
     classes.add(TrainCommand.class);
     classes.add(GroupCommand.class);
+    classes.add(MemberCommand.class);
+    classes.add(TerminalCommand.class);
 
     // Replicas and their data.
     classes.add(ReplicaCommand.class);

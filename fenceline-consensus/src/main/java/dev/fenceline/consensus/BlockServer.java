@@ -81,7 +81,14 @@ final class BlockServer {
       }
       page.addBlocks(data);
     }
-    return addCertificate(page, lastSequence, path) ? page.build() : page.clearBlocks().build();
+    if (!addCertificate(page, lastSequence, path)) {
+      page.clearBlocks();
+    } else if (context.signatures.isExpired(page.getCommitProof())) {
+      // The peer cannot trust that proof, so it needs a snapshot, for which 3 current members
+      // vouch.
+      page.clear().setFromSequence(fromSequence).setIsDiscarded(true);
+    }
+    return page.build();
   }
 
   /** Returns the end of a page within the limits, at a block with a proof if there is one. */

@@ -97,6 +97,7 @@ final class CertificateInbox {
     if (certificate == null
         || certificate.rank().epoch() > context.getEpoch()
         || context.isAwaitingRestarts
+        || context.signatures.isExpired(certificate.rank().epoch())
         || context.state.restarts.isDropped(certificate.rank())) {
       return false;
     }
@@ -192,7 +193,9 @@ final class CertificateInbox {
         sequence == committed.getSequence()
             ? !proof.message().getReceipts(0).equals(committed.receipt)
             : entry != null && !entry.hash().equals(proof.hash());
-    if (isConflict && sequence != lastConflictSequence) {
+    if (isConflict
+        && sequence != lastConflictSequence
+        && !context.signatures.isExpired(proof.rank().epoch())) {
       context.signatures.verifyCertificate(proof);
       lastConflictSequence = sequence;
       context.application.onConflictingProof(proof.message());

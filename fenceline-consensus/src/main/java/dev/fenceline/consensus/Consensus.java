@@ -46,6 +46,12 @@ public interface Consensus {
   /** Returns whether this replica leads, or expects to after a failure or a handover. */
   boolean isLeaderOrSuccessor();
 
+  /**
+   * Enters the first epoch of a new key, unless it has begun. That needs no proof, because each
+   * replica does so by itself, once it knows the replacement.
+   */
+  void enterKeyEpoch(long startEpoch);
+
   /** Signals that the application has replaced its state with a later, committed one. */
   void onSnapshotInstalled(Receipt base);
 

@@ -50,6 +50,11 @@ public final class ConsensusEncoding {
     return UnsafeByteOperations.unsafeWrap(buffer.flip());
   }
 
+  /** Returns the epoch of a prepare vote, a suspect or a report. */
+  public static long decodeEpoch(ByteString statement) {
+    return statement.substring(Integer.BYTES).asReadOnlyByteBuffer().getLong();
+  }
+
   private static ByteBuffer startStatement(int group, long epoch, int remainingByteCount) {
     return ByteBuffer.allocate(12 + remainingByteCount).putInt(group).putLong(epoch);
   }

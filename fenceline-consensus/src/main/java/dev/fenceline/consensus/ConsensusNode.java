@@ -54,6 +54,8 @@ public final class ConsensusNode implements Consensus {
   public void start(Receipt base) {
     boolean isRestart =
         new LogReplay(context).replayLog(writeAheadLog, base) || base.getSequence() > 0;
+    context.state.raiseEpoch(
+        EpochProof.newBuilder().setEpoch(context.signatures.getOwnStartEpoch()).build());
     recovery.start();
     countedSequence = context.chain.getCommitted().getSequence();
     isStarted = true;
@@ -166,6 +168,14 @@ public final class ConsensusNode implements Consensus {
   public boolean isLeaderOrSuccessor() {
     return context.ownIndex <= context.getLeaderIndex()
         || context.ownIndex == context.ranking.selectSuccessor();
+  }
+
+  @Override
+  public void enterKeyEpoch(long startEpoch) {
+    if (isRunning() && startEpoch > getEpoch()) {
+      enterEpoch(
+          EpochProof.newBuilder().setEpoch(startEpoch).build(), "a replica's key is replaced");
+    }
   }
 
   @Override
@@ -297,7 +307,7 @@ public final class ConsensusNode implements Consensus {
               .setCommitProof(message.getCommitProof())
               .build();
     }
-    if (proof.getEpoch() > getEpoch()) {
+    if (proof.getEpoch() > getEpoch() && !context.signatures.isExpired(proof.getEpoch())) {
       context.signatures.verifyEpochProof(proof);
       enterEpoch(proof, "a peer proved it");
     }

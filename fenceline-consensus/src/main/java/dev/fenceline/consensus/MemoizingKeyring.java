@@ -12,9 +12,11 @@ final class MemoizingKeyring implements Keyring {
   private record Statement(Domain domain, ByteString message) {}
 
   private final Keyring delegate;
+  private final ByteString ownPublicKey;
   private final LinkedHashMap<ByteString, Statement> statementsBySignature = new LinkedHashMap<>();
 
-  MemoizingKeyring(Keyring delegate) {
+  MemoizingKeyring(Keyring delegate, ByteString ownPublicKey) {
+    this.ownPublicKey = ownPublicKey;
     this.delegate = delegate;
   }
 
@@ -35,8 +37,19 @@ final class MemoizingKeyring implements Keyring {
 
   @Override
   public boolean verify(Principal signer, Domain domain, ByteString message, ByteString signature) {
+    return delegate.verify(signer, domain, message, signature);
+  }
+
+  @Override
+  public boolean verifyWithKey(
+      Principal signer,
+      ByteString publicKey,
+      Domain domain,
+      ByteString message,
+      ByteString signature) {
     return (signer.equals(getPrincipal())
+            && publicKey.equals(ownPublicKey)
             && new Statement(domain, message).equals(statementsBySignature.get(signature)))
-        || delegate.verify(signer, domain, message, signature);
+        || delegate.verifyWithKey(signer, publicKey, domain, message, signature);
   }
 }

@@ -63,7 +63,7 @@ final class NodeContext {
     scheduler = environment.scheduler();
     this.application = application;
     this.step = step;
-    signatures = new Signatures(environment);
+    signatures = new Signatures(environment, state::getEpoch);
     log = new ConsensusLog(writeAheadLog, state, config.getSetting(Setting.RETAINED_LOG_BYTES));
     chain = new Chain(application, log, state);
     for (int index = 0; index < Quorums.GROUP_SIZE; index++) {

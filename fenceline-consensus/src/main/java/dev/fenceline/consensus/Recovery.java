@@ -139,8 +139,9 @@ final class Recovery {
         && rejoinEpoch == UNKNOWN_EPOCH
         && intactPeers.cardinality() >= Quorums.QUORUM) {
       // Rolled-back peers may have lost their confirmations of an epoch that this one's suspects
-      // name.
-      rejoinEpoch = context.getEpoch() + Quorums.GROUP_SIZE;
+      // name, or of the first epoch of a new key.
+      rejoinEpoch =
+          Math.max(context.getEpoch(), context.signatures.getKeyEpoch()) + Quorums.GROUP_SIZE;
     }
     if (context.hasForgottenVotes
         && rejoinEpoch != UNKNOWN_EPOCH
@@ -162,7 +163,8 @@ final class Recovery {
   }
 
   private void checkCommitProof(BlockCertificate.Committed proof) throws InvalidMessageException {
-    if (context.state.restarts.isDropped(proof.rank())) {
+    if (context.state.restarts.isDropped(proof.rank())
+        || context.signatures.isExpired(proof.rank().epoch())) {
       return;
     }
     context.signatures.verifyCertificate(proof);

@@ -5,6 +5,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.config.KeyReplacement;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.crypto.Keyring.Domain;
 import dev.fenceline.protocol.runtime.Environment;
@@ -14,6 +15,7 @@ import dev.fenceline.protocol.wire.EpochReport;
 import dev.fenceline.protocol.wire.ReplicaSignature;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** Signs this replica's statements and verifies those of its group. */
 final class Signatures {
@@ -22,10 +24,15 @@ final class Signatures {
   private final Keyring keyring;
   private final CertificateVerifier verifier;
   private final int group;
+  private final LongSupplier currentEpoch;
 
-  Signatures(Environment environment) {
-    keyring = new MemoizingKeyring(environment.keyring());
-    verifier = new CertificateVerifier(environment.config(), keyring);
+  Signatures(Environment environment, LongSupplier currentEpoch) {
+    this.currentEpoch = currentEpoch;
+    keyring =
+        new MemoizingKeyring(
+            environment.keyring(),
+            environment.config().getPublicKey(environment.keyring().getPrincipal()));
+    verifier = new CertificateVerifier(environment.membership(), keyring);
     group = keyring.getPrincipal().group();
   }
 
@@ -36,7 +43,42 @@ final class Signatures {
   boolean isValid(int signerIndex, Domain domain, ByteString statement, ByteString signature) {
     return signerIndex >= 0
         && signerIndex < Quorums.GROUP_SIZE
-        && keyring.verify(Principal.ofReplica(group, signerIndex), domain, statement, signature);
+        && isSignedBy(Principal.ofReplica(group, signerIndex), domain, statement, signature);
+  }
+
+  /** Uses the key of the statement's epoch. A single commit vote counts only in the current one. */
+  private boolean isSignedBy(
+      Principal signer, Domain domain, ByteString statement, ByteString signature) {
+    long epoch =
+        domain == Domain.COMMIT
+            ? currentEpoch.getAsLong()
+            : ConsensusEncoding.decodeEpoch(statement);
+    return keyring.verifyWithKey(
+        signer, verifier.getConfig().getReplicaKey(signer, epoch), domain, statement, signature);
+  }
+
+  /**
+   * Returns whether retired keys could forge a certificate of {@code epoch}, which is then ignored.
+   */
+  boolean isExpired(long epoch) {
+    return verifier.getConfig().log().isKeySetExpired(group, epoch);
+  }
+
+  long getKeyEpoch() {
+    return verifier.getConfig().log().getKeyEpoch(group);
+  }
+
+  /** Returns the first epoch in which this replica's key signs. */
+  long getOwnStartEpoch() {
+    return verifier.getConfig().log().listReplacements(group).stream()
+        .filter(replacement -> replacement.replica().equals(keyring.getPrincipal()))
+        .mapToLong(KeyReplacement::startEpoch)
+        .max()
+        .orElse(0);
+  }
+
+  boolean isExpired(CommitProof proof) {
+    return verifier.hasExpiredKeys(proof);
   }
 
   void verifyCertificate(BlockCertificate certificate) throws InvalidMessageException {
@@ -119,6 +161,10 @@ final class Signatures {
 
   private void verifyQuorum(Domain domain, ByteString statement, List<ReplicaSignature> signatures)
       throws InvalidMessageException {
+    if (isExpired(ConsensusEncoding.decodeEpoch(statement))) {
+      throw new InvalidMessageException(
+          "the " + domain + " signatures are from an expired key set");
+    }
     List<Integer> indexes = new ArrayList<>(signatures.size());
     for (ReplicaSignature signature : signatures) {
       indexes.add(signature.getReplicaIndex());

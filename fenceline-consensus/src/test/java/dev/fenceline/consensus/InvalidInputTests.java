@@ -29,7 +29,8 @@ final class InvalidInputTests {
   private final TestReplica follower = group.getReplica(4);
   private final Signatures signatures =
       new Signatures(
-          new Environment(group.config, follower.keyring, follower, _ -> null, group.random));
+          new Environment(group.config, follower.keyring, follower, _ -> null, group.random),
+          () -> 0);
 
   @Test
   void rejectsRepeatedSignersAndAlteredFieldsOfPrepareCertificate() throws InvalidMessageException {

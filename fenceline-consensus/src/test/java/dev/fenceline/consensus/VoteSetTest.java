@@ -44,7 +44,8 @@ class VoteSetTest {
                 _ -> {
                   throw new AssertionError("unexpected connection");
                 },
-                new Random(1)));
+                new Random(1)),
+            () -> 0);
     ByteString faultyVote = signWithIdentityCommitment(directory, faultySigner);
     assertThat(verifier.isValid(0, Domain.COMMIT, RECEIPT, faultyVote)).isTrue();
 

@@ -22,12 +22,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /** Checks what belongs to this group, and what each principal may do in it. */
 final class Authorizer {
   private static final BitSet NO_GRANTS = new BitSet();
 
-  private final ClusterConfig clusterFile;
+  private final Supplier<ClusterConfig> clusterFile;
   private final int group;
   private final RestoreState restores;
   private final Map<String, Integer> terminalIndexes = new HashMap<>();
@@ -41,21 +42,32 @@ final class Authorizer {
   Authorizer(
       ClusterConfig clusterFile, int group, CertificateVerifier verifier, RestoreState restores) {
     this.restores = restores;
-    this.clusterFile = clusterFile;
+    this.clusterFile = verifier::getConfig;
     this.config = clusterFile;
     this.group = group;
     this.verifier = verifier;
-    for (String terminal : clusterFile.terminals().keySet()) {
-      terminalIndexes.put(terminal, terminalIndexes.size());
-    }
+
     indexGrants();
   }
 
   /** Throws {@link ConfigException} if the cluster file contradicts {@code groupConfig}. */
   void applyConfig(GroupConfig groupConfig) {
-    config = GroupConfigs.applyConfig(clusterFile, group, groupConfig);
+    config = GroupConfigs.applyConfig(getClusterFile(), group, groupConfig);
     verifier = verifier.withConfig(config);
     indexGrants();
+  }
+
+  /** Returns the cluster file with the changes that the process has learned, ordered or not. */
+  ClusterConfig getClusterFile() {
+    return clusterFile.get();
+  }
+
+  boolean hasExpiredKeys(Certificate certificate) {
+    return verifier.hasExpiredKeys(certificate.getProof());
+  }
+
+  long getKeyEpoch() {
+    return config.log().getKeyEpoch(group);
   }
 
   List<Integer> listConsumers() {
@@ -197,6 +209,9 @@ final class Authorizer {
   }
 
   private void indexGrants() {
+    for (String terminal : config.terminals().keySet()) {
+      terminalIndexes.putIfAbsent(terminal, terminalIndexes.size());
+    }
     grantedTerminalIndexes.clear();
     for (Principal coordinator : config.getPrincipals(Principal.Role.COORDINATOR)) {
       BitSet granted = new BitSet();

@@ -273,7 +273,9 @@ final class BlockExecutor {
 
   private void executeAcknowledgedRequest(Principal sender, Request request)
       throws RefusalException {
-    boolean isKnownKind = !request.hasCertifiedResults() || state.rules.isAtLeast(RulesVersion.V2);
+    boolean isKnownKind =
+        (!request.hasCertifiedResults() && !request.hasMembershipChange())
+            || state.rules.isAtLeast(RulesVersion.V2);
     switch (isKnownKind ? request.getKindCase() : Request.KindCase.KIND_NOT_SET) {
       case CERTIFIED_RESULTS -> foreignResults.applyVerdicts(request.getCertifiedResults());
       case FINALIZE -> settlements.finalizeVerdict(request.getFinalize().getVerdict());
@@ -281,7 +283,7 @@ final class BlockExecutor {
       case REPORT_WATERMARK -> recordWatermark(request.getReportWatermark().getWatermark());
       case ADVANCE_CLOCK ->
           Authorizer.checkRole(sender.isReplicaOf(state.group), sender, "advance the clock");
-      case CONFIG_VOTE -> state.recordConfigVote(sender, request.getConfigVote());
+      case MEMBERSHIP_CHANGE -> state.applyMembershipChange(request.getMembershipChange());
       case RESUME_PRUNING -> resumePruning(sender, request.getResumePruning());
       default ->
           throw new RefusalException(ErrorCode.INVALID_ARGUMENT, "the request has no known kind");

@@ -97,7 +97,7 @@ final class Claims {
       claim.forgetBalances(clock.getTimestamp());
       markChanged(claim);
     }
-    if (proof.hasProof()) {
+    if (proof.hasProof() && !authorizer.hasExpiredKeys(proof)) {
       long provenAge = verifyAge(attempt.attempt().getDecision(), proof);
       clock.observeTimestamp(provenAge);
       if (isLive(provenAge)) {

@@ -23,7 +23,6 @@ import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Receipt;
-import dev.fenceline.protocol.wire.RecordedConfigVote;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -167,11 +166,6 @@ public final class Engine implements StateMachine {
   }
 
   @Override
-  public RecordedConfigVote getConfigVote(int replicaIndex) {
-    return state.configVotes.getVote(replicaIndex);
-  }
-
-  @Override
   public int getReservationCount() {
     return state.reservations.listAttempts().size();
   }
@@ -268,6 +262,7 @@ public final class Engine implements StateMachine {
         && state.sequence - checkpointSequence < CHECKPOINT_BLOCK_COUNT
         && (retainedBytesSinceCheckpoint < CHECKPOINT_RETAINED_BYTES
             || !state.rules.isAtLeast(RulesVersion.V2))
+        && !state.hasUnstoredMembershipChange()
         && !state.redoLog.isFull()) {
       return null;
     }

@@ -13,13 +13,19 @@ import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.GroupConfigs;
+import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.config.Setting;
-import dev.fenceline.protocol.wire.ConfigVote;
+import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.EngineRow;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.GroupFence;
+import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.ReceiptPin;
+import dev.fenceline.protocol.wire.SignedChange;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +37,7 @@ final class GroupState {
   final ExecutionRules rules;
   final RestoreState restores;
   final Authorizer authorizer;
-  final ConfigVotes configVotes;
+
   final GroupClock clock;
   final Retention retention;
   final RowCache cache;
@@ -89,7 +95,7 @@ final class GroupState {
       groupConfig = KeySpace.parseRow(GroupConfig.parser(), configRow);
       authorizer.applyConfig(groupConfig);
     }
-    configVotes = new ConfigVotes(reader);
+
     clock = new GroupClock(config, group, row.getClock());
     retention = new Retention(config, authorizer.listConsumers(), row.getRetention());
 
@@ -115,7 +121,12 @@ final class GroupState {
     outbox = new Outbox(reader, lastReceipt.getSequence());
     recentRecords = new ExpiringRecords(reader, clock.getNowMs());
     redoLog.replayRows(reader, outbox, retention.getPrunedSequence());
-    reservations.restoreReservations(config, reader, resources);
+    reservations.restoreReservations(
+        groupConfig == null
+            ? config
+            : MembershipChanges.applyChanges(config, groupConfig.getChangesList()),
+        reader,
+        resources);
     claims.restoreClaims(reader, resources);
     commitOrder.restoreCommits(reader);
   }
@@ -127,6 +138,7 @@ final class GroupState {
     if (blockConfig != null && (groupConfig == null || !rules.isAtLeast(RulesVersion.V2))) {
       applyConfig(blockConfig);
     }
+    recordPin(block.epoch());
     epoch = block.epoch();
     sequence = block.sequence();
     committedDecisionCount = 0;
@@ -154,13 +166,47 @@ final class GroupState {
     return false;
   }
 
-  void recordConfigVote(Principal sender, ConfigVote vote) throws RefusalException {
-    Authorizer.checkRole(sender.isReplicaOf(group), sender, "vote for a configuration");
-    long generation = groupConfig == null ? 0 : groupConfig.getGeneration();
-    if (configVotes.recordVote(sender.index(), vote)
-        && vote.getConfig().getGeneration() == generation + 1) {
-      applyConfig(vote.getConfig());
+  /** Ignores a change that is not the next one. */
+  void applyMembershipChange(SignedChange signed) {
+    MembershipChange change = MembershipLog.parseChange(signed);
+    if (groupConfig == null || change.getGeneration() != groupConfig.getGeneration() + 1) {
+      return;
     }
+    boolean isOwnReplacement =
+        Principal.decode(change.getMember().getPrincipal()).isReplicaOf(group)
+            && !change.getMember().getRetiredPublicKey().isEmpty();
+    applyConfig(
+        GroupConfigs.applyChange(authorizer.getClusterFile(), group, groupConfig, signed)
+            .toBuilder()
+            .setReplacementSequence(
+                isOwnReplacement ? sequence : groupConfig.getReplacementSequence())
+            .build());
+    recordPin(epoch);
+  }
+
+  /** Records the last receipt if a block of {@code blockEpoch} is the first under a new key. */
+  private void recordPin(long blockEpoch) {
+    long keyEpoch = authorizer.getKeyEpoch();
+    if (groupConfig == null
+        || groupConfig.getPin().getStartEpoch() == keyEpoch
+        || blockEpoch < keyEpoch) {
+      return;
+    }
+    ReceiptPin.Builder pin =
+        ReceiptPin.newBuilder()
+            .setGroup(group)
+            .setStartEpoch(keyEpoch)
+            .setSequence(lastReceipt.getSequence());
+    if (lastReceipt.getSequence() > 0) {
+      pin.setReceiptHash(Digests.computeDigest(Digests.Domain.RECEIPT, lastReceipt.toByteArray()));
+    }
+    groupConfig = groupConfig.toBuilder().setPin(pin).build();
+    isConfigChanged = true;
+  }
+
+  /** A checkpoint must follow, so that a snapshot is never older than the keys that still count. */
+  boolean hasUnstoredMembershipChange() {
+    return isConfigChanged && Objects.requireNonNull(groupConfig).getGeneration() > 0;
   }
 
   private void applyConfig(GroupConfig newConfig) {
@@ -211,7 +257,7 @@ final class GroupState {
       isConfigChanged = false;
     }
     restores.captureChanges(checkpoint);
-    configVotes.captureChanges(checkpoint);
+
     decisions.captureChanges(checkpoint);
     reservations.captureChanges(checkpoint);
     claims.captureChanges(checkpoint);

@@ -71,7 +71,7 @@ final class RestoreState {
     if (kind != Request.KindCase.RESTORE
         && kind != Request.KindCase.FINALIZE
         && kind != Request.KindCase.CERTIFIED_RESULTS
-        && kind != Request.KindCase.CONFIG_VOTE
+        && kind != Request.KindCase.MEMBERSHIP_CHANGE
         && kind != Request.KindCase.ADVANCE_CLOCK) {
       checkNotSuspended();
     }

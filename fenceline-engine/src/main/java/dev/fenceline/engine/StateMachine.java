@@ -16,7 +16,6 @@ import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Receipt;
-import dev.fenceline.protocol.wire.RecordedConfigVote;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -145,8 +144,6 @@ public interface StateMachine {
 
   /** Returns the applied configuration, or null before the first. */
   @Nullable GroupConfig getGroupConfig();
-
-  RecordedConfigVote getConfigVote(int replicaIndex);
 
   int getReservationCount();
 

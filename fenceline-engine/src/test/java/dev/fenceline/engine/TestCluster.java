@@ -227,11 +227,18 @@ final class TestCluster {
         "",
         3,
         Map.of(
-            Principal.ofCoordinator(0), createMember(Set.of("T01", "T02"), List.of()),
-            Principal.ofCoordinator(1), createMember(Set.of("T01", "T02"), List.of()),
-            Principal.ofCoordinator(2), createMember(Set.of("T02"), List.of()),
-            Principal.ofConsumer(0), createMember(Set.of(), List.of(0, 1)),
-            Principal.ofConsumer(1), createMember(Set.of(), List.of(1))),
+            Principal.OPERATOR,
+            createMember(Set.of(), List.of()),
+            Principal.ofCoordinator(0),
+            createMember(Set.of("T01", "T02"), List.of()),
+            Principal.ofCoordinator(1),
+            createMember(Set.of("T01", "T02"), List.of()),
+            Principal.ofCoordinator(2),
+            createMember(Set.of("T02"), List.of()),
+            Principal.ofConsumer(0),
+            createMember(Set.of(), List.of(0, 1)),
+            Principal.ofConsumer(1),
+            createMember(Set.of(), List.of(1))),
         Map.of("T01", terminal, "T02", terminal),
         Map.copyOf(settings));
   }

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** The HTTP/JSON API of one coordinator. HTTP and the client share one thread. */
 public final class Gateway implements AutoCloseable {
@@ -58,13 +59,16 @@ public final class Gateway implements AutoCloseable {
     ledger =
         new LedgerClient(
             directory, coordinator, ClientOptions.DEFAULTS.timeout(), client.getOperations());
-    effectRoutes = new EffectRoutes(directory, coordinator, client.getOperations()::reportEvidence);
+    node.execute(() -> ledger.followMembership(node.getEnvironment().membership()));
+    Supplier<ClusterDirectory> currentDirectory = () -> directory.withConfig(client.getConfig());
+    effectRoutes =
+        new EffectRoutes(currentDirectory, coordinator, client.getOperations()::reportEvidence);
     var branchLog = new BranchLog(new CommitMetrics(registry));
     var decisionRoutes = new DecisionRoutes(client, ledger, node, branchLog);
     decisionRoutes.addRoutes(router);
     statusRoutes =
         new StatusRoutes(
-            directory, coordinator, client, branchLog, decisionRoutes::listLiveBranchIds);
+            directory, node.getEnvironment(), client, branchLog, decisionRoutes::listLiveBranchIds);
     statusRoutes.addRoutes(router);
     new ResourceRoutes(client).addRoutes(router);
     effectRoutes.addRoutes(router);

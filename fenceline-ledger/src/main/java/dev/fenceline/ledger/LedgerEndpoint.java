@@ -4,9 +4,7 @@ import dev.fenceline.client.delivery.EffectConsumer;
 import dev.fenceline.client.stream.ConsumerEndpoint;
 import dev.fenceline.client.stream.StreamConsumer;
 import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
-import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.evidence.EvidenceFiles;
 import dev.fenceline.protocol.evidence.EvidenceVerifier;
 import dev.fenceline.protocol.evidence.Fork;
@@ -77,11 +75,6 @@ final class LedgerEndpoint implements Endpoint {
   }
 
   @Override
-  public void onClusterFileChanged(ClusterConfig config) {
-    requests.setConfig(config);
-  }
-
-  @Override
   public void onDisconnected(Connection connection) {
     consumer.onDisconnected(connection);
   }
@@ -98,8 +91,7 @@ final class LedgerEndpoint implements Endpoint {
   }
 
   private void loadEvidence() {
-    var verifier =
-        new EvidenceVerifier(new CertificateVerifier(environment.config(), environment.keyring()));
+    var verifier = new EvidenceVerifier(environment.createVerifier());
     try {
       for (Path file : EvidenceFiles.listFiles(evidenceDirectory)) {
         try {

@@ -3,7 +3,6 @@ package dev.fenceline.ledger;
 import dev.fenceline.ledger.storage.JournalView;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -29,19 +28,12 @@ final class RequestHandler {
   private final Map<Integer, GroupWorker> workers;
   private final Executor recordReader;
   private final Map<Principal, Integer> pendingRequestCounts = new HashMap<>();
-  private ClusterConfig config;
 
   RequestHandler(
       Environment environment, Map<Integer, GroupWorker> workers, Executor recordReader) {
     this.environment = environment;
     this.workers = workers;
     this.recordReader = recordReader;
-    this.config = environment.config();
-  }
-
-  /** Replaces the grants for the requests that arrive from now on. */
-  void setConfig(ClusterConfig newConfig) {
-    config = newConfig;
   }
 
   void handleRequest(Connection connection, LedgerRequest request) {
@@ -77,7 +69,7 @@ final class RequestHandler {
       throw new RefusalException(
           ErrorCode.INVALID_ARGUMENT, "this shard does not consume group=" + request.getGroup());
     }
-    RequestAuthorizer.checkRequest(config, sender, request);
+    RequestAuthorizer.checkRequest(environment.config(), sender, request);
     return worker;
   }
 

@@ -9,6 +9,7 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ClusterGenerator;
 import dev.fenceline.protocol.config.ClusterLayout;
+import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -34,11 +35,12 @@ class LedgerEndpointTest {
         new ClusterGenerator(ClusterLayout.createLocal(1, 1, 2, 1, 15_900), Map.of())
             .writeTo(root.resolve("cluster"));
     ClusterConfig original = directory.getConfig();
+    var membership = new Membership(original);
     List<Runnable> workerTasks = new ArrayList<>();
     var endpoint =
         new LedgerEndpoint(
             new Environment(
-                original,
+                membership,
                 directory.loadKeyring(Principal.ofConsumer(0)),
                 new StoppedScheduler(),
                 RecordingConnection::new,
@@ -54,7 +56,7 @@ class LedgerEndpointTest {
     members.put(
         COORDINATOR, new ClusterConfig.Member(ByteString.EMPTY, "", 0, 0, Set.of(), List.of()));
 
-    endpoint.onClusterFileChanged(original.withMembers(members));
+    membership.replaceFile(original.withMembers(members));
     endpoint.onFrame(connection, request.build());
 
     assertThat(workerTasks).isEmpty();
@@ -62,7 +64,7 @@ class LedgerEndpointTest {
         .extracting(frame -> frame.getLedgerReply().getRefusal().getCode())
         .containsExactly(ErrorCode.PERMISSION_DENIED);
 
-    endpoint.onClusterFileChanged(original);
+    membership.replaceFile(original);
     endpoint.onFrame(connection, request.build());
 
     assertThat(workerTasks).hasSize(1);

@@ -1,5 +1,10 @@
 package dev.fenceline.protocol;
 
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
 /** An authenticated identity. {@code group} is 0 unless the role is {@link Role#REPLICA}. */
 public record Principal(Role role, int group, int index) {
   /** What a principal may do. */
@@ -11,6 +16,9 @@ public record Principal(Role role, int group, int index) {
   }
 
   public static final Principal OPERATOR = new Principal(Role.OPERATOR, 0, 0);
+
+  private static final Pattern NAME =
+      Pattern.compile("(replica|coordinator|consumer)-(?:([0-9]{1,5})-)?([0-9]{1,5})");
 
   public static Principal ofReplica(int group, int index) {
     return new Principal(Role.REPLICA, group, index);
@@ -61,5 +69,19 @@ public record Principal(Role role, int group, int index) {
       case CONSUMER -> "consumer-" + index;
       case OPERATOR -> "operator";
     };
+  }
+
+  /** Reverses {@link #toString}. Returns null if {@code name} is not the name of a principal. */
+  public static @Nullable Principal parseName(String name) {
+    Matcher matcher = NAME.matcher(name);
+    if (!matcher.matches()) {
+      return name.equals(OPERATOR.toString()) ? OPERATOR : null;
+    }
+    var principal =
+        new Principal(
+            Role.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)),
+            matcher.group(2) == null ? 0 : Integer.parseInt(matcher.group(2)),
+            Integer.parseInt(matcher.group(3)));
+    return decode(principal.encode()).toString().equals(name) ? principal : null;
   }
 }

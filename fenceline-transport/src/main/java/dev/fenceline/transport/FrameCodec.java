@@ -17,28 +17,36 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The byte stream inside TLS. Each side first sends a greeting: the ASCII bytes {@code FNCL}, the
- * wire version and the signature of its {@link KeyProof}. Each frame is then a length and a
- * serialized {@link Frame}; a length of 0 is a keepalive. Integers have 4 bytes and are big-endian.
+ * wire version, its membership generation and the signature of its {@link KeyProof}. Each frame is
+ * then a length and a serialized {@link Frame}; a length of 0 is a keepalive. Integers have 4 bytes
+ * and are big-endian.
  */
 final class FrameCodec {
   static final int VERSION = 2;
   private static final int GREETING_PREFIX_BYTES = 8;
-  static final int GREETING_BYTES = GREETING_PREFIX_BYTES + KeyProof.SIGNATURE_BYTES;
+  static final int GREETING_BYTES =
+      GREETING_PREFIX_BYTES + Integer.BYTES + KeyProof.SIGNATURE_BYTES;
   static final int HEADER_BYTES = 4;
   private static final int MAGIC = 0x464e434c;
 
+  private static final int CHANGE_TAG =
+      Frame.MEMBERSHIP_CHANGE_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+
+  record Greeting(int generation, ByteString signature) {}
+
   private FrameCodec() {}
 
-  static byte[] encodeGreeting(ByteString signature) {
+  static byte[] encodeGreeting(int generation, ByteString signature) {
     return ByteBuffer.allocate(GREETING_BYTES)
         .putInt(MAGIC)
         .putInt(VERSION)
+        .putInt(generation)
         .put(signature.toByteArray())
         .array();
   }
 
-  /** Returns the greeting's signature, or null if it is incomplete. Throws if it is invalid. */
-  static @Nullable ByteString readGreeting(ByteBuf input) {
+  /** Returns the greeting, or null if it is incomplete. Throws if it is invalid. */
+  static @Nullable Greeting readGreeting(ByteBuf input) {
     if (input.readableBytes() < GREETING_PREFIX_BYTES) {
       return null;
     }
@@ -54,7 +62,12 @@ final class FrameCodec {
       return null;
     }
     input.skipBytes(GREETING_PREFIX_BYTES);
-    return ByteString.copyFrom(input.readSlice(KeyProof.SIGNATURE_BYTES).nioBuffer());
+    int generation = input.readInt();
+    if (generation < 0) {
+      throw new CorruptedFrameException("the peer's greeting has generation=" + generation);
+    }
+    return new Greeting(
+        generation, ByteString.copyFrom(input.readSlice(KeyProof.SIGNATURE_BYTES).nioBuffer()));
   }
 
   static byte[] encodeFrame(Frame frame) {
@@ -104,6 +117,11 @@ final class FrameCodec {
     byte[] content = new byte[length];
     input.skipBytes(HEADER_BYTES).readBytes(content);
     return content;
+  }
+
+  /** Returns whether a serialized frame starts with {@code CHANGE_TAG}, as a varint of 2 bytes. */
+  static boolean isMembershipChange(byte[] content) {
+    return content[0] == (byte) (CHANGE_TAG | 0x80) && content[1] == CHANGE_TAG >> 7;
   }
 
   /** Returns the kind that the first byte of a serialized frame suggests, if any. */

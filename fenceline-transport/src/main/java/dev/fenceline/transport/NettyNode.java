@@ -3,6 +3,7 @@ package dev.fenceline.transport;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Endpoint;
@@ -50,14 +51,15 @@ public final class NettyNode implements Scheduler, Network, AutoCloseable {
 
   /** Throws {@link ConfigException} if {@code directory} lacks valid keys for {@code principal}. */
   public NettyNode(ClusterDirectory directory, Principal principal) {
-    Keyring keyring = directory.loadKeyring(principal);
+    var membership = new Membership(directory.getConfig());
+    Keyring keyring = directory.loadKeyring(principal, membership);
     var tls = new TlsContext(directory, principal);
     eventLoopGroup =
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory(principal.toString(), true), EpollIoHandler.newFactory());
     eventLoop = eventLoopGroup.next();
-    context = new NodeContext(keyring, eventLoop, tls, new Membership(directory));
-    environment = new Environment(directory.getConfig(), keyring, this, this, new SecureRandom());
+    context = new NodeContext(keyring, eventLoop, tls, membership, directory);
+    environment = new Environment(membership, keyring, this, this, new SecureRandom());
   }
 
   /**

@@ -2,6 +2,8 @@ package dev.fenceline.transport;
 
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.limit.FrameLimits;
 import dev.fenceline.protocol.runtime.Endpoint;
@@ -56,13 +58,19 @@ final class NodeContext {
   private final Keyring keyring;
   private final TlsContext tls;
   private final Membership membership;
+  private final MembershipFiles files;
   private final Set<Session> sessions = new HashSet<>();
   private final Map<Principal, TimeSlice> timeSlices = new HashMap<>();
   private final BufferBudget budget;
   private @Nullable Endpoint endpoint;
   private long nextWarningNanos = System.nanoTime();
 
-  NodeContext(Keyring keyring, EventLoop eventLoop, TlsContext tls, Membership membership) {
+  NodeContext(
+      Keyring keyring,
+      EventLoop eventLoop,
+      TlsContext tls,
+      Membership membership,
+      ClusterDirectory directory) {
     this.principal = keyring.getPrincipal();
     this.keyring = keyring;
     this.eventLoop = eventLoop;
@@ -70,6 +78,8 @@ final class NodeContext {
     this.membership = membership;
     loop = new NodeLoop(eventLoop);
     budget = new BufferBudget(principal);
+    files = new MembershipFiles(directory, membership, loop);
+    membership.addListener(config -> applyMembership());
   }
 
   void start(Endpoint newEndpoint) {
@@ -107,14 +117,15 @@ final class NodeContext {
   }
 
   @Nullable Principal findMember(String name) {
-    return membership.findPrincipal(name);
+    Principal peer = Principal.parseName(name);
+    return peer != null && membership.getConfig().members().containsKey(peer) ? peer : null;
   }
 
   /**
    * Passes the address of {@code peer}, or null, to {@code callback}. DNS never blocks the loop.
    */
   void resolveAddress(Principal peer, Consumer<@Nullable InetSocketAddress> callback) {
-    ClusterConfig.Member member = membership.findMember(peer);
+    ClusterConfig.Member member = membership.getConfig().members().get(peer);
     if (member == null) {
       callback.accept(null);
     } else if (NetUtil.isValidIpV4Address(member.host())) {
@@ -169,7 +180,8 @@ final class NodeContext {
             loop,
             channel,
             tlsHandler,
-            new PeerAuthenticator(keyring, tls, membership),
+            new PeerAuthenticator(keyring, tls),
+            new ChangeExchange(membership, keyring),
             owner,
             this::logWarning);
     channel.pipeline().addLast(tlsHandler, session);
@@ -203,17 +215,15 @@ final class NodeContext {
   private void onTick() {
     loop.schedule(Session.TICK_NANOS, this::onTick);
     List.copyOf(sessions).forEach(Session::onTick);
-    BLOCKING_EXECUTOR.execute(
-        () -> {
-          if (membership.reloadIfModified()) {
-            loop.execute(this::applyClusterFile);
-          }
-        });
+    BLOCKING_EXECUTOR.execute(files::reloadIfModified);
   }
 
-  private void applyClusterFile() {
-    List.copyOf(sessions).forEach(Session::closeUnlessMember);
-    getEndpoint().onClusterFileChanged(membership.getConfig());
+  /** A peer whose key is retired gets that change before its connection closes. */
+  private void applyMembership() {
+    for (Session session : List.copyOf(sessions)) {
+      session.sendMissingChanges();
+      session.closeUnlessMember();
+    }
   }
 
   private static Executor createExecutor(String name, int threadCount) {

@@ -1,6 +1,7 @@
 package dev.fenceline.transport;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.crypto.Keyring;
 import java.util.Objects;
 import javax.net.ssl.SSLEngine;
@@ -13,13 +14,12 @@ final class PeerAuthenticator {
 
   private final Keyring keyring;
   private final TlsContext tls;
-  private final Membership membership;
+
   private @Nullable Handshake handshake;
 
-  PeerAuthenticator(Keyring keyring, TlsContext tls, Membership membership) {
+  PeerAuthenticator(Keyring keyring, TlsContext tls) {
     this.keyring = keyring;
     this.tls = tls;
-    this.membership = membership;
   }
 
   /** Returns the name in the peer's certificate. */
@@ -37,7 +37,10 @@ final class PeerAuthenticator {
   }
 
   boolean isMemberSignature(ByteString signature) {
-    return handshake != null
-        && membership.isMemberSignature(handshake.peerName(), handshake.proof(), signature);
+    if (handshake == null) {
+      return false;
+    }
+    Principal peer = Principal.parseName(handshake.peerName());
+    return peer != null && handshake.proof().verifyPeerSignature(keyring, peer, signature);
   }
 }

@@ -53,6 +53,7 @@ final class Session extends ByteToMessageDecoder {
   private final SslHandler tls;
   private final Consumer<String> warningLog;
   private final PeerAuthenticator authenticator;
+  private final ChangeExchange changes;
   private final List<Runnable> closeListeners = new ArrayList<>();
   private final List<byte[]> deferredFrames = new ArrayList<>();
   private Owner owner;
@@ -69,6 +70,13 @@ final class Session extends ByteToMessageDecoder {
   private int ticksSinceRead;
   private int ticksSinceWrite;
   private @Nullable ByteString peerSignature;
+
+  /**
+   * The signature of a greeting that awaits the membership changes which the peer has announced.
+   */
+  private @Nullable ByteString unverifiedSignature;
+
+  private boolean hasSentGreeting;
   private boolean isClosed;
 
   Session(
@@ -76,6 +84,7 @@ final class Session extends ByteToMessageDecoder {
       Channel channel,
       SslHandler tls,
       PeerAuthenticator authenticator,
+      ChangeExchange changes,
       Owner owner,
       Consumer<String> warningLog) {
     this.warningLog = warningLog;
@@ -83,6 +92,7 @@ final class Session extends ByteToMessageDecoder {
     this.channel = channel;
     this.tls = tls;
     this.authenticator = authenticator;
+    this.changes = changes;
     this.owner = owner;
     timeSlice = new TimeSlice(loop);
     channel
@@ -176,7 +186,19 @@ final class Session extends ByteToMessageDecoder {
   }
 
   void sendGreeting() {
-    enqueueBytes(FrameCodec.encodeGreeting(authenticator.createSignature()));
+    if (!hasSentGreeting) {
+      hasSentGreeting = true;
+      enqueueBytes(
+          FrameCodec.encodeGreeting(changes.getOwnGeneration(), authenticator.createSignature()));
+      sendMissingChanges();
+    }
+  }
+
+  /** Ignores the limit of the queue, because the peer cannot use a change after a missing one. */
+  void sendMissingChanges() {
+    if (hasSentGreeting && !isClosed) {
+      changes.takeMissingChanges().forEach(frame -> enqueueBytes(FrameCodec.encodeFrame(frame)));
+    }
   }
 
   boolean send(Frame frame) {
@@ -296,16 +318,8 @@ final class Session extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
-    if (peerSignature == null && !isClosed) {
-      ByteString signature = getPeerName() == null ? null : FrameCodec.readGreeting(input);
-      if (signature == null) {
-        return;
-      }
-      peerSignature = signature;
-      closeUnlessMember();
-      if (!isClosed) {
-        owner.onGreeting(this);
-      }
+    if (peerSignature == null && !isClosed && !readGreeting(input)) {
+      return;
     }
     ticksSinceRead = 0;
     while (!isClosed && input.isReadable() && tryContinueInput()) {
@@ -313,7 +327,9 @@ final class Session extends ByteToMessageDecoder {
       if (content == null) {
         break;
       }
-      if (inputQueue == null || !inputQueue.offerContent(content)) {
+      if (FrameCodec.isMembershipChange(content)) {
+        receiveChange(content);
+      } else if (inputQueue == null || !inputQueue.offerContent(content)) {
         long startNanos = System.nanoTime();
         owner.onFrame(this, FrameCodec.parseFrame(content, peerRole));
         onFrameDelivered(startNanos);
@@ -325,6 +341,45 @@ final class Session extends ByteToMessageDecoder {
     // One unread byte retains the whole buffer.
     incompleteInputBytes = input.isReadable() ? input.capacity() : 0;
     updateCharge();
+  }
+
+  /** Returns false if it needs more input to accept or refuse the peer's key. */
+  private boolean readGreeting(ByteBuf input) {
+    if (unverifiedSignature == null) {
+      FrameCodec.Greeting greeting = getPeerName() == null ? null : FrameCodec.readGreeting(input);
+      if (greeting == null) {
+        return false;
+      }
+      changes.setPeerGeneration(greeting.generation());
+      unverifiedSignature = greeting.signature();
+      if (!changes.isPeerAhead() || authenticator.isMemberSignature(greeting.signature())) {
+        finishGreeting();
+        return true;
+      }
+      sendGreeting();
+    }
+    while (changes.isPeerAhead()) {
+      byte[] content = FrameCodec.readContent(input, peerRole);
+      if (content == null) {
+        return false;
+      }
+      receiveChange(content);
+    }
+    finishGreeting();
+    return true;
+  }
+
+  private void finishGreeting() {
+    peerSignature = unverifiedSignature;
+    closeUnlessMember();
+    if (!isClosed) {
+      sendMissingChanges();
+      owner.onGreeting(this);
+    }
+  }
+
+  private void receiveChange(byte[] content) {
+    changes.receiveChange(FrameCodec.parseFrame(content, peerRole).getMembershipChange());
   }
 
   /** The superclass would request another read from a paused socket. */

@@ -113,12 +113,9 @@ class AdmissionTest extends TransportFixture {
     Files.writeString(
         directory.getClusterFile(),
         Files.readString(directory.getClusterFile()).replaceAll(".*gateway_port.*\n", ""));
-    var membership = new Membership(directory);
+    TestNode server = startNode(REPLICA_0);
 
-    assertThat(membership.reloadIfModified()).isTrue();
-
-    assertThat(membership.findMember(COORDINATOR)).isNull();
-    assertThat(membership.reloadIfModified()).isFalse();
+    waitUntil(() -> !server.node().getEnvironment().config().members().containsKey(COORDINATOR));
   }
 
   @Test
@@ -336,11 +333,11 @@ class AdmissionTest extends TransportFixture {
   }
 
   private Socket exchangeGreetings(SSLSocket socket, ByteString signature) throws IOException {
-    socket.getOutputStream().write(FrameCodec.encodeGreeting(signature));
-    ByteString serverSignature =
+    socket.getOutputStream().write(FrameCodec.encodeGreeting(0, signature));
+    FrameCodec.Greeting greeting =
         FrameCodec.readGreeting(
             Unpooled.wrappedBuffer(socket.getInputStream().readNBytes(FrameCodec.GREETING_BYTES)));
-    if (serverSignature == null) {
+    if (greeting == null) {
       throw new SocketException("the server closed the connection without a greeting");
     }
     assertThat(
@@ -348,7 +345,7 @@ class AdmissionTest extends TransportFixture {
                 .verifyPeerSignature(
                     Ed25519Keyring.createVerifier(directory.getConfig()),
                     REPLICA_0,
-                    serverSignature))
+                    greeting.signature()))
         .isTrue();
     return socket;
   }

@@ -10,6 +10,7 @@ import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.crypto.Ed25519Keyring;
 import dev.fenceline.protocol.evidence.EvidenceFiles;
 import dev.fenceline.protocol.evidence.EvidenceVerifier;
@@ -57,6 +58,7 @@ final class Auditor {
 
   private final ClusterDirectory directory;
   private final Consumer<String> warnings;
+  private final Membership membership;
   private final CertificateVerifier verifier;
   private final ForkDetector detector;
 
@@ -69,6 +71,7 @@ final class Auditor {
   private final Map<Integer, Receipt> heads = new TreeMap<>();
 
   private long proofCount;
+  private boolean hasSkippedExpiredProof;
   private int replicaCount;
 
   /** {@code warnings} receives a line for each source that is invalid or does not answer. */
@@ -76,13 +79,25 @@ final class Auditor {
     this.directory = directory;
     this.warnings = warnings;
     ClusterConfig config = directory.getConfig();
-    verifier = new CertificateVerifier(config, Ed25519Keyring.createVerifier(config));
+    membership = new Membership(config);
+    verifier = new CertificateVerifier(membership, Ed25519Keyring.createVerifier(config));
     detector = new ForkDetector(verifier, _ -> {}, RECEIPT_WINDOW, OUTCOME_WINDOW);
   }
 
   List<Fork> listForks() {
     return Stream.concat(detector.listForks().stream(), detector.listUnattributedForks().stream())
+        .filter(this::isStillProven)
         .toList();
+  }
+
+  /** The cluster may have shown since that retired keys signed the evidence. */
+  private boolean isStillProven(Fork fork) {
+    try {
+      new EvidenceVerifier(verifier).verifyEvidence(fork.evidence());
+      return true;
+    } catch (InvalidCertificateException exception) {
+      return false;
+    }
   }
 
   /** Returns the restore of each group that is suspended. */
@@ -128,6 +143,9 @@ final class Auditor {
   }
 
   void addCertificate(String source, Certificate certificate) {
+    if (skipExpiredProof(certificate.getProof())) {
+      return;
+    }
     try {
       Verdict verdict = verifier.verifyAnyFormat(certificate).result().getVerdict();
       VoteCertificates.splitCertificate(certificate)
@@ -142,6 +160,9 @@ final class Auditor {
   void searchCluster(Principal principal) {
     try (NettyNode node = new NettyNode(directory, principal);
         LedgerClient ledger = new LedgerClient(directory, principal, TIMEOUT)) {
+      node.getEnvironment()
+          .membership()
+          .addListener(config -> membership.restoreChanges(config.log().listChangesAfter(0)));
       ReplicaProbe probe = node.start(environment -> new ReplicaProbe(environment, TIMEOUT));
       searchLedger(ledger);
       for (int group = 0; group < directory.getConfig().groupCount(); group++) {
@@ -275,7 +296,20 @@ final class Auditor {
     return false;
   }
 
+  private boolean skipExpiredProof(CommitProof proof) {
+    boolean isExpired = verifier.hasExpiredKeys(proof);
+    if (isExpired && !hasSkippedExpiredProof) {
+      hasSkippedExpiredProof = true;
+      warnings.accept(
+          "skipping the proofs of expired key sets, which cannot prove a fork; check them with `fenceline certificate verify`");
+    }
+    return isExpired;
+  }
+
   private boolean addProof(String source, CommitProof proof) {
+    if (skipExpiredProof(proof)) {
+      return false;
+    }
     try {
       Receipt receipt = verifier.verifyProof(proof);
       detector.observeProof(proof, receipt);

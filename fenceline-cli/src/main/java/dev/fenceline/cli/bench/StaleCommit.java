@@ -105,7 +105,8 @@ final class StaleCommit implements Endpoint {
       SubmitReply reply = frame.getSubmitReply();
       try {
         verdict.complete(
-            new CertificateVerifier(environment.config(), environment.keyring())
+            environment
+                .createVerifier()
                 .verifyCertificate(
                     CertificateVerifier.createCertificate(reply.getResults(0), reply.getProof()))
                 .result()

@@ -21,11 +21,6 @@ import java.util.TreeMap;
 final class ClusterInitializer {
   private ClusterInitializer() {}
 
-  /** Returns the parent of the bundles: one cluster directory for each host. */
-  static Path getBundleRoot(Path root) {
-    return root.resolve("hosts");
-  }
-
   static ClusterDirectory writeLocalCluster(Path root, ClusterGenerator generator)
       throws IOException {
     checkEmpty(root);
@@ -45,7 +40,8 @@ final class ClusterInitializer {
               try {
                 formatMembers(
                     generator.writeBundle(
-                        getBundleRoot(root).resolve(host.getKey()), host.getValue()),
+                        ClusterDirectory.getBundleRoot(root).resolve(host.getKey()),
+                        host.getValue()),
                     host.getValue());
               } catch (IOException exception) {
                 throw new UncheckedIOException(exception);
@@ -131,7 +127,7 @@ final class ClusterInitializer {
             ClusterDirectory.getClusterFile(root),
             root.resolve("keys"),
             root.resolve("data"),
-            getBundleRoot(root))) {
+            ClusterDirectory.getBundleRoot(root))) {
       if (Files.exists(entry)) {
         throw new IOException(entry + " already exists; init never overwrites a cluster");
       }

@@ -119,12 +119,12 @@ final class InitCommand implements Callable<Integer> {
       output.println(Sites.describeTolerance(layout, hosts));
       output.printf(
           "Copy each directory in %s to its host, and run `fenceline cluster start` on it there.%n",
-          ClusterInitializer.getBundleRoot(directory.getRoot()));
+          ClusterDirectory.getBundleRoot(directory.getRoot()));
     }
     if (hosts != null && hosts.coordinatorHosts().isEmpty()) {
       output.printf(
           "No host has the role coordinator. Copy %s to the planners' machine, which should hold no replica.%n",
-          ClusterInitializer.getBundleRoot(directory.getRoot())
+          ClusterDirectory.getBundleRoot(directory.getRoot())
               .resolve(HostList.DEFAULT_COORDINATOR_HOST));
     }
     return 0;

@@ -2,6 +2,7 @@ package dev.fenceline.cli.cluster;
 
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterDirectory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ final class MemberSelection {
   boolean isJson;
 
   List<Principal> selectMembers(LocalCluster cluster) {
-    Path bundleRoot = ClusterInitializer.getBundleRoot(cluster.getDirectory().getRoot());
+    Path bundleRoot = ClusterDirectory.getBundleRoot(cluster.getDirectory().getRoot());
     if (Files.isDirectory(bundleRoot)) {
       throw new ParameterException(
           spec.commandLine(),

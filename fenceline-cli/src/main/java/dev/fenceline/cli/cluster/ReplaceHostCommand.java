@@ -41,7 +41,7 @@ final class ReplaceHostCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClusterDirectory directory = directoryOption.open();
-    Path bundleRoot = ClusterInitializer.getBundleRoot(directory.getRoot());
+    Path bundleRoot = ClusterDirectory.getBundleRoot(directory.getRoot());
     List<Principal> movedMembers = findMovedMembers(directory, bundleRoot);
     ClusterConfig config = directory.getConfig().moveMembers(movedMembers, newHost);
     // The old bundle's data directories claim that their replicas never voted, so they stay behind.
@@ -50,7 +50,7 @@ final class ReplaceHostCommand implements Callable<Integer> {
       Files.move(bundleRoot.resolve(oldHost), retiredBundle.resolve(oldHost));
     }
     ClusterDirectory bundle = ClusterDirectory.ofConfig(bundleRoot.resolve(newHost), config);
-    copyKeys(directory, bundle, movedMembers);
+    directory.copyKeys(bundle, movedMembers);
     String text = ClusterFileWriter.formatFile(config);
     for (String host : ClusterInitializer.groupByHost(config).keySet()) {
       if (Files.isDirectory(bundleRoot.resolve(host))) {
@@ -89,27 +89,5 @@ final class ReplaceHostCommand implements Callable<Integer> {
           spec.commandLine(), newHost + " already has members: " + hosts.get(newHost));
     }
     return members;
-  }
-
-  private static void copyKeys(
-      ClusterDirectory source, ClusterDirectory bundle, List<Principal> members)
-      throws IOException {
-    Files.createDirectories(bundle.getRoot());
-    Files.copy(
-        source.getKeyDirectory(), bundle.getKeyDirectory(), StandardCopyOption.COPY_ATTRIBUTES);
-    for (Principal member : members) {
-      Files.copy(
-          source.getSigningKeyFile(member),
-          bundle.getSigningKeyFile(member),
-          StandardCopyOption.COPY_ATTRIBUTES);
-      Files.copy(
-          source.getTlsFile(member), bundle.getTlsFile(member), StandardCopyOption.COPY_ATTRIBUTES);
-      if (member.role() == Principal.Role.COORDINATOR) {
-        Files.copy(
-            source.getGatewayTokenFile(member),
-            bundle.getGatewayTokenFile(member),
-            StandardCopyOption.COPY_ATTRIBUTES);
-      }
-    }
   }
 }

@@ -135,7 +135,7 @@ final class StatusPrinter {
     }
     printRecoveryCauses(output);
     listAlarms().forEach(alarm -> output.println("ALARM: " + alarm));
-    if (Files.isDirectory(ClusterInitializer.getBundleRoot(directory.getRoot()))) {
+    if (Files.isDirectory(ClusterDirectory.getBundleRoot(directory.getRoot()))) {
       return;
     }
     listMembers(Role.CONSUMER)

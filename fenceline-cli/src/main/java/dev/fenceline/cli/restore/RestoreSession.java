@@ -2,6 +2,7 @@ package dev.fenceline.cli.restore;
 
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
@@ -16,6 +17,7 @@ import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.protocol.wire.RestoreInspection;
 import dev.fenceline.protocol.wire.RestoreRequest;
+import dev.fenceline.transport.NettyNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -47,10 +49,11 @@ final class RestoreSession implements AutoCloseable {
   /** {@code timeout} applies to each request. */
   RestoreSession(ClusterDirectory directory, Duration timeout) {
     config = directory.getConfig();
-    verifier = new CertificateVerifier(config, directory.loadKeyring(Principal.OPERATOR));
+    var node = new NettyNode(directory, Principal.OPERATOR);
+    verifier = node.getEnvironment().createVerifier();
     client =
-        FencelineClient.open(
-            directory.getRoot(), Principal.OPERATOR, ClientOptions.DEFAULTS.withTimeout(timeout));
+        NettyClients.startClient(
+            node, directory.getRoot(), ClientOptions.DEFAULTS.withTimeout(timeout));
     ledgerHistory =
         new LedgerHistory(new LedgerClient(directory, Principal.OPERATOR, timeout), verifier);
     scanner = new GroupScanner(directory, timeout);

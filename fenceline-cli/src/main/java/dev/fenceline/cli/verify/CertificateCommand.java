@@ -4,21 +4,29 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.cli.DirectoryOption;
+import dev.fenceline.cli.PrincipalOption;
 import dev.fenceline.protocol.certificate.CertificateJson;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.certificate.SignedJson;
+import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.crypto.Ed25519Keyring;
 import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.CommitProof;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -29,6 +37,7 @@ import picocli.CommandLine.Spec;
     synopsisSubcommandLabel = "COMMAND")
 public final class CertificateCommand {
   private static final String CERTIFICATE_FIELD = "certificate";
+  private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(1);
 
   @Spec CommandSpec spec;
 
@@ -78,12 +87,11 @@ public final class CertificateCommand {
               description = "A certificate in JSON, a gateway response or a history line.")
           Path file)
       throws IOException {
-    ClusterConfig config = directoryOption.open().getConfig();
+    ClusterDirectory directory = directoryOption.open();
     PrintWriter output = spec.commandLine().getOut();
     try {
       Certificate certificate = readCertificate(file);
-      new CertificateVerifier(config, Ed25519Keyring.createVerifier(config))
-          .verifyAnyFormat(certificate);
+      verifyLinkedCertificate(directory, certificate);
       ObjectNode fields = CertificateJson.formatCertificate(certificate);
       fields.remove(SignedJson.BYTES_FIELD);
       output.println("VALID");
@@ -94,6 +102,47 @@ public final class CertificateCommand {
     } catch (InvalidCertificateException | IllegalArgumentException exception) {
       output.println("INVALID: " + exception.getMessage());
       return 1;
+    }
+  }
+
+  @Command(
+      name = "save-receipts",
+      description =
+          "Extend D/receipts, which keeps certificates verifiable after their signers' keys are retired.")
+  int saveReceipts(
+      @Mixin DirectoryOption directoryOption,
+      @Mixin PrincipalOption principalOption,
+      @Option(names = "--group", paramLabel = "G", description = "Default: every group.")
+          @Nullable Integer selectedGroup)
+      throws IOException, InterruptedException {
+    ClusterDirectory directory = directoryOption.open();
+    IntStream groups =
+        selectedGroup == null
+            ? IntStream.range(0, directory.getConfig().groupCount())
+            : IntStream.of(selectedGroup);
+    for (int group : groups.toArray()) {
+      spec.commandLine()
+          .getOut()
+          .println(
+              ReceiptDownload.saveReceipts(
+                  directory, principalOption.selectPrincipal(directory), group, PAGE_TIMEOUT));
+    }
+    return 0;
+  }
+
+  private static void verifyLinkedCertificate(ClusterDirectory directory, Certificate certificate)
+      throws IOException, InvalidCertificateException {
+    ClusterConfig config = directory.getConfig();
+    var verifier = new CertificateVerifier(config, Ed25519Keyring.createVerifier(config));
+    verifier.withExpiredKeys().verifyAnyFormat(certificate);
+    for (Certificate part : VoteCertificates.splitCertificate(certificate)) {
+      CommitProof proof = part.getProof();
+      var receipts =
+          new ReceiptFile(directory, verifier.withExpiredKeys().verifyProof(proof).getGroup());
+      if (verifier.hasExpiredKeys(proof)
+          && !receipts.linksToPin(proof.getReceiptsList().getLast())) {
+        verifier.verifyProof(proof);
+      }
     }
   }
 

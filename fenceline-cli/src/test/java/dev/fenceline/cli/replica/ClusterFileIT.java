@@ -3,6 +3,7 @@ package dev.fenceline.cli.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.fenceline.cli.CommandResult;
 import dev.fenceline.cli.cluster.LocalCluster;
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.ClientOptions;
@@ -13,25 +14,23 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ClusterFileWriter;
 import dev.fenceline.protocol.config.Setting;
-import dev.fenceline.protocol.crypto.Ed25519Keyring;
-import dev.fenceline.protocol.crypto.Pem;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.json.Json;
+import dev.fenceline.server.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyPair;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Edits of the cluster file, on one group of real processes. */
+/** Cluster files that contradict the state or a revocation, on one group of real processes. */
 class ClusterFileIT {
   private static final Principal SECOND = Principal.ofCoordinator(1);
   private static final List<Principal> REPLICAS =
@@ -75,61 +74,71 @@ class ClusterFileIT {
   }
 
   @Test
-  void replacesAKeyWithoutRestartsAndNeverAcceptsTheOldOneAgain() throws Exception {
+  void replacesAKeyWithoutRestartsAndRefusesTheOldOneAfterARestoreWithTheOldFile()
+      throws Exception {
     try (LocalCluster cluster =
         LocalCluster.initialize(
             root.resolve("cluster"), 1, 1, 2, Map.of(Setting.MIN_FREE_DISK_BYTES, 0L))) {
       ClusterDirectory directory = cluster.getDirectory();
       ClusterConfig original = directory.getConfig();
       cluster.start(REPLICAS);
-      ClusterDirectory stolen = copyKeys(directory, "stolen");
+      ClusterDirectory stolen = copyKeys(directory, SECOND);
       assertThat(postLine(stolen, 1, "first")).isEqualTo(1);
 
-      KeyPair newKeys = Ed25519Keyring.generateKeyPair();
-      Map<Principal, ClusterConfig.Member> members = new LinkedHashMap<>(original.members());
-      members.put(
-          SECOND,
-          new ClusterConfig.Member(
-              Ed25519Keyring.encodePublicKey(newKeys.getPublic()),
-              "localhost",
-              0,
-              0,
-              Set.of("T01"),
-              List.of()));
-      Files.writeString(
-          directory.getSigningKeyFile(SECOND), Pem.formatPrivateKey(newKeys.getPrivate()));
-      writeClusterFile(directory, members, original.settings());
-      await()
-          .atMost(CommitLoad.TIMEOUT)
-          .until(
-              () ->
-                  cluster.getStatus().stream()
-                      .allMatch(
-                          report ->
-                              report
-                                  .status()
-                                  .filter(
-                                      status ->
-                                          status.getConfigGeneration() == 1
-                                              && !status.getIsConfigChangePending())
-                                  .isPresent()));
+      Path backup = root.resolve("backup");
+      CommandResult.runCommand(
+              "backup", "--directory", directory.getRoot(), "--group", 0, "--output", backup)
+          .getOutput();
+      CommandResult.runCommand("member", "rotate", SECOND, "--directory", directory.getRoot())
+          .getOutput();
       assertThat(postLine(directory, 1, "second")).isEqualTo(2);
       assertRefusedByEveryReplica(stolen);
 
       cluster.kill(REPLICAS);
+      ClusterDirectory operator =
+          copyKeys(ClusterDirectory.open(directory.getRoot()), Principal.OPERATOR);
       writeClusterFile(directory, original.members(), original.settings());
+      DurableFiles.deleteRecursively(directory.getDataRoot());
+      Files.createDirectory(directory.getDataRoot());
+      long sequence =
+          Json.parseValue(Files.readAllBytes(backup.resolve("backup.json")))
+              .get("certified_sequence")
+              .asLong();
+      CommandResult.runCommand(
+              "restore",
+              "--directory",
+              directory.getRoot(),
+              "--group",
+              0,
+              "--input",
+              backup,
+              "--restart-group",
+              "--accept-loss-after",
+              sequence)
+          .getOutput();
       cluster.start(REPLICAS);
-      assertThat(postLine(directory, 0, "third")).isEqualTo(3);
+      CommandResult.runCommand(
+              "group",
+              "accept-restore",
+              "--directory",
+              operator.getRoot(),
+              "--group",
+              0,
+              "--ignore-unreachable",
+              "--timeout-ms",
+              5_000)
+          .getOutput();
+
+      assertThat(postLine(directory, 0, "third")).isEqualTo(2);
       assertRefusedByEveryReplica(stolen);
     }
   }
 
-  private ClusterDirectory copyKeys(ClusterDirectory source, String name) throws IOException {
-    ClusterDirectory copy = ClusterDirectory.ofConfig(root.resolve(name), source.getConfig());
-    Files.createDirectories(copy.getKeyDirectory());
-    Files.copy(source.getClusterFile(), copy.getClusterFile());
-    Files.copy(source.getSigningKeyFile(SECOND), copy.getSigningKeyFile(SECOND));
-    Files.copy(source.getTlsFile(SECOND), copy.getTlsFile(SECOND));
+  private ClusterDirectory copyKeys(ClusterDirectory source, Principal member) throws IOException {
+    ClusterDirectory copy =
+        ClusterDirectory.ofConfig(root.resolve(member.toString()), source.getConfig());
+    source.copyKeys(copy, List.of(member));
+    copy.saveClusterFile();
     return copy;
   }
 

@@ -2,6 +2,7 @@ package dev.fenceline.client.delivery;
 
 import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterDirectory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -23,7 +24,7 @@ public interface EffectConsumer extends AutoCloseable {
 
   /** Opens a consumer as any member. Only a registered consumer can {@link #acknowledge}. */
   static EffectConsumer open(Path directory, Principal principal) {
-    return NettyClients.openConsumer(directory, principal, fork -> {});
+    return NettyClients.openConsumer(ClusterDirectory.open(directory), principal, fork -> {});
   }
 
   /** Returns the groups that the cluster file lets this member read, in ascending order. */

@@ -65,7 +65,8 @@ public final class ClientNode implements ClientEndpoint {
     Consumer<Fork> reportEvidence =
         fork -> Listeners.notifyListener(() -> options.evidenceListener().accept(fork.evidence()));
     this.sessions = new GroupSessions(environment, ticker, onFork.andThen(reportEvidence));
-    this.encoder = new BranchEncoder(environment.config(), environment.keyring().getPrincipal());
+    this.encoder =
+        new BranchEncoder(environment.membership(), environment.keyring().getPrincipal());
     this.coordinator = new Coordinator(environment, options, ticker, dispatcher, sessions, encoder);
     this.operations = new Operations(environment, dispatcher, sessions);
     this.queries = new Queries(coordinator, encoder, operations);

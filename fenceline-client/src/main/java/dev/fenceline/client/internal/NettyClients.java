@@ -6,7 +6,6 @@ import dev.fenceline.client.delivery.EffectConsumer;
 import dev.fenceline.client.stream.ConsumerEndpoint;
 import dev.fenceline.client.stream.StreamConsumer;
 import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.evidence.EvidenceFiles;
@@ -64,9 +63,10 @@ public final class NettyClients {
   }
 
   /** Opens a consumer with one handler thread. {@code onFork} runs on the network thread. */
-  public static EffectConsumer openConsumer(Path root, Principal principal, Consumer<Fork> onFork) {
-    Path evidenceDirectory = root.resolve(EvidenceFiles.DIRECTORY_NAME);
-    NettyNode node = new NettyNode(ClusterDirectory.open(root), principal);
+  public static EffectConsumer openConsumer(
+      ClusterDirectory directory, Principal principal, Consumer<Fork> onFork) {
+    Path evidenceDirectory = directory.getRoot().resolve(EvidenceFiles.DIRECTORY_NAME);
+    NettyNode node = new NettyNode(directory, principal);
     EventExecutor handlerExecutor =
         new DefaultEventExecutor(new DefaultThreadFactory(principal + "-handler", true));
     Runnable closeThreads =
@@ -99,8 +99,7 @@ public final class NettyClients {
   }
 
   private static List<Fork> loadForks(Path directory, Environment environment) {
-    var verifier =
-        new EvidenceVerifier(new CertificateVerifier(environment.config(), environment.keyring()));
+    var verifier = new EvidenceVerifier(environment.createVerifier());
     List<Fork> forks = new ArrayList<>();
     try {
       for (Path file : EvidenceFiles.listFiles(directory)) {

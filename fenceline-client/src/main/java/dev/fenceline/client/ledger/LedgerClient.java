@@ -13,6 +13,7 @@ import dev.fenceline.protocol.Fragments;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.wire.Applied;
@@ -60,9 +61,9 @@ public final class LedgerClient implements AutoCloseable {
   private final NettyNode node;
   private final LedgerChannel channel;
   private final ClusterDirectory directory;
-  private final ClusterConfig config;
+
   private final Duration timeout;
-  private final Map<Integer, Principal> shards = new HashMap<>();
+  private volatile Map<Integer, Principal> shards = Map.of();
   private final Map<Principal, CompletableFuture<ClockSample>> clockSamples =
       new ConcurrentHashMap<>();
 
@@ -83,16 +84,41 @@ public final class LedgerClient implements AutoCloseable {
       @Nullable ClusterOperations replicas) {
     this.directory = directory;
     this.replicas = replicas;
-    this.config = directory.getConfig();
+
     this.timeout = timeout;
-    for (Principal consumer : config.listLedgerShards()) {
-      config
+    node = new NettyNode(directory, principal);
+    indexShards(getConfig());
+    node.getEnvironment().membership().addListener(this::indexShards);
+    channel = node.start(LedgerChannel::new);
+  }
+
+  private ClusterConfig getConfig() {
+    return node.getEnvironment().config();
+  }
+
+  private void indexShards(ClusterConfig current) {
+    Map<Integer, Principal> shardsByGroup = new HashMap<>();
+    for (Principal consumer : current.listLedgerShards()) {
+      current
           .getMember(consumer)
           .consumedGroups()
-          .forEach(group -> shards.putIfAbsent(group, consumer));
+          .forEach(group -> shardsByGroup.putIfAbsent(group, consumer));
     }
-    node = new NettyNode(directory, principal);
-    channel = node.start(LedgerChannel::new);
+    shards = shardsByGroup;
+  }
+
+  /**
+   * Adopts the changes of {@code source}, which it would otherwise learn only from a connected
+   * shard.
+   */
+  public void followMembership(Membership source) {
+    source.addListener(
+        current ->
+            node.execute(
+                () ->
+                    node.getEnvironment()
+                        .membership()
+                        .restoreChanges(current.log().listChangesAfter(0))));
   }
 
   /** Returns the first 8 bytes of a branch id, big-endian, by which the record names the branch. */
@@ -118,7 +144,8 @@ public final class LedgerClient implements AutoCloseable {
   /** Reads the service's own leases and balance of a resource. */
   public CompletableFuture<ResourceAnswer> readResource(ResourceQuery query) {
     return sendRequest(
-            config.getGroup(query.getResource()), LedgerRequest.newBuilder().setResource(query))
+            getConfig().getGroup(query.getResource()),
+            LedgerRequest.newBuilder().setResource(query))
         .thenApply(LedgerReply::getResource);
   }
 
@@ -133,7 +160,7 @@ public final class LedgerClient implements AutoCloseable {
             .setResource(resource)
             .setDecision(decision)
             .setCommitTimestamp(commitTimestamp);
-    int group = config.getGroup(resource);
+    int group = getConfig().getGroup(resource);
     return getReplicas()
         .runQuery(group, Query.newBuilder().setAppliedEffects(decision).build())
         .thenCompose(
@@ -152,7 +179,8 @@ public final class LedgerClient implements AutoCloseable {
   public CompletableFuture<LedgerStatus> setOutage(String resource, boolean isDown, String reason) {
     Outage.Builder outage =
         Outage.newBuilder().setResource(resource).setIsDown(isDown).setReason(reason);
-    return sendRequest(config.getGroup(resource), LedgerRequest.newBuilder().setSetOutage(outage))
+    return sendRequest(
+            getConfig().getGroup(resource), LedgerRequest.newBuilder().setSetOutage(outage))
         .thenApply(LedgerReply::getStatus);
   }
 

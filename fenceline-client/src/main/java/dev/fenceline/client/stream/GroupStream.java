@@ -1,5 +1,6 @@
 package dev.fenceline.client.stream;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.Principal;
@@ -42,6 +43,7 @@ public final class GroupStream {
   private final RefusalCheck refusalCheck;
 
   private StreamPosition position;
+  private @Nullable PageConfirmation confirmation;
   private boolean isPaused;
   private boolean isClosed;
 
@@ -71,7 +73,7 @@ public final class GroupStream {
     this.positionCheck = new PositionCheck(principal, start, mode);
     this.refusalCheck = new RefusalCheck(principal);
     this.listener = listener;
-    this.pages = new PageVerifier(context.verifier(), group);
+    this.pages = new PageVerifier(context.verifier().withExpiredKeys(), group);
     this.heads = new HeadTracker(context, group, new HeadListener());
     this.source = new SourceSelector(context, group);
     this.acknowledger = new Acknowledger(context, group, position.sequence());
@@ -128,6 +130,9 @@ public final class GroupStream {
   }
 
   void onTick() {
+    if (confirmation != null) {
+      confirmation.requestReceipts(context);
+    }
     boolean isSilent =
         isProbeArmed
             && requestedSequence != 0
@@ -177,6 +182,8 @@ public final class GroupStream {
       heads.onStatus(replicaIndex, frame.getStatusReply());
     } else if (frame.hasSubmitReply()) {
       acknowledger.onSubmitReply(frame.getSubmitReply());
+    } else if (!frame.getStreamPage().getReceipt().isEmpty()) {
+      onReceipt(replicaIndex, frame.getStreamPage().getReceipt());
     } else if (frame.hasStreamPage()
         && replicaIndex == source.getSourceIndex()
         && requestedSequence != 0
@@ -216,6 +223,7 @@ public final class GroupStream {
   }
 
   private void discardUnprovenData() {
+    confirmation = null;
     pages.clear();
     fragments.reset();
   }
@@ -225,6 +233,7 @@ public final class GroupStream {
         || isPaused
         || requestedSequence != 0
         || requestTimer != null
+        || confirmation != null
         || !positionCheck.isReady()
         || positionCheck.isSuspended(getHead())) {
       return;
@@ -262,7 +271,10 @@ public final class GroupStream {
       changeSource(String.valueOf(exception.getMessage()));
       return;
     }
-    if (!blocks.isEmpty()) {
+    if (!blocks.isEmpty() && context.verifier().hasExpiredKeys(page.getProof())) {
+      confirmation = new PageConfirmation(blocks, page.getProof());
+      confirmation.requestReceipts(context);
+    } else if (!blocks.isEmpty()) {
       deliverBlocks(blocks, page.getProof());
     } else if (page.hasFragment()) {
       source.onFragment();
@@ -276,6 +288,15 @@ public final class GroupStream {
       requestTimer = context.schedule(delayMs, this::onRequestTimer);
     }
     requestPage();
+  }
+
+  private void onReceipt(int replicaIndex, ByteString receipt) {
+    PageConfirmation page = confirmation;
+    if (page != null && page.addReceipt(replicaIndex, receipt)) {
+      confirmation = null;
+      deliverBlocks(page.blocks, page.proof);
+      requestPage();
+    }
   }
 
   private void onRequestTimer() {

@@ -57,8 +57,7 @@ public final class StreamConsumer implements Endpoint {
 
   /** {@code maxUnprovenBytes} bounds the blocks that await a proof, over all groups. */
   public StreamConsumer(Environment environment, Consumer<Fork> onFork, long maxUnprovenBytes) {
-    CertificateVerifier verifier =
-        new CertificateVerifier(environment.config(), environment.keyring());
+    CertificateVerifier verifier = environment.createVerifier();
     this.onFork = onFork;
     this.maxUnprovenBytes = maxUnprovenBytes;
     this.context =
@@ -172,7 +171,9 @@ public final class StreamConsumer implements Endpoint {
 
   private void observePosition(CommitProof proof) {
     try {
-      context.forkDetector().observeProof(proof, context.verifier().verifyProof(proof));
+      context
+          .forkDetector()
+          .observeProof(proof, context.verifier().withExpiredKeys().verifyProof(proof));
     } catch (InvalidCertificateException exception) {
       throw new IllegalArgumentException(
           "the position's proof is invalid: " + exception.getMessage(), exception);

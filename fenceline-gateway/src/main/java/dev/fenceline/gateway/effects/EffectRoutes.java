@@ -23,18 +23,21 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The route {@code /v1/effects}: a terminal's committed effects as server-sent events. */
 public final class EffectRoutes implements AutoCloseable {
   private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(10);
 
-  private final ClusterDirectory directory;
+  private final Supplier<ClusterDirectory> directory;
   private final Principal coordinator;
   private final Consumer<Evidence> evidenceListener;
   private final StreamSlots slots = new StreamSlots();
 
   public EffectRoutes(
-      ClusterDirectory directory, Principal coordinator, Consumer<Evidence> evidenceListener) {
+      Supplier<ClusterDirectory> directory,
+      Principal coordinator,
+      Consumer<Evidence> evidenceListener) {
     this.directory = directory;
     this.coordinator = coordinator;
     this.evidenceListener = evidenceListener;
@@ -65,7 +68,9 @@ public final class EffectRoutes implements AutoCloseable {
                     .start(() -> runSubscription(terminal, positions, slot, output))));
   }
 
-  /** Opens the consumer from the current cluster file, so that it finds members that have moved. */
+  /**
+   * Opens the consumer from the current configuration, so that it finds members that have moved.
+   */
   private void runSubscription(
       String terminal,
       Optional<List<Position>> positions,
@@ -75,7 +80,7 @@ public final class EffectRoutes implements AutoCloseable {
     slot.subscription = subscription;
     try (EffectConsumer consumer =
         NettyClients.openConsumer(
-            directory.getRoot(), coordinator, fork -> evidenceListener.accept(fork.evidence()))) {
+            directory.get(), coordinator, fork -> evidenceListener.accept(fork.evidence()))) {
       subscription.streamEffects(
           consumer, positions.orElseGet(() -> readHeads(consumer, terminal)));
     } catch (RuntimeException exception) {
@@ -107,11 +112,11 @@ public final class EffectRoutes implements AutoCloseable {
   }
 
   private List<Integer> getGroups(String terminal) {
-    ClusterConfig.Terminal assignment = directory.getConfig().terminals().get(terminal);
+    ClusterConfig.Terminal assignment = directory.get().getConfig().terminals().get(terminal);
     if (assignment == null) {
       throw new IllegalArgumentException("unknown terminal " + Names.quote(terminal));
     }
-    if (!directory.getConfig().isGranted(coordinator, terminal)) {
+    if (!directory.get().getConfig().isGranted(coordinator, terminal)) {
       throw Problem.fromCode(
           "PERMISSION_DENIED", coordinator + " has no grant for terminal " + Names.quote(terminal));
     }

@@ -2,6 +2,7 @@ package dev.fenceline.gateway.status;
 
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,15 +22,16 @@ final class ConsumerAlarms {
   /** The poll that first found an unacknowledged commit, and the consumer's position then. */
   private record Backlog(long startNanos, long acknowledgedSequence) {}
 
-  private final ClusterConfig config;
+  private final Membership membership;
   private final Map<Subscription, Backlog> backlogs = new HashMap<>();
 
-  ConsumerAlarms(ClusterConfig config) {
-    this.config = config;
+  ConsumerAlarms(Membership membership) {
+    this.membership = membership;
   }
 
   /** Takes each poll, by group. {@code previous} is the poll before it, or empty. */
   List<String> updateAlarms(List<GroupReport> reports, List<GroupReport> previous) {
+    ClusterConfig config = membership.getConfig();
     List<String> alarms = new ArrayList<>();
     List<Principal> ledgerShards = config.listLedgerShards();
     Set<Integer> visitedGroups = new HashSet<>();

@@ -3,17 +3,18 @@ package dev.fenceline.gateway.status;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
-import dev.fenceline.protocol.certificate.CertificateVerifier;
-import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
-import dev.fenceline.protocol.crypto.Ed25519Keyring;
+import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.json.Json;
+import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.transport.NettyNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -41,6 +42,7 @@ final class StatusPoller implements AutoCloseable {
 
   private final ClusterDirectory directory;
   private final Principal principal;
+  private final Membership membership;
   private final ForkDetector forks;
   private final ConsumerAlarms consumerAlarms;
   private final ScheduledExecutorService executor =
@@ -53,14 +55,12 @@ final class StatusPoller implements AutoCloseable {
   private ObjectNode status = Json.MAPPER.createObjectNode();
   private long pollEndNanos;
 
-  StatusPoller(ClusterDirectory directory, Principal principal) {
+  StatusPoller(ClusterDirectory directory, Environment environment) {
     this.directory = directory;
-    this.principal = principal;
-    ClusterConfig config = directory.getConfig();
-    consumerAlarms = new ConsumerAlarms(config);
-    forks =
-        new ForkDetector(
-            new CertificateVerifier(config, Ed25519Keyring.createVerifier(config)), _ -> {});
+    this.principal = environment.keyring().getPrincipal();
+    membership = environment.membership();
+    consumerAlarms = new ConsumerAlarms(membership);
+    forks = new ForkDetector(environment.createVerifier(), _ -> {});
   }
 
   /** The caller must not change the result. */
@@ -82,16 +82,20 @@ final class StatusPoller implements AutoCloseable {
   }
 
   private void pollCluster() {
-    int groupCount = directory.getConfig().groupCount();
+    int groupCount = membership.getConfig().groupCount();
     Duration timeout =
         clients == null
             ? REPLY_TIMEOUT.plus(CONNECT_TIME_PER_GROUP.multipliedBy(groupCount))
             : REPLY_TIMEOUT;
     if (clients == null) {
+      ClusterDirectory currentDirectory = directory.withConfig(membership.getConfig());
       clients =
           new Clients(
-              FencelineClient.open(directory.getRoot(), principal, ClientOptions.DEFAULTS),
-              new LedgerClient(directory, principal, REPLY_TIMEOUT));
+              NettyClients.startClient(
+                  new NettyNode(currentDirectory, principal),
+                  directory.getRoot(),
+                  ClientOptions.DEFAULTS),
+              new LedgerClient(currentDirectory, principal, REPLY_TIMEOUT));
     }
     Clients current = clients;
     List<GroupReport> previous = reports;
@@ -106,7 +110,7 @@ final class StatusPoller implements AutoCloseable {
         .flatMap(GroupReport::streamEvidence)
         .distinct()
         .forEach(forks::observeEvidence);
-    status = StatusJson.formatStatus(directory.getConfig(), reports, previous, forks);
+    status = StatusJson.formatStatus(membership.getConfig(), reports, previous, forks);
     consumerAlarms.updateAlarms(reports, previous).forEach(status.withArrayProperty("alarms")::add);
     pollEndNanos = System.nanoTime();
     var _ = executor.schedule(this::closeIfIdle, IDLE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);

@@ -9,9 +9,9 @@ import dev.fenceline.gateway.api.ResultJson;
 import dev.fenceline.gateway.http.Request;
 import dev.fenceline.gateway.http.Response;
 import dev.fenceline.gateway.http.Router;
-import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.json.Json;
+import dev.fenceline.protocol.runtime.Environment;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -31,14 +31,14 @@ public final class StatusRoutes implements AutoCloseable {
 
   public StatusRoutes(
       ClusterDirectory directory,
-      Principal coordinator,
+      Environment environment,
       FencelineClient client,
       BranchLog branchLog,
       Function<DecisionId, List<BranchId>> liveBranchLister) {
     this.liveBranchLister = liveBranchLister;
     this.client = client;
     this.branchLog = branchLog;
-    this.poller = new StatusPoller(directory, coordinator);
+    this.poller = new StatusPoller(directory, environment);
   }
 
   public void addRoutes(Router router) throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterGenerator;
 import dev.fenceline.protocol.config.ClusterLayout;
+import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.wire.ConsumerPosition;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.ReplicaState;
@@ -29,11 +30,12 @@ class ConsumerAlarmsTest {
   void createAlarms(@TempDir Path root) throws IOException {
     alarms =
         new ConsumerAlarms(
-            new ClusterGenerator(
-                    ClusterLayout.createLocal(1, 1, 1, 1, 7000).withApplicationConsumers(1, 1),
-                    Map.of())
-                .writeTo(root)
-                .getConfig());
+            new Membership(
+                new ClusterGenerator(
+                        ClusterLayout.createLocal(1, 1, 1, 1, 7000).withApplicationConsumers(1, 1),
+                        Map.of())
+                    .writeTo(root)
+                    .getConfig()));
   }
 
   @Test

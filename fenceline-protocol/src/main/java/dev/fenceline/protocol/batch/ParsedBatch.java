@@ -8,6 +8,7 @@ import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.limit.FrameLimits;
@@ -19,6 +20,7 @@ import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.RequestBatch;
 import dev.fenceline.protocol.wire.SenderRole;
 import dev.fenceline.protocol.wire.SignedBatch;
+import dev.fenceline.protocol.wire.SignedChange;
 import dev.fenceline.protocol.wire.TimestampProof;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -163,6 +165,7 @@ public record ParsedBatch(
       throw new IllegalArgumentException("invalid batch: " + exception.getMessage(), exception);
     }
     ParsedBatch batch = parseCertifiedBatch(config, group, signed);
+    batch.checkMembershipChanges(config.log());
     int maxValueCount =
         FREE_VALUES_PER_REQUEST * batch.requests.size()
             + signed.getBody().size() / MIN_BYTES_PER_VALUE;
@@ -236,14 +239,40 @@ public record ParsedBatch(
     }
   }
 
-  /** Returns whether it holds only other groups' results, whose proofs replace its signature. */
+  /**
+   * Returns whether it holds only other groups' results and membership changes, which carry their
+   * own signatures.
+   */
   public boolean isSelfCertifying() {
     for (ParsedRequest request : requests) {
-      if (request.kind != Request.KindCase.CERTIFIED_RESULTS) {
+      if (request.kind != Request.KindCase.CERTIFIED_RESULTS
+          && request.kind != Request.KindCase.MEMBERSHIP_CHANGE) {
         return false;
       }
     }
     return sender.role() == Principal.Role.REPLICA;
+  }
+
+  public List<SignedChange> listMembershipChanges() {
+    List<SignedChange> changes = new ArrayList<>(0);
+    for (ParsedRequest request :
+        sender.role() == Principal.Role.REPLICA ? requests : List.<ParsedRequest>of()) {
+      if (request.kind == Request.KindCase.MEMBERSHIP_CHANGE) {
+        changes.add(request.request().getMembershipChange());
+      }
+    }
+    return changes;
+  }
+
+  /**
+   * The transport delivers a change before any frame that holds it, so an unknown one is forged.
+   */
+  private void checkMembershipChanges(MembershipLog log) {
+    for (SignedChange change : listMembershipChanges()) {
+      if (!change.equals(log.findChange(MembershipLog.parseChange(change).getGeneration()))) {
+        throw new IllegalArgumentException("membership_change is not in the membership log");
+      }
+    }
   }
 
   public boolean hasValidSignature(Keyring keyring) {

@@ -6,6 +6,9 @@ import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.KeyReplacement;
+import dev.fenceline.protocol.config.Membership;
+import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.crypto.MerkleTree;
@@ -15,6 +18,7 @@ import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.IncludedResult;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.ReceiptPin;
 import dev.fenceline.protocol.wire.ReplicaSignature;
 import dev.fenceline.protocol.wire.Result;
 import java.util.Arrays;
@@ -25,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The one verifier of proofs and certificates, for clients, replicas and consumers. Its answer
- * depends only on its argument and the cluster file. It is thread-safe if its keyring is.
+ * depends only on its argument and the current configuration. It is thread-safe if its keyring is.
  */
 public final class CertificateVerifier {
   public static final int FORMAT_VERSION = 1;
@@ -42,10 +46,12 @@ public final class CertificateVerifier {
 
   /** A serialized proof. Unlike a message, it is hashed and compared by vectorized code. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record ProofKey(byte[] bytes) {
+  private record ProofKey(byte[] bytes, int generation) {
     @Override
     public boolean equals(@Nullable Object other) {
-      return other instanceof ProofKey key && Arrays.equals(bytes, key.bytes);
+      return other instanceof ProofKey key
+          && generation == key.generation
+          && Arrays.equals(bytes, key.bytes);
     }
 
     @Override
@@ -56,7 +62,8 @@ public final class CertificateVerifier {
 
   private static final int CACHE_SIZE = 1024;
 
-  private final ClusterConfig config;
+  private final Membership membership;
+  private final boolean acceptsExpiredKeys;
   private final Keyring keyring;
 
   // The key includes the signatures. A cache keyed by receipt would accept a forged proof only on
@@ -64,23 +71,53 @@ public final class CertificateVerifier {
   private final Map<ProofKey, Receipt> verifiedProofs;
 
   public CertificateVerifier(ClusterConfig config, Keyring keyring) {
-    this(config, keyring, new LinkedHashMap<>());
+    this(new Membership(config), keyring);
+  }
+
+  public CertificateVerifier(Membership membership, Keyring keyring) {
+    this(membership, keyring, new LinkedHashMap<>(), false);
   }
 
   private CertificateVerifier(
-      ClusterConfig config, Keyring keyring, Map<ProofKey, Receipt> verifiedProofs) {
-    this.config = config;
+      Membership membership,
+      Keyring keyring,
+      Map<ProofKey, Receipt> verifiedProofs,
+      boolean acceptsExpiredKeys) {
+    this.membership = membership;
     this.keyring = keyring;
     this.verifiedProofs = verifiedProofs;
+    this.acceptsExpiredKeys = acceptsExpiredKeys;
   }
 
-  /** Returns a verifier that shares this one's cache, for the same cluster with other terminals. */
+  /** Returns a verifier that shares this one's cache, for one generation of the same cluster. */
   public CertificateVerifier withConfig(ClusterConfig newConfig) {
-    return new CertificateVerifier(newConfig, keyring, verifiedProofs);
+    return new CertificateVerifier(
+        new Membership(newConfig), keyring, verifiedProofs, acceptsExpiredKeys);
+  }
+
+  /**
+   * Returns a verifier that also accepts the signatures of an expired key set. They prove nothing,
+   * so the caller must establish by other means that the receipt is in the group's history.
+   */
+  public CertificateVerifier withExpiredKeys() {
+    return new CertificateVerifier(membership, keyring, verifiedProofs, true);
+  }
+
+  /** Returns whether an expired key set has signed {@code proof}. False if it is malformed. */
+  public boolean hasExpiredKeys(CommitProof proof) {
+    if (proof.getReceiptsCount() == 0 || getConfig().getGeneration() == 0) {
+      return false;
+    }
+    try {
+      Receipt signed = parseReceipt(proof.getReceipts(proof.getReceiptsCount() - 1));
+      return getConfig().log().isKeySetExpired(signed.getGroup(), signed.getEpoch());
+    } catch (InvalidCertificateException exception) {
+      return false;
+    }
   }
 
   public ClusterConfig getConfig() {
-    return config;
+    return membership.getConfig();
   }
 
   public Keyring getKeyring() {
@@ -137,7 +174,8 @@ public final class CertificateVerifier {
 
   private void checkHomeGroup(Receipt receipt, Result result) throws InvalidCertificateException {
     if (result.hasVerdict()
-        && config.getGroup(result.getVerdict().getDecision().getHome()) != receipt.getGroup()) {
+        && getConfig().getGroup(result.getVerdict().getDecision().getHome())
+            != receipt.getGroup()) {
       throw new InvalidCertificateException(
           "group=" + receipt.getGroup() + " is not the home group of the verdict's decision");
     }
@@ -152,14 +190,15 @@ public final class CertificateVerifier {
       verifyProof(proof.toBuilder().clearReceipts().addReceipts(signedReceipt).build());
       return first;
     }
-    ProofKey key = new ProofKey(proof.toByteArray());
+    ClusterConfig config = getConfig();
+    ProofKey key = new ProofKey(proof.toByteArray(), config.getGeneration());
     Receipt first;
     synchronized (verifiedProofs) {
       first = verifiedProofs.get(key);
     }
     if (first == null) {
       first = verifyReceiptChain(proof.getReceiptsList());
-      verifySignatures(first.getGroup(), proof, (position, vote) -> false);
+      verifySignatures(config, first, proof, (position, vote) -> false);
       synchronized (verifiedProofs) {
         if (verifiedProofs.size() == CACHE_SIZE) {
           verifiedProofs.remove(verifiedProofs.keySet().iterator().next());
@@ -167,6 +206,7 @@ public final class CertificateVerifier {
         verifiedProofs.put(key, first);
       }
     }
+    checkPin(config.log(), first, proof.getReceipts(0));
     return first;
   }
 
@@ -176,7 +216,40 @@ public final class CertificateVerifier {
    */
   public void authenticateProof(CommitProof proof, MacCheck macs)
       throws InvalidCertificateException {
-    verifySignatures(verifyReceiptChain(proof.getReceiptsList()).getGroup(), proof, macs);
+    Receipt first = verifyReceiptChain(proof.getReceiptsList());
+    ByteString signedBytes = proof.getReceipts(proof.getReceiptsCount() - 1);
+    Receipt signed = proof.getReceiptsCount() == 1 ? first : parseReceipt(signedBytes);
+    ClusterConfig config = getConfig();
+    verifySignatures(config, signed, proof, macs);
+    checkPin(config.log(), signed, signedBytes);
+  }
+
+  /** Applies the limits of a key set that has been replaced to the receipt that it has signed. */
+  private void checkPin(MembershipLog log, Receipt signed, ByteString signedBytes)
+      throws InvalidCertificateException {
+    List<KeyReplacement> replacements =
+        log.listReplacementsAfter(signed.getGroup(), signed.getEpoch());
+    ReceiptPin pin = replacements.isEmpty() ? null : replacements.get(0).pin();
+    if (pin == null
+        || pin.getReceiptHash()
+            .equals(Digests.computeDigest(Digests.Domain.RECEIPT, signedBytes))) {
+      return;
+    }
+    if (Long.compareUnsigned(signed.getSequence(), pin.getSequence()) >= 0) {
+      throw new InvalidCertificateException(
+          "the keys of epoch=%d end with another receipt, at sequence=%d"
+              .formatted(signed.getEpoch(), pin.getSequence()));
+    }
+    if (!acceptsExpiredKeys && log.isKeySetExpired(signed.getGroup(), signed.getEpoch())) {
+      throw new InvalidCertificateException(
+          "%d or more keys of epoch=%d are retired, so the proof needs the receipts of group=%d from sequence=%d to the pinned sequence=%d"
+              .formatted(
+                  MembershipLog.EXPIRY_KEY_COUNT,
+                  signed.getEpoch(),
+                  signed.getGroup(),
+                  signed.getSequence(),
+                  pin.getSequence()));
+    }
   }
 
   private Receipt verifyReceiptChain(List<ByteString> receipts) throws InvalidCertificateException {
@@ -203,7 +276,7 @@ public final class CertificateVerifier {
   private Receipt parseReceipt(ByteString bytes) throws InvalidCertificateException {
     try {
       Receipt receipt = Receipt.parseFrom(bytes);
-      if (!receipt.getClusterId().equals(config.clusterId())) {
+      if (!receipt.getClusterId().equals(getConfig().clusterId())) {
         throw new InvalidCertificateException("the receipt's cluster_id is not this cluster's");
       }
       return receipt;
@@ -212,7 +285,8 @@ public final class CertificateVerifier {
     }
   }
 
-  private void verifySignatures(int group, CommitProof proof, MacCheck macs)
+  private void verifySignatures(
+      ClusterConfig config, Receipt signed, CommitProof proof, MacCheck macs)
       throws InvalidCertificateException {
     if (proof.getSignaturesCount() != Quorums.QUORUM) {
       throw new InvalidCertificateException(
@@ -227,12 +301,17 @@ public final class CertificateVerifier {
         throw new InvalidCertificateException(
             "replica_index=" + index + " is repeated or out of order");
       }
-      Principal signer = Principal.ofReplica(group, index);
+      Principal signer = Principal.ofReplica(signed.getGroup(), index);
       SignedStatement vote =
           new SignedStatement(
               signer, Keyring.Domain.COMMIT, signedReceipt, signature.getSignature());
       if (!macs.hasValidMac(position, vote)
-          && !keyring.verify(signer, vote.domain(), vote.message(), vote.signature())) {
+          && !keyring.verifyWithKey(
+              signer,
+              config.getReplicaKey(signer, signed.getEpoch()),
+              vote.domain(),
+              vote.message(),
+              vote.signature())) {
         throw new InvalidCertificateException("invalid signature of " + signer);
       }
       previousIndex = index;

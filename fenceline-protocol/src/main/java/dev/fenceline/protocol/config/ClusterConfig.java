@@ -15,6 +15,7 @@ import java.util.Set;
  *
  * @param clusterId 16 random bytes that every signature covers
  * @param certificateAuthority the PEM certificate that issued every member's TLS certificate
+ * @param log the changes that have led to {@code members} and {@code terminals}
  */
 public record ClusterConfig(
     ByteString clusterId,
@@ -22,7 +23,26 @@ public record ClusterConfig(
     int groupCount,
     Map<Principal, Member> members,
     Map<String, Terminal> terminals,
-    Map<Setting, Long> settings) {
+    Map<Setting, Long> settings,
+    MembershipLog log) {
+
+  /** Creates the configuration of a new cluster, which has no changes. */
+  public ClusterConfig(
+      ByteString clusterId,
+      String certificateAuthority,
+      int groupCount,
+      Map<Principal, Member> members,
+      Map<String, Terminal> terminals,
+      Map<Setting, Long> settings) {
+    this(
+        clusterId,
+        certificateAuthority,
+        groupCount,
+        members,
+        terminals,
+        settings,
+        MembershipLog.EMPTY);
+  }
 
   /**
    * One principal's public data.
@@ -50,6 +70,26 @@ public record ClusterConfig(
         Set<String> grantedTerminals,
         List<Integer> consumedGroups) {
       this(publicKey, host, port, metricsPort, grantedTerminals, consumedGroups, List.of());
+    }
+
+    public Member withPublicKey(ByteString newKey) {
+      return new Member(
+          newKey, host, port, metricsPort, grantedTerminals, consumedGroups, retiredPublicKeys);
+    }
+
+    public Member withAddress(String newHost, int newPort, int newMetricsPort) {
+      return new Member(
+          publicKey,
+          newHost,
+          newPort,
+          newMetricsPort,
+          grantedTerminals,
+          consumedGroups,
+          retiredPublicKeys);
+    }
+
+    public Member withAccess(Set<String> terminals, List<Integer> groups) {
+      return new Member(publicKey, host, port, metricsPort, terminals, groups, retiredPublicKeys);
     }
   }
 
@@ -87,23 +127,39 @@ public record ClusterConfig(
     Map<Principal, Member> movedMembers = new LinkedHashMap<>(members);
     for (Principal principal : principals) {
       Member member = getMember(principal);
-      movedMembers.put(
-          principal,
-          new Member(
-              member.publicKey(),
-              host,
-              member.port(),
-              member.metricsPort(),
-              member.grantedTerminals(),
-              member.consumedGroups(),
-              member.retiredPublicKeys()));
+      movedMembers.put(principal, member.withAddress(host, member.port(), member.metricsPort()));
     }
     return withMembers(movedMembers);
   }
 
   public ClusterConfig withMembers(Map<Principal, Member> newMembers) {
     return new ClusterConfig(
-        clusterId, certificateAuthority, groupCount, newMembers, terminals, settings);
+        clusterId, certificateAuthority, groupCount, newMembers, terminals, settings, log);
+  }
+
+  ClusterConfig withSettings(Map<Setting, Long> newSettings) {
+    return new ClusterConfig(
+        clusterId, certificateAuthority, groupCount, members, terminals, newSettings, log);
+  }
+
+  public int getGeneration() {
+    return log.getGeneration();
+  }
+
+  /** Returns the current key of {@code principal}, or no bytes if it is not a member. */
+  public ByteString getPublicKey(Principal principal) {
+    Member member = members.get(principal);
+    return member == null ? ByteString.EMPTY : member.publicKey();
+  }
+
+  /** Returns the key with which {@code replica} signs in {@code epoch}, or no bytes. */
+  public ByteString getReplicaKey(Principal replica, long epoch) {
+    for (KeyReplacement replacement : log.listReplacementsAfter(replica.group(), epoch)) {
+      if (replacement.replica().equals(replica)) {
+        return replacement.retiredKey();
+      }
+    }
+    return getPublicKey(replica);
   }
 
   /** Returns the members with {@code role}, ordered by group and index. */

@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.function.Function;
 
 /** A cluster file, with the private keys, data and logs of the members that run from it. */
@@ -25,9 +27,12 @@ public final class ClusterDirectory {
     this.config = config;
   }
 
-  /** Throws {@link ConfigException} if the cluster file is missing or invalid. */
+  /**
+   * Reads the cluster file and the learned changes. Throws {@link ConfigException} if either is
+   * invalid.
+   */
   public static ClusterDirectory open(Path root) {
-    return ofConfig(root, ClusterFileReader.readFile(getClusterFile(root)));
+    return ofConfig(root, ClusterFileReader.readFile(getClusterFile(root))).loadLearnedChanges();
   }
 
   /** Returns the paths under {@code root} for {@code config}, without reading anything. */
@@ -36,7 +41,37 @@ public final class ClusterDirectory {
   }
 
   public ClusterDirectory withDataRoot(Path newDataRoot) {
-    return new ClusterDirectory(root, newDataRoot, logRoot, config);
+    return new ClusterDirectory(root, newDataRoot, logRoot, config).loadLearnedChanges();
+  }
+
+  public ClusterDirectory withConfig(ClusterConfig newConfig) {
+    return new ClusterDirectory(root, dataRoot, logRoot, newConfig);
+  }
+
+  private ClusterDirectory loadLearnedChanges() {
+    return withConfig(
+        MembershipChanges.applyChanges(
+            config, MembershipJson.readLearnedFile(getLearnedFile(), config.clusterId())));
+  }
+
+  /**
+   * Saves the changes of the configuration in the data root, unless another process has done so.
+   */
+  public void saveLearnedChanges() throws IOException {
+    if (MembershipJson.readLearnedFile(getLearnedFile(), config.clusterId()).size()
+        < config.getGeneration()) {
+      Files.createDirectories(dataRoot);
+      ConfigFiles.writePublicFile(getLearnedFile(), MembershipJson.formatLearnedFile(config));
+    }
+  }
+
+  public void saveClusterFile() throws IOException {
+    ConfigFiles.writePublicFile(getClusterFile(), ClusterFileWriter.formatFile(config));
+  }
+
+  /** Returns the file of the changes that the host has learned. No backup or restore touches it. */
+  public Path getLearnedFile() {
+    return dataRoot.resolve("membership.json");
   }
 
   public ClusterDirectory withLogRoot(Path newLogRoot) {
@@ -63,6 +98,11 @@ public final class ClusterDirectory {
     return root.resolve("cluster.json");
   }
 
+  /** Returns the parent of the bundles: one cluster directory for each host. */
+  public static Path getBundleRoot(Path root) {
+    return root.resolve("hosts");
+  }
+
   public Path getClusterFile() {
     return getClusterFile(root);
   }
@@ -77,6 +117,10 @@ public final class ClusterDirectory {
 
   public Path getKeyDirectory() {
     return root.resolve("keys");
+  }
+
+  public Path getAuthorityKeyFile() {
+    return getKeyDirectory().resolve("certificate-authority.pem");
   }
 
   public Path getSigningKeyFile(Principal principal) {
@@ -98,12 +142,18 @@ public final class ClusterDirectory {
 
   /** Throws {@link ConfigException} if the private key is missing or is not the member's. */
   public Keyring loadKeyring(Principal principal) {
+    return loadKeyring(principal, new Membership(config));
+  }
+
+  /** Like {@link #loadKeyring(Principal)}, for a keyring that follows {@code membership}. */
+  public Keyring loadKeyring(Principal principal, Membership membership) {
     config.getMember(principal);
     Path file = getSigningKeyFile(principal);
     Keyring keyring =
         parseKeyFile(
             file,
-            text -> new Ed25519Keyring(config, principal, Pem.parsePrivateKey(text, "Ed25519")));
+            text ->
+                new Ed25519Keyring(membership, principal, Pem.parsePrivateKey(text, "Ed25519")));
     ByteString signature = keyring.sign(Keyring.Domain.BATCH, ByteString.EMPTY);
     if (!keyring.verify(principal, Keyring.Domain.BATCH, ByteString.EMPTY, signature)) {
       throw new ConfigException(
@@ -123,6 +173,25 @@ public final class ClusterDirectory {
       throw new ConfigException("cannot read " + file + ": " + exception);
     } catch (IllegalArgumentException exception) {
       throw new ConfigException(file + ": " + exception.getMessage());
+    }
+  }
+
+  /** Creates the key directory of {@code bundle}, with the private keys of {@code members}. */
+  public void copyKeys(ClusterDirectory bundle, List<Principal> members) throws IOException {
+    Files.createDirectories(bundle.getRoot());
+    Files.copy(getKeyDirectory(), bundle.getKeyDirectory(), StandardCopyOption.COPY_ATTRIBUTES);
+    for (Principal member : members) {
+      Files.copy(
+          getSigningKeyFile(member),
+          bundle.getSigningKeyFile(member),
+          StandardCopyOption.COPY_ATTRIBUTES);
+      Files.copy(getTlsFile(member), bundle.getTlsFile(member), StandardCopyOption.COPY_ATTRIBUTES);
+      if (member.role() == Principal.Role.COORDINATOR) {
+        Files.copy(
+            getGatewayTokenFile(member),
+            bundle.getGatewayTokenFile(member),
+            StandardCopyOption.COPY_ATTRIBUTES);
+      }
     }
   }
 }

@@ -7,7 +7,9 @@ import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig.Member;
 import dev.fenceline.protocol.config.ClusterConfig.Terminal;
 import dev.fenceline.protocol.crypto.Pem;
+import dev.fenceline.protocol.wire.SignedChange;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -23,7 +25,9 @@ import org.bouncycastle.math.ec.rfc8032.Ed25519;
 
 /** Parses and validates a cluster file. */
 public final class ClusterFileReader {
-  static final int VERSION = 1;
+  /** Version 2 adds {@code changes}, so a verifier that would ignore them refuses the file. */
+  static final int VERSION = 2;
+
   static final int CLUSTER_ID_BYTES = 16;
 
   /** The largest group or index that {@link Principal#encode} can represent. */
@@ -37,6 +41,7 @@ public final class ClusterFileReader {
   private final Map<ByteString, Principal> keyOwners = new HashMap<>();
   private final Map<String, Principal> addressOwners = new HashMap<>();
   private int groupCount;
+  private MembershipLog log = MembershipLog.EMPTY;
 
   private ClusterFileReader() {}
 
@@ -61,12 +66,22 @@ public final class ClusterFileReader {
     return host;
   }
 
-  private ClusterConfig readCluster(ConfigNode root) {
+  /** Throws {@link ConfigException} unless {@code config} has the form of a valid cluster file. */
+  public static void checkConfig(Path file, ClusterConfig config) throws IOException {
+    byte[] content = ClusterFileWriter.formatFile(config).getBytes(StandardCharsets.UTF_8);
+    new ClusterFileReader().readCluster(ConfigNode.parseContent(file, content));
+  }
+
+  static void checkVersion(ConfigNode root, int maxVersion) {
     ConfigNode version = root.getField("version");
-    if (version.getLong() != VERSION) {
+    if (version.getLong() < 1 || version.getLong() > maxVersion) {
       throw version.createError(
-          "version=" + version.getLong() + " is not supported; expected " + VERSION);
+          "version=" + version.getLong() + " is not supported; expected 1 to " + maxVersion);
     }
+  }
+
+  private ClusterConfig readCluster(ConfigNode root) {
+    checkVersion(root, VERSION);
     root.checkKeys(
         "version",
         "cluster_id",
@@ -76,7 +91,9 @@ public final class ClusterFileReader {
         "replicas",
         "coordinators",
         "consumers",
-        "operator");
+        "operator",
+        "changes");
+    readLog(root);
     ConfigNode authority = root.getField("certificate_authority");
     authority.parseWith(() -> Pem.parseCertificate(authority.getString()));
     readReplicas(root.getField("replicas"));
@@ -100,7 +117,18 @@ public final class ClusterFileReader {
         groupCount,
         Collections.unmodifiableMap(members),
         Collections.unmodifiableMap(terminals),
-        root.findField("settings").map(ClusterFileReader::readSettings).orElse(Map.of()));
+        root.findField("settings").map(ClusterFileReader::readSettings).orElse(Map.of()),
+        log);
+  }
+
+  private void readLog(ConfigNode root) {
+    if (root.getField("version").getLong() == VERSION) {
+      ConfigNode field = root.getField("changes");
+      List<SignedChange> changes = MembershipJson.readChanges(field);
+      log = field.parseWith(() -> MembershipLog.EMPTY.appendChanges(changes));
+    } else if (root.findField("changes").isPresent()) {
+      throw root.getField("changes").createError("changes needs version=" + VERSION);
+    }
   }
 
   private void readReplicas(ConfigNode replicas) {
@@ -225,6 +253,10 @@ public final class ClusterFileReader {
   private void addMember(ConfigNode node, Principal principal, Member member) {
     if (members.putIfAbsent(principal, member) != null) {
       throw node.createError(principal + " is listed twice");
+    }
+    if (log.isRetired(member.publicKey())) {
+      throw node.createError(
+          "the public_key of " + principal + " is retired, and is never accepted again");
     }
     Principal keyOwner = keyOwners.putIfAbsent(member.publicKey(), principal);
     if (keyOwner != null) {

@@ -27,7 +27,8 @@ public final class ClusterFileWriter {
             .map(entry -> formatField(entry.getKey(), encodeTerminal(entry.getValue())));
     return String.join(
         ",\n  ",
-        "{\n  " + formatField("version", ClusterFileReader.VERSION),
+        "{\n  "
+            + formatField("version", config.getGeneration() == 0 ? 1 : ClusterFileReader.VERSION),
         formatField("cluster_id", Digests.formatHex(config.clusterId())),
         formatField("certificate_authority", config.certificateAuthority()),
         formatBlock("\"settings\": {", settings, "}"),
@@ -35,14 +36,18 @@ public final class ClusterFileWriter {
         formatBlock("\"replicas\": [", formatMembers(config, Role.REPLICA), "]"),
         formatBlock("\"coordinators\": [", formatMembers(config, Role.COORDINATOR), "]"),
         formatBlock("\"consumers\": [", formatMembers(config, Role.CONSUMER), "]"),
-        formatField("operator", encodeMember(config, Principal.OPERATOR)) + "\n}\n");
+        formatField("operator", encodeMember(config, Principal.OPERATOR))
+            + (config.getGeneration() == 0
+                ? ""
+                : ",\n  " + MembershipJson.formatChanges(config.log()))
+            + "\n}\n");
   }
 
   private static String formatField(String key, Object value) {
     return JSON.valueToTree(key) + ": " + JSON.valueToTree(value);
   }
 
-  private static String formatBlock(String opening, Stream<String> lines, String closing) {
+  static String formatBlock(String opening, Stream<String> lines, String closing) {
     return opening
         + lines.map(line -> "\n    " + line).collect(Collectors.joining(","))
         + "\n  "

@@ -41,7 +41,11 @@ final class ConfigNode {
   }
 
   static ConfigNode parseFile(Path file) throws IOException {
-    try (JsonParser parser = new JsonFactory().createParser(Files.readAllBytes(file))) {
+    return parseContent(file, Files.readAllBytes(file));
+  }
+
+  static ConfigNode parseContent(Path file, byte[] content) throws IOException {
+    try (JsonParser parser = new JsonFactory().createParser(content)) {
       parser.enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
       if (parser.nextToken() == null) {
         throw new ConfigException(file, 1, "the file is empty");

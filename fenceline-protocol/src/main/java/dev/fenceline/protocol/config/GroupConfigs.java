@@ -4,17 +4,14 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.GroupConfig;
+import dev.fenceline.protocol.wire.SignedChange;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Converts between the cluster file and the part of it that a group keeps in its replicated state.
@@ -45,32 +42,19 @@ public final class GroupConfigs {
               .setCoordinator(coordinator.index())
               .setTerminalBits(ByteString.copyFrom(bits.toByteArray())));
     }
-    file.members().keySet().stream()
-        .filter(member -> member.role() != Principal.Role.REPLICA)
-        .sorted(Comparator.comparingInt(Principal::encode))
-        .forEach(
-            member ->
-                config
-                    .addMemberKeysBuilder()
-                    .setPrincipal(member.encode())
-                    .setPublicKey(file.getMember(member).publicKey()));
-    return config.build();
+    return config.setGeneration(file.getGeneration()).build();
   }
 
-  /** Returns the keys in the configuration's order. One of rules version 1 has none. */
-  public static Map<Principal, ByteString> getMemberKeys(GroupConfig config) {
-    Map<Principal, ByteString> keys = new LinkedHashMap<>();
-    config
-        .getMemberKeysList()
-        .forEach(key -> keys.put(Principal.decode(key.getPrincipal()), key.getPublicKey()));
-    return keys;
-  }
-
-  /** Returns no bytes for null. */
-  public static ByteString computeDigest(@Nullable GroupConfig config) {
-    return config == null
-        ? ByteString.EMPTY
-        : Digests.computeDigest(Digests.Domain.GROUP_CONFIG, config.toByteArray());
+  /** Returns {@code applied} after the next change, which the block's validation has verified. */
+  public static GroupConfig applyChange(
+      ClusterConfig file, int group, GroupConfig applied, SignedChange change) {
+    ClusterConfig changed =
+        MembershipChanges.applyChanges(applyConfig(file, group, applied), List.of(change));
+    return createConfig(changed, group).toBuilder()
+        .addAllChanges(applied.getChangesList())
+        .addChanges(change)
+        .setPin(applied.getPin())
+        .build();
   }
 
   public static List<Integer> listConsumers(ClusterConfig file, int group) {
@@ -97,30 +81,34 @@ public final class GroupConfigs {
   }
 
   /**
-   * Returns {@code file} with the terminals, grants, consumers and keys of {@code applied}. It has
-   * no replicas and no addresses.
+   * Returns the terminals, grants, consumers and replicas' keys at the generation of {@code
+   * applied}. It has no addresses and no other keys, and is the same for an older or a newer file.
    *
-   * @throws ConfigException if the file lacks a fixed entry of {@code applied}
+   * @throws ConfigException if the file contradicts {@code applied}
    */
-  public static ClusterConfig applyConfig(ClusterConfig file, int group, GroupConfig applied) {
+  public static ClusterConfig applyConfig(
+      ClusterConfig clusterFile, int group, GroupConfig applied) {
+    int firstGeneration = applied.getGeneration() - applied.getChangesCount();
+    if (clusterFile.getGeneration() < firstGeneration) {
+      throw new ConfigException(
+          "the cluster file has generation=%d, but the group began with generation=%d. Copy the current file"
+              .formatted(clusterFile.getGeneration(), firstGeneration));
+    }
+    ClusterConfig file = MembershipChanges.applyChanges(clusterFile, applied.getChangesList());
     checkFixedEntries(createConfig(file, group), applied);
     Map<String, ClusterConfig.Terminal> terminals = new HashMap<>(file.terminals());
     terminals.keySet().retainAll(new HashSet<>(applied.getTerminalsList()));
-    Map<Principal, ClusterConfig.Member> members = new HashMap<>();
-    Map<Principal, ByteString> keys = getMemberKeys(applied);
-    keys.keySet()
-        .forEach(
-            member -> members.put(member, createMember(keys.get(member), Set.of(), List.of())));
+    Map<Principal, ClusterConfig.Member> members = collectReplicas(file, applied.getGeneration());
     for (GroupConfig.Grants grants : applied.getGrantsList()) {
       Set<String> granted = new HashSet<>();
       BitSet.valueOf(grants.getTerminalBits().toByteArray()).stream()
           .forEach(index -> granted.add(applied.getTerminals(index)));
       Principal coordinator = Principal.ofCoordinator(grants.getCoordinator());
-      members.put(coordinator, createMember(keys.get(coordinator), granted, List.of()));
+      members.put(coordinator, createMember(ByteString.EMPTY, granted, List.of()));
     }
     for (int index : applied.getConsumersList()) {
       Principal consumer = Principal.ofConsumer(index);
-      members.put(consumer, createMember(keys.get(consumer), Set.of(), List.of(group)));
+      members.put(consumer, createMember(ByteString.EMPTY, Set.of(), List.of(group)));
     }
     return new ClusterConfig(
         file.clusterId(),
@@ -128,13 +116,24 @@ public final class GroupConfigs {
         file.groupCount(),
         members,
         terminals,
-        file.settings());
+        file.settings(),
+        file.log().truncateTo(applied.getGeneration()));
+  }
+
+  private static Map<Principal, ClusterConfig.Member> collectReplicas(
+      ClusterConfig file, int generation) {
+    Map<Principal, ByteString> earlierKeys = file.log().collectKeysRetiredAfter(generation);
+    Map<Principal, ClusterConfig.Member> replicas = new HashMap<>();
+    for (Principal replica : file.getPrincipals(Principal.Role.REPLICA)) {
+      ByteString key = earlierKeys.getOrDefault(replica, file.getPublicKey(replica));
+      replicas.put(replica, createMember(key, Set.of(), List.of()));
+    }
+    return replicas;
   }
 
   private static ClusterConfig.Member createMember(
-      @Nullable ByteString key, Set<String> terminals, List<Integer> groups) {
-    return new ClusterConfig.Member(
-        Objects.requireNonNullElse(key, ByteString.EMPTY), "", 0, 0, terminals, groups);
+      ByteString key, Set<String> terminals, List<Integer> groups) {
+    return new ClusterConfig.Member(key, "", 0, 0, terminals, groups);
   }
 
   private static Map<String, String> collectFixedEntries(ClusterConfig file) {
@@ -156,7 +155,7 @@ public final class GroupConfigs {
     ByteString keys =
         ByteString.copyFrom(
             file.getPrincipals(Principal.Role.REPLICA).stream()
-                .map(replica -> file.getMember(replica).publicKey())
+                .map(replica -> file.getReplicaKey(replica, 0))
                 .toList());
     entries.put("the group count", Integer.toString(file.groupCount()));
     entries.put(

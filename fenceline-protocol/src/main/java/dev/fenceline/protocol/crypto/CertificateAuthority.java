@@ -10,6 +10,7 @@ import java.security.KeyPairGenerator;
 import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.Signature;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import org.bouncycastle.asn1.ASN1Encodable;
 import org.bouncycastle.asn1.ASN1GeneralizedTime;
@@ -40,13 +41,22 @@ public final class CertificateAuthority {
   private static final Time NOT_AFTER = new Time(new ASN1GeneralizedTime("99991231235959Z"));
 
   private final SecureRandom random = new SecureRandom();
-  private final KeyPair keyPair = generateKeyPair();
+  private final KeyPair keyPair;
   private final X500Name name;
   private final String certificate;
 
   public CertificateAuthority(ByteString clusterId) {
+    keyPair = generateKeyPair();
     name = new X500Name("CN=fenceline-" + Digests.formatHex(clusterId));
     certificate = signCertificate(name, keyPair.getPublic(), true);
+  }
+
+  /** Loads an existing authority from its certificate and private key in PEM. */
+  public CertificateAuthority(String certificate, String privateKey) {
+    X509Certificate parsed = Pem.parseCertificate(certificate);
+    this.certificate = certificate;
+    keyPair = new KeyPair(parsed.getPublicKey(), Pem.parsePrivateKey(privateKey, "EC"));
+    name = X500Name.getInstance(parsed.getSubjectX500Principal().getEncoded());
   }
 
   /** Returns the authority's own certificate in PEM. */

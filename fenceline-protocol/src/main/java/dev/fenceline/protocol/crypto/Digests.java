@@ -31,7 +31,7 @@ public final class Digests {
     PROOF(11),
     REPLICA_KEYS(12),
     TLS_KEY(20),
-    GROUP_CONFIG(21),
+    MEMBERSHIP_CHANGE(21),
     SIGNED_STATEMENT(25),
     RELAYED_FRAME(13);
 

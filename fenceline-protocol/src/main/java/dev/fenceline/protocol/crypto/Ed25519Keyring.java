@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Membership;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyPair;
@@ -15,7 +16,6 @@ import java.security.SignatureException;
 import java.security.spec.X509EncodedKeySpec;
 import java.util.Arrays;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,22 +42,29 @@ public final class Ed25519Keyring implements Keyring {
 
   private static final ByteString IDENTITY_POINT = ByteString.fromHex("01" + "00".repeat(31));
 
-  private final Map<Principal, ByteString> publicKeys = new HashMap<>();
+  private final Membership membership;
   private final Principal principal;
   private final @Nullable Signature signer;
   private final Supplier<@Nullable KeyAgreement> agreementFactory;
   private final Map<Domain, byte[]> messagePrefixes = new EnumMap<>(Domain.class);
 
   /** Initialized instances, so that each key is converted to its native form once. */
-  private final Map<Principal, Signature> verifiers = new ConcurrentHashMap<>();
+  private final Map<ByteString, Signature> verifiers = new ConcurrentHashMap<>();
 
   private final SignatureCache validSignatures = new SignatureCache();
 
   /** A null {@code privateKey} gives a keyring that only verifies. */
   public Ed25519Keyring(
       ClusterConfig config, Principal principal, @Nullable PrivateKey privateKey) {
+    this(new Membership(config), principal, privateKey);
+  }
+
+  /** Creates a keyring that follows the keys of {@code membership}. */
+  public Ed25519Keyring(
+      Membership membership, Principal principal, @Nullable PrivateKey privateKey) {
     NativeCrypto.getProvider().assertHealthy();
-    config.members().forEach((member, entry) -> publicKeys.put(member, entry.publicKey()));
+    ClusterConfig config = membership.getConfig();
+    this.membership = membership;
     this.principal = principal;
     this.signer = privateKey == null ? null : createSigner(privateKey);
     agreementFactory =
@@ -66,16 +73,6 @@ public final class Ed25519Keyring implements Keyring {
       ByteString tag = ByteString.copyFromUtf8(domain.getTag() + "\0");
       messagePrefixes.put(domain, tag.concat(config.clusterId()).toByteArray());
     }
-  }
-
-  private Ed25519Keyring(Ed25519Keyring original, Map<Principal, ByteString> memberKeys) {
-    principal = original.principal;
-    signer = original.signer;
-    agreementFactory = original.agreementFactory;
-    messagePrefixes.putAll(original.messagePrefixes);
-    publicKeys.putAll(original.publicKeys);
-    publicKeys.keySet().removeIf(member -> member.role() != Principal.Role.REPLICA);
-    publicKeys.putAll(memberKeys);
   }
 
   /** Returns a keyring that cannot sign, for offline verification. */
@@ -111,11 +108,6 @@ public final class Ed25519Keyring implements Keyring {
   }
 
   @Override
-  public Keyring withPublicKeys(Map<Principal, ByteString> memberKeys) {
-    return new Ed25519Keyring(this, memberKeys);
-  }
-
-  @Override
   public @Nullable KeyAgreement createKeyAgreement() {
     return agreementFactory.get();
   }
@@ -138,19 +130,26 @@ public final class Ed25519Keyring implements Keyring {
 
   @Override
   public boolean verify(Principal signer, Domain domain, ByteString message, ByteString signature) {
-    if (signature.size() != SIGNATURE_BYTES || message.size() > MAX_MESSAGE_BYTES) {
+    return verifyWithKey(
+        signer, membership.getConfig().getPublicKey(signer), domain, message, signature);
+  }
+
+  @Override
+  public boolean verifyWithKey(
+      Principal signer,
+      ByteString publicKey,
+      Domain domain,
+      ByteString message,
+      ByteString signature) {
+    if (publicKey.isEmpty()
+        || signature.size() != SIGNATURE_BYTES
+        || message.size() > MAX_MESSAGE_BYTES) {
       return false;
     }
-    Signature verifier = verifiers.get(signer);
-    if (verifier == null) {
-      if (!publicKeys.containsKey(signer)) {
-        return false;
-      }
-      verifier = verifiers.computeIfAbsent(signer, this::createMemberVerifier);
-    }
+    Signature verifier = verifiers.computeIfAbsent(publicKey, Ed25519Keyring::createKeyVerifier);
     byte[] content = buildSignedContent(domain, message);
     byte[] signatureBytes = signature.toByteArray();
-    if (validSignatures.containsSignature(signer, content, signatureBytes)) {
+    if (validSignatures.containsSignature(publicKey, content, signatureBytes)) {
       return true;
     }
     try {
@@ -160,11 +159,11 @@ public final class Ed25519Keyring implements Keyring {
           return false;
         }
       }
-      validSignatures.addSignature(signer, content, signatureBytes);
+      validSignatures.addSignature(publicKey, content, signatureBytes);
       return true;
     } catch (SignatureException exception) {
       // The state of the instance is unspecified after an exception.
-      verifiers.remove(signer);
+      verifiers.remove(publicKey);
       return false;
     }
   }
@@ -186,16 +185,16 @@ public final class Ed25519Keyring implements Keyring {
     }
   }
 
-  private Signature createMemberVerifier(Principal member) {
-    byte[] encoded =
-        PUBLIC_KEY_PREFIX.concat(Objects.requireNonNull(publicKeys.get(member))).toByteArray();
+  private static Signature createKeyVerifier(ByteString publicKey) {
+    byte[] encoded = PUBLIC_KEY_PREFIX.concat(publicKey).toByteArray();
     try {
       Signature signature = Signature.getInstance(ALGORITHM, NativeCrypto.getProvider());
       signature.initVerify(
           KeyFactory.getInstance(ALGORITHM).generatePublic(new X509EncodedKeySpec(encoded)));
       return signature;
     } catch (GeneralSecurityException exception) {
-      throw new IllegalStateException("cannot load the public key of " + member, exception);
+      throw new IllegalStateException(
+          "cannot load the public key " + Digests.formatHex(publicKey), exception);
     }
   }
 }

@@ -3,7 +3,6 @@ package dev.fenceline.protocol.crypto;
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
 import java.util.Locale;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +20,8 @@ public interface Keyring {
     SUSPECT,
     /** The operator accepts a restore of a group. */
     RESTORE,
+    /** The message is the digest of a membership change, which the operator authorizes. */
+    MEMBERSHIP,
     /** The message names the TLS keys of both sides of a connection. */
     CONNECTION,
     EPOCH_REPORT,
@@ -34,14 +35,6 @@ public interface Keyring {
 
   Principal getPrincipal();
 
-  /**
-   * Returns a keyring in which {@code publicKeys} replace the keys of all members but the replicas.
-   * One that uses no keys returns itself.
-   */
-  default Keyring withPublicKeys(Map<Principal, ByteString> publicKeys) {
-    return this;
-  }
-
   /** Returns null if the keyring has no private key, in which case nobody uses MACs with it. */
   default @Nullable KeyAgreement createKeyAgreement() {
     return null;
@@ -51,4 +44,17 @@ public interface Keyring {
 
   /** Returns false for an unknown signer, a malformed signature or an oversized message too. */
   boolean verify(Principal signer, Domain domain, ByteString message, ByteString signature);
+
+  /**
+   * Like {@link #verify}, for a key that {@code signer} has or had. A keyring without keys ignores
+   * it.
+   */
+  default boolean verifyWithKey(
+      Principal signer,
+      ByteString publicKey,
+      Domain domain,
+      ByteString message,
+      ByteString signature) {
+    return verify(signer, domain, message, signature);
+  }
 }

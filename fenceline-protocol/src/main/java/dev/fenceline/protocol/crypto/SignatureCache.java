@@ -1,6 +1,6 @@
 package dev.fenceline.protocol.crypto;
 
-import dev.fenceline.protocol.Principal;
+import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
@@ -13,22 +13,22 @@ final class SignatureCache {
   private static final int MAX_CONTENT_BYTES = 320;
 
   @SuppressWarnings("ArrayRecordComponent")
-  private record Entry(Principal signer, byte[] content, byte[] signature) {}
+  private record Entry(ByteString publicKey, byte[] content, byte[] signature) {}
 
   private final AtomicReferenceArray<Entry> entries = new AtomicReferenceArray<>(SLOT_COUNT);
 
-  boolean containsSignature(Principal signer, byte[] content, byte[] signature) {
+  boolean containsSignature(ByteString publicKey, byte[] content, byte[] signature) {
     Entry entry = entries.get(getSlot(signature));
     return entry != null
         && Arrays.equals(entry.signature, signature)
-        && entry.signer.equals(signer)
+        && entry.publicKey.equals(publicKey)
         && Arrays.equals(entry.content, content);
   }
 
   /** Retains both arrays. */
-  void addSignature(Principal signer, byte[] content, byte[] signature) {
+  void addSignature(ByteString publicKey, byte[] content, byte[] signature) {
     if (content.length <= MAX_CONTENT_BYTES) {
-      entries.set(getSlot(signature), new Entry(signer, content, signature));
+      entries.set(getSlot(signature), new Entry(publicKey, content, signature));
     }
   }
 

@@ -83,14 +83,16 @@ public final class Restores {
    */
   public static boolean isAccepted(
       ClusterConfig config, Keyring keyring, int group, Restore restore) {
-    if (isSignedBy(keyring, group, restore)) {
-      return true;
-    }
     ClusterConfig.Member operator = config.getMember(Principal.OPERATOR);
-    // A running replica's keyring follows a change of the key, and its config does not.
     return Stream.concat(Stream.of(operator.publicKey()), operator.retiredPublicKeys().stream())
-        .map(key -> keyring.withPublicKeys(Map.of(Principal.OPERATOR, key)))
-        .anyMatch(earlier -> isSignedBy(earlier, group, restore));
+        .anyMatch(
+            key ->
+                keyring.verifyWithKey(
+                    Principal.OPERATOR,
+                    key,
+                    Keyring.Domain.RESTORE,
+                    encodeAcceptance(group, restore),
+                    restore.getOperatorSignature()));
   }
 
   /**
@@ -155,14 +157,6 @@ public final class Restores {
         + " was restored from a backup and may lack commits; it waits for 'fenceline group accept-restore --group "
         + group
         + "'";
-  }
-
-  private static boolean isSignedBy(Keyring keyring, int group, Restore restore) {
-    return keyring.verify(
-        Principal.OPERATOR,
-        Keyring.Domain.RESTORE,
-        encodeAcceptance(group, restore),
-        restore.getOperatorSignature());
   }
 
   private static ByteString encodeAcceptance(int group, Restore restore) {

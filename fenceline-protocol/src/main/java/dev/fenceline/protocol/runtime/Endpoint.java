@@ -1,6 +1,5 @@
 package dev.fenceline.protocol.runtime;
 
-import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.wire.Frame;
 
 /** The receiver of a node's network events. One principal may have several inbound connections. */
@@ -11,7 +10,4 @@ public interface Endpoint {
 
   /** Also called after each failed attempt to connect. */
   void onDisconnected(Connection connection);
-
-  /** Takes an edited cluster file, once connections that it no longer admits are closed. */
-  default void onClusterFileChanged(ClusterConfig config) {}
 }

@@ -41,7 +41,7 @@ class ClusterFileTest {
       delimiter = '|',
       textBlock =
           """
-      "version": 1             | "version": 2                 | version=2 is not supported
+      "version": 1             | "version": 3                 | version=3 is not supported
       "retention_seconds": 600 | "retension_seconds": 600     | unknown setting "retension_seconds"
       "retention_seconds": 600 | "retention_seconds": 0       | outside the range
       "retention_seconds": 600 | "retention_seconds": "600"   | expected an integer

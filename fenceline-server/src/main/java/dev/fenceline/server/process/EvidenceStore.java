@@ -1,6 +1,5 @@
 package dev.fenceline.server.process;
 
-import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.evidence.EvidenceFiles;
 import dev.fenceline.protocol.evidence.EvidenceVerifier;
@@ -25,8 +24,7 @@ final class EvidenceStore implements ReplicaObserver {
 
   EvidenceStore(Path directory, Environment environment) {
     this.directory = directory;
-    verifier =
-        new EvidenceVerifier(new CertificateVerifier(environment.config(), environment.keyring()));
+    verifier = new EvidenceVerifier(environment.createVerifier());
   }
 
   List<Evidence> loadEvidence() throws IOException {

@@ -54,12 +54,12 @@ final class BlockValidator {
       InputParser.ParsedPayload parsed = parser.parsePayload(block.getPayload(), isTrusted);
       BlockPayload payload = parsed.message();
       GroupConfig config = payload.hasConfig() ? payload.getConfig() : null;
-      GroupConfig fileConfig = configService.getFileConfig();
+
       if (config != null && isTrusted) {
-        GroupConfigs.checkFixedEntries(fileConfig, config);
+        GroupConfigs.checkFixedEntries(configService.createFileConfig(), config);
       } else if (!isTrusted
           && (config != null || block.getSequence() == 1)
-          && !fileConfig.equals(config)) {
+          && !configService.createFileConfig().equals(config)) {
         return new Application.Validation.Invalid(
             "the leader's cluster file differs from this replica's");
       }
@@ -83,6 +83,8 @@ final class BlockValidator {
       if (!isTrusted) {
         checkSize(block, parts);
         batches.forEach(macVerifier::checkBatch);
+      } else if (rules.isAtLeast(RulesVersion.V2)) {
+        configService.restoreChanges(batches);
       }
       return new Application.Validation.Valid(
           new BlockContent(

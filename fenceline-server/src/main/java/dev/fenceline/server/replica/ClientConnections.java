@@ -1,16 +1,13 @@
 package dev.fenceline.server.replica;
 
 import dev.fenceline.consensus.Consensus;
-import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.wire.EpochNotice;
 import dev.fenceline.protocol.wire.Frame;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /** The open connections of clients, which are told of each new epoch and each fork. */
 final class ClientConnections {
@@ -31,12 +28,6 @@ final class ClientConnections {
 
   void removeConnection(Connection connection) {
     connections.remove(connection);
-  }
-
-  void closeIf(Predicate<Principal> isClosed) {
-    List.copyOf(connections).stream()
-        .filter(connection -> isClosed.test(connection.getPeer()))
-        .forEach(Connection::close);
   }
 
   void broadcastEpoch() {

@@ -1,82 +1,69 @@
 package dev.fenceline.server.replica;
 
 import com.google.protobuf.ByteString;
-import dev.fenceline.protocol.Limits;
-import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.config.ClusterConfig;
-import dev.fenceline.protocol.config.ConfigChanges;
-import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.config.GroupConfigs;
-import dev.fenceline.protocol.wire.ConfigVote;
+import dev.fenceline.protocol.config.Membership;
+import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.GroupConfig;
-import dev.fenceline.protocol.wire.RecordedConfigVote;
+import dev.fenceline.protocol.wire.ReceiptPin;
 import dev.fenceline.protocol.wire.Request;
+import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Follows the group's applied configuration, and votes for the changes that this replica's cluster
- * file has. A vote is an ordinary request, so a leader that omits it is deposed.
+ * Orders the membership changes that this process has learned, and follows those that its group has
+ * applied. A change is an ordinary request, so a leader that omits it is deposed.
  */
 final class ConfigService {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConfigService.class);
 
-  /** A vote must fit in a batch, together with the revoked keys. */
-  private static final int MAX_FILE_CONFIG_BYTES = Limits.MAX_BATCH_BYTES / 4 * 3;
+  /** This many changes of the largest size fit in a batch. */
+  private static final int MAX_CHANGES_PER_BATCH = 12;
 
-  private final Principal self;
-  private final GroupKeyring keyring;
+  /** A group that cannot order a replacement in this time may need the new key for its quorum. */
+  private static final long ORDERING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final int group;
+  private final Scheduler scheduler;
+  private final Membership membership;
+  private final Keyring keyring;
   private final ExecutionChain chain;
   private final Consumer<ClusterConfig> onApplied;
-  private ClusterConfig file;
-  private GroupConfig fileConfig;
   private @Nullable GroupConfig appliedConfig;
-  private Set<ByteString> revokedKeys = Set.of();
-  private @Nullable GroupConfig nextConfig;
-  private ByteString nextDigest = ByteString.EMPTY;
+  private long appliedKeyEpoch;
+  private long learnedKeyEpoch;
+  private long orderingDeadlineNanos;
 
   /**
-   * {@code onApplied} gets the cluster file with the members of each newly applied configuration.
+   * {@code onApplied} gets the terminals, grants and consumers of each newly applied generation.
    */
-  ConfigService(
-      ClusterConfig file,
-      GroupKeyring keyring,
-      ExecutionChain chain,
-      Consumer<ClusterConfig> onApplied) {
-    this.self = keyring.getPrincipal();
-    this.keyring = keyring;
+  ConfigService(Environment environment, ExecutionChain chain, Consumer<ClusterConfig> onApplied) {
+    this.keyring = environment.keyring();
+    this.group = keyring.getPrincipal().group();
+    this.membership = environment.membership();
     this.chain = chain;
     this.onApplied = onApplied;
-    this.file = file;
-    this.fileConfig = createFileConfig(file, self.group());
+    scheduler = environment.scheduler();
+    membership.addListener(this::onMembershipChanged);
+    onMembershipChanged(membership.getConfig());
   }
 
-  GroupConfig getFileConfig() {
-    return fileConfig;
+  GroupConfig createFileConfig() {
+    return GroupConfigs.createConfig(membership.getConfig(), group);
   }
 
   /** Returns the configuration that the next block must carry: the group's first, or none. */
   @Nullable GroupConfig getBlockConfig() {
-    return chain.getGroupConfig() == null ? fileConfig : null;
-  }
-
-  /** Adopts the members of an edited file. Its terminals and settings need a restart. */
-  void onClusterFileChanged(ClusterConfig editedFile) {
-    ClusterConfig mergedFile = file.withMembers(editedFile.members());
-    try {
-      GroupConfig mergedConfig = createFileConfig(mergedFile, self.group());
-      GroupConfigs.checkFixedEntries(mergedConfig, fileConfig);
-      fileConfig = mergedConfig;
-      file = mergedFile;
-      updateNextConfig();
-    } catch (ConfigException exception) {
-      LOGGER.error("Ignoring the edited cluster file: {}", exception.getMessage());
-    }
+    return chain.getGroupConfig() == null ? createFileConfig() : null;
   }
 
   /** Adopts the configuration of the last executed block. It is cheap unless that has changed. */
@@ -85,64 +72,91 @@ final class ConfigService {
     GroupConfig applied = chain.getGroupConfig();
     appliedConfig = applied;
     if (!Objects.equals(applied, previous)) {
-      GroupConfig effective = Objects.requireNonNullElse(applied, fileConfig);
-      revokedKeys = Set.copyOf(effective.getRevokedKeysList());
-      keyring.setMemberKeys(GroupConfigs.getMemberKeys(effective));
-      updateNextConfig();
-      onApplied.accept(GroupConfigs.applyConfig(file, self.group(), effective));
+      GroupConfig effective = Objects.requireNonNullElseGet(applied, this::createFileConfig);
+      membership.restoreChanges(effective.getChangesList());
+      ClusterConfig config = GroupConfigs.applyConfig(membership.getConfig(), group, effective);
+      appliedKeyEpoch = config.log().getKeyEpoch(group);
+      reportEditedFile();
+      onApplied.accept(config);
     }
   }
 
-  /** Returns whether the key by which this replica's file admits {@code peer} is revoked. */
-  boolean isRevoked(Principal peer) {
-    ClusterConfig.Member member = file.members().get(peer);
-    return member != null && revokedKeys.contains(member.publicKey());
-  }
-
-  long getGeneration() {
+  int getGeneration() {
     return appliedConfig == null ? 0 : appliedConfig.getGeneration();
   }
 
   boolean isChangePending() {
-    return nextConfig != null;
+    return membership.getConfig().getGeneration() > getGeneration();
   }
 
-  /** Returns this replica's vote, unless the group has recorded it. */
-  Optional<Request> createVote() {
-    RecordedConfigVote recorded = chain.getEngine().getConfigVote(self.index());
-    synchronizeConfig();
-    if (recorded.getConfigDigest().equals(nextDigest)) {
-      return Optional.empty();
+  /** Returns the start epoch of the last replacement that has committed or is overdue, or 0. */
+  long getDueKeyEpoch() {
+    if (learnedKeyEpoch > 0 && scheduler.getMonotonicNanos() - orderingDeadlineNanos >= 0) {
+      return learnedKeyEpoch;
     }
-    ConfigVote.Builder vote = ConfigVote.newBuilder().setVoteNumber(recorded.getVoteNumber() + 1);
-    if (nextConfig != null) {
-      vote.setConfig(nextConfig);
-    }
-    return Optional.of(Request.newBuilder().setConfigVote(vote).build());
+    return appliedConfig != null
+            && appliedConfig.getReplacementSequence() <= chain.getCommittedSequence()
+        ? appliedKeyEpoch
+        : 0;
   }
 
-  private void updateNextConfig() {
-    nextConfig =
-        appliedConfig == null
-            ? null
-            : ConfigChanges.createNextConfig(file, self.group(), appliedConfig);
-    nextDigest = GroupConfigs.computeDigest(nextConfig);
-    file.members().keySet().stream()
-        .filter(this::isRevoked)
-        .forEach(
-            member ->
-                LOGGER.warn(
-                    "Ignoring {} in the cluster file: its public_key was revoked; give it a new one",
-                    member));
+  /** Returns the default instance until the block after the pinned one has committed. */
+  ReceiptPin getCommittedPin() {
+    return appliedConfig != null
+            && appliedConfig.getPin().getSequence() < chain.getCommittedSequence()
+        ? appliedConfig.getPin()
+        : ReceiptPin.getDefaultInstance();
   }
 
-  private static GroupConfig createFileConfig(ClusterConfig file, int group) {
-    GroupConfig config = GroupConfigs.createConfig(file, group);
-    if (config.getSerializedSize() > MAX_FILE_CONFIG_BYTES) {
-      throw new ConfigException(
-          "the terminals, coordinators and consumers of the cluster file take %d bytes; the limit is %d"
-              .formatted(config.getSerializedSize(), MAX_FILE_CONFIG_BYTES));
+  /** Lists the requests for the next changes that the group has not applied. */
+  List<Request> listPendingRequests() {
+    return membership.getConfig().log().listChangesAfter(getGeneration()).stream()
+        .limit(MAX_CHANGES_PER_BATCH)
+        .map(change -> Request.newBuilder().setMembershipChange(change).build())
+        .toList();
+  }
+
+  /**
+   * Returns whether {@code batch} has the signature of a key whose retirement the group has yet to
+   * order. An honest leader may have proposed it before it learned of the change.
+   */
+  boolean isSignedWithRetiringKey(ParsedBatch batch) {
+    ByteString key =
+        membership.getConfig().log().collectKeysRetiredAfter(getGeneration()).get(batch.sender());
+    return key != null
+        && keyring.verifyWithKey(
+            batch.sender(),
+            key,
+            Keyring.Domain.BATCH,
+            batch.digest(),
+            batch.signed().getSignature());
+  }
+
+  /** Adopts the changes of a certified block, on whose terminals the next block may depend. */
+  void restoreChanges(List<ParsedBatch> batches) {
+    batches.forEach(batch -> membership.restoreChanges(batch.listMembershipChanges()));
+  }
+
+  private void onMembershipChanged(ClusterConfig config) {
+    if (config.log().getKeyEpoch(group) > learnedKeyEpoch) {
+      learnedKeyEpoch = config.log().getKeyEpoch(group);
+      orderingDeadlineNanos = scheduler.getMonotonicNanos() + ORDERING_TIMEOUT_NANOS;
     }
-    return config;
+    reportEditedFile();
+  }
+
+  private void reportEditedFile() {
+    if (appliedConfig != null
+        && !isChangePending()
+        && !createFileConfig()
+            .equals(
+                appliedConfig.toBuilder()
+                    .clearChanges()
+                    .clearReplacementSequence()
+                    .clearPin()
+                    .build())) {
+      LOGGER.error(
+          "The group ignores the edited grants, consumers or terminals of the cluster file. Undo the edit, and use `fenceline member` or `fenceline terminal`.");
+    }
   }
 }

@@ -114,6 +114,9 @@ final class ConsensusListener implements Application {
       services.submitService.onBlockCommitted(block);
     }
     services.configService.synchronizeConfig();
+    if (services.configService.getDueKeyEpoch() > services.consensus.getEpoch()) {
+      services.environment.scheduler().execute(services::advanceMembership);
+    }
     services.readBarrier.releaseCommitted();
     services.speculationService.sendReplies();
     services.streamService.servePolls();
@@ -157,8 +160,8 @@ final class ConsensusListener implements Application {
     services.synchronizeEpoch();
     if (services.consensus.isActive()) {
       services.environment.scheduler().execute(services::resumeWaiters);
-      // A restarted replica votes before it serves clients under outdated grants.
-      services.environment.scheduler().execute(services::submitConfigVote);
+      // A restarted replica orders pending changes before it serves clients.
+      services.environment.scheduler().execute(services::advanceMembership);
     } else {
       services.readBarrier.suspendWaiters();
     }

@@ -10,7 +10,7 @@ import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
-import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.InputFailures;
 import dev.fenceline.protocol.runtime.Scheduler;
@@ -54,7 +54,7 @@ final class ExecutionChain {
   /** A committed batch's block and results. */
   record CommittedBatch(CommittedBlock block, CommittedBlock.BatchRange range) {}
 
-  private final ClusterConfig config;
+  private final Membership membership;
   private final Scheduler scheduler;
   private final int group;
   private final CertificateVerifier verifier;
@@ -93,7 +93,7 @@ final class ExecutionChain {
       BackgroundExecution background,
       BiConsumer<Long, StateStore.View> onCheckpointStored) {
     this.background = background;
-    this.config = environment.config();
+    this.membership = environment.membership();
     this.scheduler = environment.scheduler();
     this.group = environment.keyring().getPrincipal().group();
     this.verifier = verifier;
@@ -362,7 +362,7 @@ final class ExecutionChain {
     return runEngine(
         source,
         BlockContent.parseBatches(
-            config, group, BlockContent.parsePayload(source.block().getPayload())));
+            membership.getConfig(), group, BlockContent.parsePayload(source.block().getPayload())));
   }
 
   private StateMachine.BlockOutput runEngine(BlockSource source, List<ParsedBatch> batches) {
@@ -370,7 +370,8 @@ final class ExecutionChain {
   }
 
   private OwnedStateMachine createEngine() {
-    return new OwnedStateMachine(new Engine(config, group, verifier, store, hashSeed), scheduler);
+    return new OwnedStateMachine(
+        new Engine(membership.getConfig(), group, verifier, store, hashSeed), scheduler);
   }
 
   private static StateMachine.BlockInput createInput(

@@ -36,4 +36,13 @@ final class ForeignProofs {
       }
     }
   }
+
+  boolean hasValidProofs(ParsedBatch batch) {
+    try {
+      checkProofs(batch);
+      return true;
+    } catch (IllegalArgumentException exception) {
+      return false;
+    }
+  }
 }

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedBatch;
-import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.crypto.ByteStrings;
 import dev.fenceline.protocol.limit.MessageLimits;
 import dev.fenceline.protocol.runtime.Environment;
@@ -45,12 +45,12 @@ final class InputParser {
   private final List<WeakReference<ParsedBatch>> recentBatches =
       new ArrayList<>(Collections.nCopies(RECENT_BATCH_COUNT, new WeakReference<>(null)));
 
-  private final ClusterConfig config;
+  private final Membership membership;
   private final int group;
   private @Nullable Prepared prepared;
 
   InputParser(Environment environment) {
-    this.config = environment.config();
+    this.membership = environment.membership();
     this.group = environment.keyring().getPrincipal().group();
   }
 
@@ -69,7 +69,7 @@ final class InputParser {
     ParsedBatch parsed =
         prepared == null || prepared.batch == null ? recentBatches.get(slot).get() : prepared.batch;
     if (parsed == null || !parsed.signed().equals(signed)) {
-      parsed = ParsedBatch.parseBatch(config, group, signed);
+      parsed = ParsedBatch.parseBatch(membership.getConfig(), group, signed);
       recentBatches.set(slot, new WeakReference<>(parsed));
     }
     return parsed;
@@ -87,7 +87,8 @@ final class InputParser {
       return parseProposedPayload(bytes);
     }
     BlockPayload message = BlockContent.parsePayload(bytes);
-    return new ParsedPayload(bytes, message, BlockContent.parseBatches(config, group, message));
+    return new ParsedPayload(
+        bytes, message, BlockContent.parseBatches(membership.getConfig(), group, message));
   }
 
   private ParsedPayload parseProposedPayload(ByteString bytes) {

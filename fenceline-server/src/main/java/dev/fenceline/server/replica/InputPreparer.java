@@ -35,7 +35,7 @@ final class InputPreparer {
     keyring = environment.keyring();
     self = keyring.getPrincipal();
     parser = new InputParser(environment);
-    verifier = new CertificateVerifier(environment.config(), keyring);
+    verifier = new CertificateVerifier(environment.membership(), keyring);
   }
 
   InputParser.Prepared prepareFrame(Principal peer, Frame frame) {
@@ -82,8 +82,10 @@ final class InputPreparer {
         ConsensusEncoding.encodePrepareVote(self.group(), certificate.getBlock());
     for (ReplicaSignature vote : certificate.getSignaturesList()) {
       if (vote.getReplicaIndex() != self.index()) {
-        keyring.verify(
-            Principal.ofReplica(self.group(), vote.getReplicaIndex()),
+        Principal signer = Principal.ofReplica(self.group(), vote.getReplicaIndex());
+        keyring.verifyWithKey(
+            signer,
+            verifier.getConfig().getReplicaKey(signer, certificate.getBlock().getEpoch()),
             Keyring.Domain.PREPARE,
             statement,
             vote.getSignature());

@@ -2,6 +2,8 @@ package dev.fenceline.server.replica;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.crypto.KeyAgreement;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.crypto.MacKey;
@@ -13,7 +15,6 @@ import dev.fenceline.protocol.wire.AgreementKeys;
 import dev.fenceline.protocol.wire.Frame;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,14 +34,18 @@ final class KeyExchange {
   private final Keyring keyring;
   private final Scheduler scheduler;
   private final Principal self;
-  private final BitSet neighborGroups;
+  private final Membership membership;
+  private BitSet neighborGroups;
   private final @Nullable KeyAgreement agreement;
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final AgreementKeys.Builder ownGroupKeys = AgreementKeys.newBuilder();
-  private final Set<Principal> announcedReplicas = new HashSet<>();
+
+  /** The signing key with which each replica has announced its agreement key. */
+  private final Map<Principal, ByteString> signingKeys = new HashMap<>();
+
   private final Map<Principal, MacKey> macKeys = new HashMap<>();
   private int pendingDerivationCount;
-  private int broadcastKeyCount = 1;
+  private boolean isBroadcastDue;
 
   KeyExchange(Environment environment) {
     keyring = environment.keyring();
@@ -48,6 +53,24 @@ final class KeyExchange {
     self = keyring.getPrincipal();
     neighborGroups = environment.config().findNeighborGroups(self.group());
     agreement = keyring.createKeyAgreement();
+    membership = environment.membership();
+    membership.addListener(this::dropRetiredKeys);
+  }
+
+  private void dropRetiredKeys(ClusterConfig config) {
+    neighborGroups = config.findNeighborGroups(self.group());
+    signingKeys
+        .entrySet()
+        .removeIf(entry -> !entry.getValue().equals(config.getPublicKey(entry.getKey())));
+    macKeys.keySet().retainAll(signingKeys.keySet());
+    List<AgreementKey> retainedKeys =
+        ownGroupKeys.getKeysList().stream()
+            .filter(
+                key ->
+                    signingKeys.containsKey(
+                        Principal.ofReplica(self.group(), key.getReplicaIndex())))
+            .toList();
+    ownGroupKeys.clearKeys().addAllKeys(retainedKeys);
   }
 
   void start() {
@@ -83,8 +106,8 @@ final class KeyExchange {
   }
 
   void onTick() {
-    if (broadcastKeyCount < ownGroupKeys.getKeysCount()) {
-      broadcastKeyCount = ownGroupKeys.getKeysCount();
+    if (isBroadcastDue) {
+      isBroadcastDue = false;
       List.copyOf(connections).forEach(this::sendKeys);
     }
   }
@@ -98,7 +121,7 @@ final class KeyExchange {
     }
     for (AgreementKey key : keys.getKeysList()) {
       Principal owner = Principal.ofReplica(sender.group(), key.getReplicaIndex());
-      if (!announcedReplicas.contains(owner)) {
+      if (!signingKeys.containsKey(owner)) {
         if (!keyring.verify(
             owner, Keyring.Domain.AGREEMENT_KEY, key.getPublicKey(), key.getSignature())) {
           return;
@@ -115,19 +138,21 @@ final class KeyExchange {
   }
 
   private void addKey(Principal owner, AgreementKey key) {
-    announcedReplicas.add(owner);
+    ByteString signingKey = membership.getConfig().getPublicKey(owner);
+    signingKeys.put(owner, signingKey);
     if (owner.group() == self.group()) {
       ownGroupKeys.addKeys(key);
+      isBroadcastDue |= !owner.equals(self);
     }
     scheduler.schedule(
         ++pendingDerivationCount * DERIVATION_INTERVAL_NANOS,
-        () -> deriveKey(owner, key.getPublicKey()));
+        () -> deriveKey(owner, signingKey, key.getPublicKey()));
   }
 
-  private void deriveKey(Principal owner, ByteString publicKey) {
+  private void deriveKey(Principal owner, ByteString signingKey, ByteString publicKey) {
     pendingDerivationCount--;
     MacKey key = Objects.requireNonNull(agreement).deriveKey(publicKey);
-    if (key != null) {
+    if (key != null && signingKey.equals(signingKeys.get(owner))) {
       macKeys.put(owner, key);
     }
   }

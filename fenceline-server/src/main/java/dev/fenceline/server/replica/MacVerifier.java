@@ -31,8 +31,14 @@ final class MacVerifier {
   private final Principal self;
   private final KeyExchange replicaKeys;
   private final SessionKeys sessionKeys;
+  private final ConfigService configService;
 
-  MacVerifier(CertificateVerifier verifier, KeyExchange replicaKeys, SessionKeys sessionKeys) {
+  MacVerifier(
+      CertificateVerifier verifier,
+      KeyExchange replicaKeys,
+      SessionKeys sessionKeys,
+      ConfigService configService) {
+    this.configService = configService;
     this.verifier = verifier;
     this.self = verifier.getKeyring().getPrincipal();
     this.replicaKeys = replicaKeys;
@@ -44,7 +50,9 @@ final class MacVerifier {
    * are authentic.
    */
   void checkBatch(ParsedBatch batch) {
-    if (!hasValidMac(batch) && !batch.hasValidSignature(verifier.getKeyring())) {
+    if (!hasValidMac(batch)
+        && !batch.hasValidSignature(verifier.getKeyring())
+        && !configService.isSignedWithRetiringKey(batch)) {
       throw new IllegalArgumentException("a batch lacks a valid signature of " + batch.sender());
     }
     for (ParsedBatch.ParsedRequest parsed : batch.requests()) {

@@ -11,7 +11,6 @@ import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Receipt;
-import dev.fenceline.protocol.wire.RecordedConfigVote;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -146,11 +145,6 @@ final class OwnedStateMachine implements StateMachine {
   @Override
   public @Nullable GroupConfig getGroupConfig() {
     return getDelegate().getGroupConfig();
-  }
-
-  @Override
-  public RecordedConfigVote getConfigVote(int replicaIndex) {
-    return getDelegate().getConfigVote(replicaIndex);
   }
 
   @Override

@@ -103,7 +103,9 @@ final class RelayService {
 
   @Nullable MacKey findKey(Principal sender, long sessionId) {
     Session session = sessionsById.get(new SessionId(sender.index(), sessionId));
-    return session != null && session.client.getPeer().equals(sender)
+    return session != null
+            && session.client.getPeer().equals(sender)
+            && session.client.isConnected()
         ? session.authenticator.getKey()
         : null;
   }

@@ -2,7 +2,6 @@ package dev.fenceline.server.replica;
 
 import dev.fenceline.consensus.WriteAheadLog;
 import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
@@ -77,19 +76,12 @@ public final class Replica implements Endpoint, FramePreparer {
     Principal peer = connection.getPeer();
     if (isOtherMember(peer)) {
       services.consensus.onPeerConnected(peer.index());
-    } else if (services.configService.isRevoked(peer)) {
-      connection.close();
+
     } else if (peer.role() != Principal.Role.REPLICA) {
       services.clients.addConnection(connection);
     } else {
       services.groupLinks.sendQueuedFrames();
     }
-  }
-
-  @Override
-  public void onClusterFileChanged(ClusterConfig config) {
-    services.configService.onClusterFileChanged(config);
-    services.clients.closeIf(services.configService::isRevoked);
   }
 
   @Override
@@ -150,7 +142,7 @@ public final class Replica implements Endpoint, FramePreparer {
     services.readBarrier.onTick(now);
     services.speculationService.onTick(now);
     services.submitService.dispatchBatches();
-    services.background.runWhenIdle(services::submitConfigVote);
+    services.advanceMembership();
     if (services.consensus.isLeader() && services.restoreStatus.needsBlock()) {
       services.consensus.onRequestsPending();
     }

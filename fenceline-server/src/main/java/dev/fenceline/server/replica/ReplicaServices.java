@@ -15,7 +15,6 @@ import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.server.snapshot.SnapshotTransfer;
 import dev.fenceline.server.storage.StateStore;
-import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -61,17 +60,16 @@ final class ReplicaServices {
   private long epoch;
 
   ReplicaServices(
-      Environment fileEnvironment,
+      Environment environment,
       WriteAheadLog log,
       StateStore store,
       ReplicaObserver observer,
       BiConsumer<Connection, Frame> onRelayedFrame) {
-    GroupKeyring keyring = new GroupKeyring(fileEnvironment.keyring());
-    this.environment = fileEnvironment.withKeyring(keyring);
+    this.environment = environment;
     this.self = environment.keyring().getPrincipal();
     this.store = store;
     this.observer = observer;
-    verifier = new CertificateVerifier(environment.config(), environment.keyring());
+    verifier = environment.createVerifier();
     forkDetector = new ForkDetector(verifier, this::raiseAlarm);
     provisional =
         new ProvisionalStore(
@@ -83,16 +81,26 @@ final class ReplicaServices {
     chain =
         new ExecutionChain(environment, verifier, store, background, snapshots::onCheckpointStored);
     restoreStatus = new RestoreStatus(self.group(), chain);
-    configService = new ConfigService(environment.config(), keyring, chain, this::onConfigApplied);
+    configService = new ConfigService(environment, chain, this::onConfigApplied);
     pool = new RequestPool(environment.config(), self.group(), provisional);
     parser = new InputParser(environment);
     preparer = new InputPreparer(environment);
     ForeignProofs foreignProofs = new ForeignProofs(verifier);
     keyExchange = new KeyExchange(environment);
     voteAuthenticators = new VoteAuthenticators(self, keyExchange);
-    macVerifier = new MacVerifier(verifier, keyExchange, this::findSessionKey);
+    macVerifier = new MacVerifier(verifier, keyExchange, this::findSessionKey, configService);
     validator = new BlockValidator(parser, macVerifier, pool, configService, restoreStatus);
     consensus = new ConsensusNode(environment, log, new ConsensusListener(this));
+    environment
+        .membership()
+        .addListener(
+            _ -> {
+              pool.removeBatchesIf(
+                  batch ->
+                      !batch.hasValidSignature(environment.keyring())
+                          || !foreignProofs.hasValidProofs(batch));
+              environment.scheduler().execute(this::advanceMembership);
+            });
     clients = new ClientConnections(consensus, forkDetector);
     readBarrier = new ReadBarrier(environment, chain, background, this::sendLaunchReplies);
     orderTimer = new OrderTimer(environment.scheduler(), observer);
@@ -149,17 +157,18 @@ final class ReplicaServices {
   private void onConfigApplied(ClusterConfig config) {
     streamService.setConfig(config);
     resultForwarder.setConfig(config);
-    pool.removeBatchesIf(batch -> !batch.hasValidSignature(environment.keyring()));
-    clients.closeIf(configService::isRevoked);
   }
 
   private @Nullable MacKey findSessionKey(Principal sender, long sessionId) {
-    return configService.isRevoked(sender) ? null : relayService.findKey(sender, sessionId);
+    return relayService.findKey(sender, sessionId);
   }
 
-  void submitConfigVote() {
-    if (consensus.isActive()) {
-      configService.createVote().ifPresent(vote -> submitService.submitOwnRequests(List.of(vote)));
+  /** Enters the epoch of a committed replacement, and submits the changes that the group lacks. */
+  void advanceMembership() {
+    configService.synchronizeConfig();
+    consensus.enterKeyEpoch(configService.getDueKeyEpoch());
+    if (consensus.isActive() && configService.isChangePending()) {
+      submitService.submitOwnRequests(configService.listPendingRequests());
     }
   }
 

@@ -85,6 +85,7 @@ final class StatusService {
             .setStaleEpochCount(chain.getStaleEpochCount())
             .setConfigGeneration(configService.getGeneration())
             .setIsConfigChangePending(configService.isChangePending())
+            .setPin(configService.getCommittedPin())
             .setHostLoad(starvationMonitor.getLoad())
             .setRefusalCount(
                 submitService.getRefusalCount() + speculationService.getRefusalCount());

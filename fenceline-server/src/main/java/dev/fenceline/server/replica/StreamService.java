@@ -46,6 +46,10 @@ final class StreamService {
 
   void onStreamRequest(Connection connection, StreamRequest request) {
     long fromSequence = request.getFromSequence();
+    if (request.getIsReceiptOnly()) {
+      sendReceipt(connection, fromSequence);
+      return;
+    }
     polls.remove(connection);
     if (!mayReadGroup(connection.getPeer())) {
       sendPage(
@@ -98,6 +102,18 @@ final class StreamService {
                       && config.getMember(reader).consumedGroups().contains(group);
               case COORDINATOR -> config.isGrantedGroup(reader, group);
             });
+  }
+
+  private void sendReceipt(Connection connection, long sequence) {
+    if (!mayReadGroup(connection.getPeer()) || sequence < 1 || !connection.isWritable()) {
+      return;
+    }
+    List<CommittedBlock> recent = chain.listRecentBlocks(sequence);
+    byte[] row = recent.isEmpty() ? store.get(createKey(StateReader.OUTBOX_SPACE, sequence)) : null;
+    if (row != null || !recent.isEmpty()) {
+      BlockResults block = row == null ? recent.getFirst().results() : parseResults(row);
+      sendPage(connection, sequence, StreamPage.newBuilder().setReceipt(block.getReceipt()));
+    }
   }
 
   private boolean tryServe(Connection connection, StreamRequest request) {

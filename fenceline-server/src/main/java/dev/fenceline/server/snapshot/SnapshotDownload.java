@@ -93,7 +93,8 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
     this.peers = peers;
     this.onComplete = onComplete;
     this.sources = sources;
-    verifier = new CertificateVerifier(environment.config(), environment.keyring());
+    // A chunk's proof must match one of its rows, on which 3 current members agree.
+    verifier = environment.createVerifier().withExpiredKeys();
     startNanos = scheduler.getMonotonicNanos();
     lastProgressNanos = startNanos;
   }

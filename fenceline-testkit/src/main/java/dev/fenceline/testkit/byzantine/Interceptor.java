@@ -33,7 +33,7 @@ final class Interceptor implements Endpoint, Network {
     T created =
         factory.apply(
             new Environment(
-                environment.config(),
+                environment.membership(),
                 environment.keyring(),
                 environment.scheduler(),
                 this,

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.crypto.KeyAgreement;
 import dev.fenceline.protocol.crypto.Keyring;
-import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +16,6 @@ record InvalidSignatureKeyring(Keyring delegate, boolean isInvalidSigner) implem
   @Override
   public Principal getPrincipal() {
     return delegate.getPrincipal();
-  }
-
-  @Override
-  public Keyring withPublicKeys(Map<Principal, ByteString> publicKeys) {
-    return new InvalidSignatureKeyring(delegate.withPublicKeys(publicKeys), isInvalidSigner);
   }
 
   @Override
@@ -38,10 +33,27 @@ record InvalidSignatureKeyring(Keyring delegate, boolean isInvalidSigner) implem
 
   @Override
   public boolean verify(Principal signer, Domain domain, ByteString message, ByteString signature) {
-    return delegate.verify(signer, domain, message, signature)
-        || (hasMacs(domain)
-            && !signature.isEmpty()
-            && delegate.verify(signer, domain, message, invertLastByte(signature)));
+    return isAccepted(
+        domain, signature, candidate -> delegate.verify(signer, domain, message, candidate));
+  }
+
+  @Override
+  public boolean verifyWithKey(
+      Principal signer,
+      ByteString publicKey,
+      Domain domain,
+      ByteString message,
+      ByteString signature) {
+    return isAccepted(
+        domain,
+        signature,
+        candidate -> delegate.verifyWithKey(signer, publicKey, domain, message, candidate));
+  }
+
+  private static boolean isAccepted(
+      Domain domain, ByteString signature, Predicate<ByteString> isValid) {
+    return isValid.test(signature)
+        || (hasMacs(domain) && !signature.isEmpty() && isValid.test(invertLastByte(signature)));
   }
 
   private static boolean hasMacs(Domain domain) {

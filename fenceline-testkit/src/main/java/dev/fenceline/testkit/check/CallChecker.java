@@ -60,7 +60,9 @@ final class CallChecker {
     this.report = report;
     this.signatureInterval = signatureInterval;
     // A shared keyring would serialize the threads on each replica's key.
-    this.verifier = new CertificateVerifier(config, Ed25519Keyring.createVerifier(config));
+    // GroupCheck compares each certificate's receipt with the group's verified stream.
+    this.verifier =
+        new CertificateVerifier(config, Ed25519Keyring.createVerifier(config)).withExpiredKeys();
   }
 
   /** Throws {@link IllegalArgumentException} if a call that succeeded names an unknown terminal. */

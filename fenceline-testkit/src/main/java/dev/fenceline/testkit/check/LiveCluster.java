@@ -107,7 +107,8 @@ final class LiveCluster implements ClusterAccess, AutoCloseable {
     ClusterConfig config = directory.getConfig();
     var detector =
         new ForkDetector(
-            new CertificateVerifier(config, Ed25519Keyring.createVerifier(config)), _ -> {});
+            new CertificateVerifier(client.getConfig(), Ed25519Keyring.createVerifier(config)),
+            _ -> {});
     evidence.forEach(detector::observeEvidence);
     return detector.listForks();
   }

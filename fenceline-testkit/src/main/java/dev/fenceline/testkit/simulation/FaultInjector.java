@@ -64,22 +64,17 @@ final class FaultInjector {
       case NEARLY_FULL_DISK ->
           markNearlyFull(sampler.selectItems(members, sampler.selectOne(1, 3, 7)));
       case FULL_DISK -> fillDisk(victim);
-      case CORRUPT_LOG -> mayBecomeFaulty(victim) ? corruptLog(victim) : null;
+      case CORRUPT_LOG -> cluster.mayBecomeFaulty(victim) ? corruptLog(victim) : null;
       case WIPED_DISK ->
-          mayBecomeFaulty(victim) ? stopNodes(List.of(victim), ReplicaNode::wipeDisk) : null;
+          cluster.mayBecomeFaulty(victim)
+              ? stopNodes(List.of(victim), ReplicaNode::wipeDisk)
+              : null;
       case ROLLED_BACK_DISK -> rollBackDiskLater(victim);
       case COMPROMISE -> compromiseReplica(victim, false);
       case TEMPORARY_COMPROMISE -> compromiseReplica(victim, true);
       case HANDOVER -> startHandover(cluster.getLeader(victim.getPrincipal().group()));
       case CLIENT_CRASH -> crashClient(client);
     };
-  }
-
-  private boolean mayBecomeFaulty(ReplicaNode victim) {
-    return cluster.listReplicas(victim.getPrincipal().group()).stream()
-            .filter(member -> member.isFaulty() || member.equals(victim))
-            .count()
-        <= 2;
   }
 
   private List<Principal> drawPrincipals() {
@@ -174,7 +169,7 @@ final class FaultInjector {
   private @Nullable Runnable compromiseReplica(ReplicaNode victim, boolean isTemporary) {
     Set<Behavior> behaviors = profile.drawBehaviors(sampler);
     behaviors.removeIf(behavior -> isTemporary && behavior.isIrrevocable());
-    if (behaviors.isEmpty() || victim.isLiar() || !mayBecomeFaulty(victim)) {
+    if (behaviors.isEmpty() || victim.isLiar() || !cluster.mayBecomeFaulty(victim)) {
       return null;
     }
     cluster.getTrace().recordEvent(() -> "  with " + behaviors);
@@ -209,7 +204,7 @@ final class FaultInjector {
   private Runnable rollBackDiskLater(ReplicaNode victim) {
     ReplicaNode.DiskImage image = victim.copyDisk();
     return () -> {
-      if (victim.isRunning() && mayBecomeFaulty(victim)) {
+      if (victim.isRunning() && cluster.mayBecomeFaulty(victim)) {
         cluster
             .getTrace()
             .recordEvent(() -> "the disk of " + victim.getPrincipal() + " is rolled back");

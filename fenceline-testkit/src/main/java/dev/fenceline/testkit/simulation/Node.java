@@ -1,16 +1,23 @@
 package dev.fenceline.testkit.simulation;
 
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.Membership;
+import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.protocol.config.MembershipLog;
+import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.SignedChange;
 import dev.fenceline.testkit.simulation.world.Host;
 import dev.fenceline.testkit.simulation.world.SimulatedProcess;
+import java.util.List;
 import java.util.Objects;
 
 /** One principal of a simulated cluster, across the restarts of its process. */
 public abstract class Node {
   final SimulatedCluster cluster;
   private final Principal principal;
+  private List<SignedChange> learnedChanges = List.of();
 
   Node(SimulatedCluster cluster, Principal principal) {
     this.cluster = cluster;
@@ -42,15 +49,36 @@ public abstract class Node {
     if (!isRunning()) {
       cluster.getTrace().recordEvent(() -> principal + " starts");
       SimulatedProcess process = cluster.getNetwork().startProcess(principal);
+      Membership membership = loadMembership();
+      Keyring keyring = cluster.createKeyring(principal, membership);
+      process.setMembership(membership, keyring);
       process.setEndpoint(
           createEndpoint(
-              new Environment(
-                  cluster.getConfig(),
-                  cluster.createKeyring(principal),
-                  process,
-                  process,
-                  cluster.splitRandom())));
+              new Environment(membership, keyring, process, process, cluster.splitRandom())));
     }
+  }
+
+  /**
+   * A node whose key was replaced gets the operator's file with its new key. No other node does.
+   */
+  private Membership loadMembership() {
+    var membership =
+        new Membership(MembershipChanges.applyChanges(cluster.getConfig(), learnedChanges));
+    membership.addListener(config -> learnedChanges = config.log().listChangesAfter(0));
+    MembershipLog operatorLog = cluster.getMembership().getConfig().log();
+    if (operatorLog.isRetired(membership.getConfig().getPublicKey(principal))) {
+      membership.restoreChanges(operatorLog.listChangesAfter(0));
+    }
+    return membership;
+  }
+
+  public final int getLearnedGeneration() {
+    return learnedChanges.size();
+  }
+
+  /** Deletes the host's file of learned membership changes. */
+  public final void forgetLearnedChanges() {
+    learnedChanges = List.of();
   }
 
   /** Ends the process as SIGKILL does: its sockets close, and its writes reach the disk. */

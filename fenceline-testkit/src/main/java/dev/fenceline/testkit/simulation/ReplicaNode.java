@@ -1,5 +1,6 @@
 package dev.fenceline.testkit.simulation;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.engine.StoredHistory;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.runtime.Endpoint;
@@ -56,6 +57,15 @@ public final class ReplicaNode extends Node {
 
   @Override
   Endpoint createEndpoint(Environment environment) {
+    ByteString ownKey = environment.config().getPublicKey(getPrincipal());
+    environment
+        .membership()
+        .addListener(
+            config -> {
+              if (config.log().isRetired(ownKey)) {
+                environment.scheduler().execute(this::kill);
+              }
+            });
     log.open(environment.scheduler(), this::stopAfterWriteFailure);
     store =
         store == null
@@ -104,6 +114,13 @@ public final class ReplicaNode extends Node {
       cluster.getMonitor().getVotes().addLiar(getPrincipal());
     }
     start();
+  }
+
+  /** Stops a replica whose key is retired. Its successor is honest, and has an empty disk. */
+  public void replaceHost() {
+    wipeDisk();
+    behavior = null;
+    cluster.getMonitor().getVotes().evictLiar(getPrincipal());
   }
 
   public boolean isLiar() {

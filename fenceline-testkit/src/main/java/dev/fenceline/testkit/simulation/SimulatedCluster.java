@@ -3,6 +3,7 @@ package dev.fenceline.testkit.simulation;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.ReplicaState;
@@ -38,6 +39,7 @@ public final class SimulatedCluster {
 
   private final ClusterPlan plan;
   private ClusterConfig config;
+  private final Membership membership;
   private final SplittableRandom random;
   private final EventQueue queue = new EventQueue();
   private final Trace trace;
@@ -55,6 +57,7 @@ public final class SimulatedCluster {
   public SimulatedCluster(ClusterPlan plan, long seed, @Nullable Consumer<String> traceOutput) {
     this.plan = plan;
     config = plan.createConfig();
+    membership = new Membership(config);
     random = new SplittableRandom(seed);
     trace = new Trace(queue, traceOutput);
     network =
@@ -65,7 +68,8 @@ public final class SimulatedCluster {
     network.addFilter(new FrameLimitMonitor(replica -> getReplica(replica).isLiar()));
     signatures = new SignatureRegistry(monitor::observeStatement);
     network.addFilter(
-        new SignatureMonitor(config, signatures, monitor, replica -> getReplica(replica).isLiar()));
+        new SignatureMonitor(
+            membership, signatures, monitor, replica -> getReplica(replica).isLiar()));
     for (Principal principal : config.getPrincipals(Principal.Role.REPLICA)) {
       replicas.put(principal, new ReplicaNode(this, principal));
     }
@@ -113,7 +117,19 @@ public final class SimulatedCluster {
 
   /** Returns any principal's keyring, for tests that script a faulty principal. */
   public Keyring createKeyring(Principal principal) {
-    return signatures.createKeyring(principal);
+    return createKeyring(principal, membership);
+  }
+
+  Keyring createKeyring(Principal principal, Membership known) {
+    return signatures.createKeyring(
+        principal,
+        known.getConfig().getPublicKey(principal),
+        (signer, key) -> key.equals(known.getConfig().getPublicKey(signer)));
+  }
+
+  /** Returns the operator's configuration, which has every change. */
+  public Membership getMembership() {
+    return membership;
   }
 
   /** Returns the archive that the group's liars share. */
@@ -141,6 +157,13 @@ public final class SimulatedCluster {
 
   public List<ReplicaNode> listHonestReplicas(int group) {
     return listReplicas(group).stream().filter(replica -> !replica.isLiar()).toList();
+  }
+
+  boolean mayBecomeFaulty(ReplicaNode victim) {
+    return listReplicas(victim.getPrincipal().group()).stream()
+            .filter(member -> member.isFaulty() || member.equals(victim))
+            .count()
+        <= Quorums.MAX_FAULTY;
   }
 
   /** Returns the highest epoch of the group's running, honest replicas. */

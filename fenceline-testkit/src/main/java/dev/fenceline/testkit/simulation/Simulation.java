@@ -37,11 +37,14 @@ public final class Simulation {
   private final SwarmProfile profile;
   private final Workload workload;
   private final FaultSchedule faults;
+  private final boolean replacesKeys;
 
   private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
     SplittableRandom random = new SplittableRandom(seed);
     sampler = new RandomSampler(random.split());
     profile = SwarmProfile.ofSeed(seed);
+    // 7 is coprime to the periods of the profiles, so each profile has such seeds.
+    replacesKeys = seed % 7 == 6;
     ClusterPlan plan = PlanGenerator.drawPlan(sampler, profile);
     cluster = new SimulatedCluster(plan, random.nextLong(), traceOutput);
     cluster.getTrace().recordEvent(() -> profile + " " + plan);
@@ -79,6 +82,12 @@ public final class Simulation {
         isLong ? sampler.selectOne(40, 200) : isContended ? 40 : sampler.selectOne(15, 25, 40),
         durationNanos);
     faults.scheduleFaults(durationNanos);
+    if (replacesKeys) {
+      new MembershipOperator(cluster)
+          .replaceKeysRepeatedly(
+              sampler.drawIndex(cluster.getPlan().groupCount()),
+              () -> cluster.getQueue().getNowNanos() < durationNanos);
+    }
     cluster.runFor(Duration.ofNanos(durationNanos));
     faults.repairFaults();
     workload.startFinalDecisions();
@@ -95,6 +104,7 @@ public final class Simulation {
     Map<String, Long> counts = new TreeMap<>();
     counts.put("events", cluster.getQueue().getExecutedCount());
     counts.put("simulated_ms", cluster.getQueue().getNowNanos() / 1_000_000);
+    counts.put("membership_changes", (long) cluster.getMembership().getConfig().getGeneration());
     counts.put("blocks", state.getBlockCount());
     counts.put("epochs_with_commits", state.getEpochCount());
     counts.put("pruned_checkpoints", (long) cluster.getMonitor().getPrunedCheckpointCount());

@@ -3,29 +3,36 @@ package dev.fenceline.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ConfigException;
+import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.AbortRequest;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.SignedChange;
+import dev.fenceline.protocol.wire.Submit;
+import dev.fenceline.protocol.wire.TerminalAddition;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The changes of the cluster file that docs/configuration.md describes. */
+/**
+ * Changes of coordinators, consumers and terminals, and cluster files that contradict the state.
+ */
 class ClusterFileScenarioTest {
   private static final Principal SECOND = Principal.ofCoordinator(1);
 
@@ -35,6 +42,7 @@ class ClusterFileScenarioTest {
           ClusterPlan.createDefault(1).withSetting(Setting.CHECKPOINT_INTERVAL_MS, 60_000));
 
   private final SimulatedCluster cluster = scenario.cluster;
+  private final MembershipOperator operator = new MembershipOperator(cluster);
   private final ClusterConfig original = cluster.getConfig();
   private final List<ReplicaNode> replicas = cluster.listReplicas(0);
 
@@ -45,9 +53,10 @@ class ClusterFileScenarioTest {
   }
 
   @Test
-  void replaysBlocksOfARemovedCoordinatorAfterAllReplicasAreKilled() {
+  void replaysBlocksUnderARevokedGrantAfterAllReplicasAreKilled() {
     replicas.forEach(Node::kill);
-    cluster.setConfig(changeMembers(members -> members.remove(SECOND)));
+    setGrants();
+    cluster.setConfig(cluster.getMembership().getConfig());
     replicas.forEach(Node::start);
     scenario.commitCommands(0, 1, Duration.ZERO);
     assertThat(scenario.readHolders(0, 0)).containsExactly("second");
@@ -58,114 +67,135 @@ class ClusterFileScenarioTest {
   }
 
   @Test
-  void revokesAndRestoresAGrantByRollingRestarts() {
-    restartInTurn(replicas, changeMembers(members -> members.put(SECOND, createCoordinator())));
-    assertThat(submitAbort("T01/z-0").getRefused().getRefusal().getCode())
-        .isEqualTo(ErrorCode.PERMISSION_DENIED);
-    cluster.setConfig(original);
-    replicas.forEach(Node::kill);
-    replicas.forEach(Node::start);
-    cluster.runFor(Duration.ofSeconds(5));
-    // The launch precedes every block with a request, so an idle group has applied the grant.
+  void revokesAndRestoresAGrant() {
+    setGrants();
+    awaitGeneration(1);
+    assertPermissionDenied();
+
+    setGrants("T01");
+    awaitGeneration(2);
+    cluster.runFor(Duration.ofMillis(100));
     scenario.commitCommands(1, 1, Duration.ZERO);
     scenario.awaitSettlement();
   }
 
   @Test
-  void keepsTheGrantsWhileFewerThanFiveFilesDiffer() {
-    restartInTurn(
-        replicas.subList(0, 4), changeMembers(members -> members.put(SECOND, createCoordinator())));
-    for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
-      scenario.changeLeader(0);
-      scenario.commitCommands(1, 1, Duration.ofMillis(500));
-    }
+  void ignoresGrantsThatAreEditedInEveryFile() {
+    Map<Principal, ClusterConfig.Member> members = new HashMap<>(original.members());
+    members.put(SECOND, original.getMember(SECOND).withAccess(Set.of(), List.of()));
+    restartInTurn(replicas, original.withMembers(members));
+
+    scenario.commitCommands(1, 1, Duration.ZERO);
     scenario.awaitSettlement();
   }
 
   @Test
-  void revokesAGrantWithoutRestartsWhileTwoLeadersOmitTheVotes() {
+  void revokesAGrantWhileTwoLeadersOmitTheChange() {
     List<Principal> faultyLeaders = scenario.listPrincipals(0).subList(0, 2);
     scenario.dropFrames(
-        (_, receiver, frame) ->
-            faultyLeaders.contains(receiver)
-                && Scenario.listRequests(frame).stream().anyMatch(Request::hasConfigVote));
+        (sender, _, frame) -> faultyLeaders.contains(sender) && frame.getConsensus().hasProposal());
 
-    reloadFile(
-        replicas.subList(2, 7), changeMembers(members -> members.put(SECOND, createCoordinator())));
+    setGrants();
     awaitGeneration(1);
 
     assertThat(cluster.getEpoch(0)).isGreaterThanOrEqualTo(2);
-    assertThat(submitAbort("T01/z-0").getRefused().getRefusal().getCode())
-        .isEqualTo(ErrorCode.PERMISSION_DENIED);
+    assertPermissionDenied();
   }
 
   @Test
-  void ignoresAnEditedFileThatChangesAReplicasKey() {
-    reloadFile(
-        replicas.subList(0, 2),
-        changeMembers(members -> members.put(Principal.ofReplica(0, 6), createCoordinator())));
+  void refusesAChangeThatAReplicaHasSigned() {
+    Keyring faulty = cluster.createKeyring(replicas.get(6).getPrincipal());
+    SignedChange forged =
+        MembershipChanges.signChange(
+            original, faulty, MembershipChanges.createMemberChange(original, SECOND, null));
+    Request request = Request.newBuilder().setMembershipChange(forged).build();
+    Submit.Builder submit =
+        Submit.newBuilder().setBatch(Batches.signBatch(faulty, 0, List.of(request)).batch());
 
-    reloadFile(
-        replicas.subList(2, 7), changeMembers(members -> members.put(SECOND, createCoordinator())));
-    awaitGeneration(1);
-
-    assertThat(replicas).allMatch(Node::isRunning);
-    scenario.awaitSettlement();
-  }
-
-  @Test
-  void ignoresReplaysOfWithdrawnVotes() {
-    List<Scenario.HeldFrame> votes = new ArrayList<>();
-    scenario.dropFrames(
-        (sender, receiver, frame) ->
-            Scenario.listRequests(frame).stream()
-                    .anyMatch(request -> request.getConfigVote().hasConfig())
-                && !votes.add(new Scenario.HeldFrame(sender, receiver, frame)));
-    ClusterConfig withoutGrant = changeMembers(members -> members.put(SECOND, createCoordinator()));
-    reloadFile(replicas.subList(1, 5), withoutGrant);
-    cluster.runFor(Duration.ofSeconds(1));
-    reloadFile(replicas.subList(1, 5), original);
-    cluster.runFor(Duration.ofSeconds(1));
-    List<Scenario.HeldFrame> withdrawnVotes = List.copyOf(votes);
-    reloadFile(replicas.subList(5, 7), withoutGrant);
-
-    assertThat(withdrawnVotes).hasSize(4);
-    for (Scenario.HeldFrame vote : withdrawnVotes) {
-      Frame.Builder replay = vote.frame().toBuilder();
-      replay.getSubmitBuilder().setForwardedAtSequence(Long.MAX_VALUE);
-      scenario.sendFrame(replicas.get(6), replicas.subList(0, 1), replay.build());
-    }
-    cluster.runFor(Duration.ofSeconds(1));
+    scenario.sendFrame(
+        replicas.get(6),
+        replicas.subList(0, 6),
+        Frame.newBuilder().setMembershipChange(forged).build());
+    scenario.sendFrame(
+        replicas.get(6), replicas.subList(0, 6), Frame.newBuilder().setSubmit(submit).build());
+    scenario.commitCommands(1, 2, Duration.ofSeconds(1));
 
     assertThat(replicas).allMatch(replica -> replica.getStatus().getConfigGeneration() == 0);
-    assertThat(replicas)
-        .filteredOn(replica -> replica.getStatus().getIsConfigChangePending())
-        .hasSize(2);
+  }
+
+  @Test
+  void revokesAKeyAgainAfterEveryReplicaReturnsToAnOlderDiskAndFile() {
+    Keyring revoked = cluster.createKeyring(SECOND);
+    cluster.getConsumer().kill();
+    cluster.getCoordinator(1).kill();
+    cluster.runFor(Duration.ofSeconds(1));
+    // No block commits in between, so the monitor sees one history.
+    Runnable resumeBlocks =
+        scenario.dropFrames((_, _, frame) -> frame.getConsensus().hasProposal());
+    changeMember(SECOND, null);
+    cluster.runUntil(
+        Scenario.TIMEOUT,
+        "a client learns the change",
+        () -> cluster.getCoordinator(0).getLearnedGeneration() == 1);
+    operator.stopPolling();
+    replicas.forEach(Node::kill);
+    replicas.forEach(Node::forgetLearnedChanges);
+    resumeBlocks.run();
+    replicas.forEach(Node::start);
+
+    awaitGeneration(1);
+
+    long sequence = cluster.getLeader(0).getStatus().getCommittedSequence();
+    Submit.Builder submit =
+        Submit.newBuilder()
+            .setBatch(Batches.signBatch(revoked, 0, List.of(createAbort("T01/z-0"))).batch());
+    scenario.sendFrame(
+        replicas.get(6), replicas.subList(0, 6), Frame.newBuilder().setSubmit(submit).build());
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.getLeader(0).getStatus().getCommittedSequence()).isEqualTo(sequence);
+  }
+
+  @Test
+  void rotatesTheKeysOfACoordinatorAndOfTheOperator() {
+    changeMember(Principal.OPERATOR, operator.createRotatedMember(Principal.OPERATOR));
+    changeMember(SECOND, operator.createRotatedMember(SECOND));
+    cluster.getCoordinator(1).kill();
+    cluster.getCoordinator(1).start();
+
+    scenario.commitCommands(1, 1, Duration.ZERO);
+
+    awaitGeneration(2);
+    assertThat(cluster.getEpoch(0)).isZero();
   }
 
   @Test
   void addsATerminalWithoutChangingEarlierRefusals() {
     assertThat(submitAbort("T02/quay").getRefused().getRefusal().getMessage())
         .contains("unknown terminal");
-    Map<String, ClusterConfig.Terminal> terminals = new HashMap<>(original.terminals());
-    terminals.put("T02", new ClusterConfig.Terminal(List.of(0), Map.of()));
-    Map<Principal, ClusterConfig.Member> members = new HashMap<>(original.members());
-    members.put(SECOND, createCoordinator("T01", "T02"));
-    replicas.forEach(Node::kill);
-    cluster.setConfig(createConfig(members, terminals, original.settings()));
-    replicas.forEach(Node::start);
-    scenario.commitCommands(0, 1, Duration.ZERO);
-    scenario.awaitSettlement();
+
+    operator.submitChange(
+        MembershipChange.newBuilder()
+            .setTerminal(
+                TerminalAddition.newBuilder().setName("T02").addGroups(0).addCoordinators(1)));
+    awaitGeneration(1);
+    assertThat(submitAbort("T02/yard").getVerdict().getOutcome().getKind())
+        .isEqualTo(OutcomeKind.ABORTED);
+
     replicas.get(2).kill();
-    cluster.setConfig(original);
-    assertThatThrownBy(replicas.get(2)::start).hasMessageContaining("no entry for terminal T02");
+    replicas.get(2).forgetLearnedChanges();
+    replicas.get(3).wipeDisk();
+    replicas.forEach(Node::start);
+    scenario.awaitSettlement();
   }
 
   @Test
   void stopsWaitingForARemovedConsumer() {
     cluster.getConsumer().kill();
     assertThat(replicas.getFirst().getStatus().getConsumersCount()).isEqualTo(1);
-    restartInTurn(replicas, changeMembers(members -> members.remove(Principal.ofConsumer(0))));
+
+    changeMember(Principal.ofConsumer(0), null);
+    awaitGeneration(1);
+
     assertThat(replicas).allMatch(replica -> replica.getStatus().getConsumersCount() == 0);
   }
 
@@ -183,8 +213,19 @@ class ClusterFileScenarioTest {
     scenario.awaitSettlement();
   }
 
-  private static void reloadFile(List<ReplicaNode> reloaded, ClusterConfig config) {
-    reloaded.forEach(replica -> replica.getReplica().onClusterFileChanged(config));
+  private void setGrants(String... terminals) {
+    changeMember(SECOND, original.getMember(SECOND).withAccess(Set.of(terminals), List.of()));
+  }
+
+  private void changeMember(Principal principal, ClusterConfig.@Nullable Member member) {
+    operator.submitChange(
+        MembershipChanges.createMemberChange(
+            cluster.getMembership().getConfig(), principal, member));
+  }
+
+  private void assertPermissionDenied() {
+    assertThat(submitAbort("T01/z-0").getRefused().getRefusal().getCode())
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
   }
 
   private void awaitGeneration(long generation) {
@@ -214,21 +255,16 @@ class ClusterFileScenarioTest {
   }
 
   private Result submitAbort(String home) {
+    return scenario.submitRequest(cluster.getCoordinator(1), 0, createAbort(home));
+  }
+
+  private static Request createAbort(String home) {
     DecisionKey.Builder decision =
         DecisionKey.newBuilder()
             .setHome(home)
             .setDate(Scenario.createId("a").date())
             .setName("aborted");
-    return scenario.submitRequest(
-        cluster.getCoordinator(1),
-        0,
-        Request.newBuilder().setAbort(AbortRequest.newBuilder().setDecision(decision)).build());
-  }
-
-  private ClusterConfig changeMembers(Consumer<Map<Principal, ClusterConfig.Member>> change) {
-    Map<Principal, ClusterConfig.Member> members = new HashMap<>(original.members());
-    change.accept(members);
-    return createConfig(members, original.terminals(), original.settings());
+    return Request.newBuilder().setAbort(AbortRequest.newBuilder().setDecision(decision)).build();
   }
 
   private ClusterConfig createConfig(
@@ -236,15 +272,5 @@ class ClusterFileScenarioTest {
       Map<String, ClusterConfig.Terminal> terminals,
       Map<Setting, Long> settings) {
     return new ClusterConfig(original.clusterId(), "", 1, members, terminals, settings);
-  }
-
-  private static ClusterConfig.Member createCoordinator(String... terminals) {
-    return new ClusterConfig.Member(
-        ByteString.copyFromUtf8(SECOND.toString()),
-        "simulated",
-        0,
-        0,
-        Set.of(terminals),
-        List.of());
   }
 }

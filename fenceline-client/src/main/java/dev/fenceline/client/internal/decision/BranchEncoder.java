@@ -8,7 +8,7 @@ import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.ParsedAttempt;
-import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartWriter;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -39,11 +39,12 @@ public final class BranchEncoder {
    */
   private final @Nullable ZoneRoute[] recentZones = new ZoneRoute[1 << 12];
 
-  private final ClusterConfig config;
+  private final Membership membership;
   private final Principal principal;
 
-  public BranchEncoder(ClusterConfig config, Principal principal) {
-    this.config = config;
+  public BranchEncoder(Membership membership, Principal principal) {
+    this.membership = membership;
+    membership.addListener(config -> Arrays.fill(recentZones, null));
     this.principal = principal;
   }
 
@@ -57,13 +58,13 @@ public final class BranchEncoder {
   public void checkDecision(DecisionKey decision) {
     checkTerminalSpelling(decision.getHome());
     InputRules.throwIfPresent(InputRules.describeTime("date", decision.getDate()));
-    ParsedAttempt.checkDecision(config, decision);
+    ParsedAttempt.checkDecision(membership.getConfig(), decision);
   }
 
   /** Returns the group of a zone or resource that the principal reads. */
   public int routeRead(String zoneOrResource) {
     checkTerminalSpelling(zoneOrResource);
-    int group = config.getGroup(zoneOrResource);
+    int group = membership.getConfig().getGroup(zoneOrResource);
     if (principal.role() == Principal.Role.COORDINATOR) {
       checkGrant(zoneOrResource);
     }
@@ -107,7 +108,9 @@ public final class BranchEncoder {
   private IllegalArgumentException createSpanException(int homeGroup, Branch branch) {
     BitSet groups = new BitSet();
     groups.set(homeGroup);
-    branch.effects().forEach(effect -> groups.set(config.getGroup(effect.resource())));
+    branch
+        .effects()
+        .forEach(effect -> groups.set(membership.getConfig().getGroup(effect.resource())));
     return new IllegalArgumentException(
         "the branch and its home span %d groups; the limit is %d"
             .formatted(groups.cardinality(), Limits.MAX_GROUPS_PER_ATTEMPT));
@@ -123,7 +126,7 @@ public final class BranchEncoder {
     ZoneRoute route = recentZones[slot];
     if (route == null || !Arrays.equals(route.zone, 0, route.zone.length, name, 0, length)) {
       String zone = new String(name, 0, length, StandardCharsets.UTF_8);
-      route = new ZoneRoute(Arrays.copyOf(name, length), config.getGroup(zone));
+      route = new ZoneRoute(Arrays.copyOf(name, length), membership.getConfig().getGroup(zone));
       checkGrant(zone);
       recentZones[slot] = route;
     }
@@ -138,7 +141,7 @@ public final class BranchEncoder {
 
   private void checkGrant(String zoneOrResource) {
     String terminal = Names.getTerminal(zoneOrResource);
-    if (!config.isGranted(principal, terminal)) {
+    if (!membership.getConfig().isGranted(principal, terminal)) {
       throw new FencelineException(
           FencelineException.Code.PERMISSION_DENIED,
           "the cluster file does not grant terminal " + Names.quote(terminal) + " to " + principal);

@@ -10,7 +10,7 @@ import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.client.internal.group.GroupSessions;
 import dev.fenceline.client.internal.group.OrderedCall;
 import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
@@ -42,7 +42,11 @@ final class Verdicts {
     private long retryAtNanos = scheduler.getMonotonicNanos();
 
     VerdictCall(DecisionId id, Request.Builder request) {
-      super(sessions, config.getGroup(id.home()), request, createMatcher(id, request));
+      super(
+          sessions,
+          membership.getConfig().getGroup(id.home()),
+          request,
+          createMatcher(id, request));
       this.id = id;
     }
 
@@ -72,7 +76,8 @@ final class Verdicts {
         return;
       }
       if (principal.role() == Principal.Role.COORDINATOR) {
-        Outcomes.requireTimestamp(sessions, config.getGroup(id.home()), verdict, certificate);
+        Outcomes.requireTimestamp(
+            sessions, membership.getConfig().getGroup(id.home()), verdict, certificate);
       }
       complete(Outcomes.createOutcome(id, verdict.getOutcome(), certificate, List.of(), 0));
     }
@@ -83,14 +88,14 @@ final class Verdicts {
     }
   }
 
-  private final ClusterConfig config;
+  private final Membership membership;
   private final Principal principal;
   private final Scheduler scheduler;
   private final Dispatcher dispatcher;
   private final GroupSessions sessions;
 
   Verdicts(Environment environment, Dispatcher dispatcher, GroupSessions sessions) {
-    this.config = environment.config();
+    this.membership = environment.membership();
     this.principal = environment.keyring().getPrincipal();
     this.scheduler = environment.scheduler();
     this.dispatcher = dispatcher;
@@ -165,7 +170,7 @@ final class Verdicts {
    */
   private VerdictCall createLookup(DecisionId id) {
     DecisionKey decision = id.toKey();
-    int homeGroup = config.getGroup(decision.getHome());
+    int homeGroup = membership.getConfig().getGroup(decision.getHome());
     PartReference.Builder part =
         PartReference.newBuilder()
             .setGroup(homeGroup)

@@ -29,7 +29,7 @@ final class BatchAuthenticator {
   BatchAuthenticator(Environment environment, LongSupplier nonces, Consumer<Fork> forkListener) {
     this.keyring = environment.keyring();
     this.nonces = nonces;
-    this.verifier = new CertificateVerifier(environment.config(), keyring);
+    this.verifier = new CertificateVerifier(environment.membership(), keyring);
     this.forkDetector = new ForkDetector(verifier, forkListener);
   }
 

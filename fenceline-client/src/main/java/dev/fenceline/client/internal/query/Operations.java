@@ -29,7 +29,7 @@ public final class Operations implements ClusterOperations {
   private final Environment environment;
   private final Dispatcher dispatcher;
   private final GroupSessions sessions;
-  private final ClusterConfig config;
+
   private final Principal principal;
   private final AtomicLong unmatchedAnswerBytes = new AtomicLong();
 
@@ -37,7 +37,7 @@ public final class Operations implements ClusterOperations {
     this.environment = environment;
     this.dispatcher = dispatcher;
     this.sessions = sessions;
-    this.config = environment.config();
+
     this.principal = environment.keyring().getPrincipal();
   }
 
@@ -45,7 +45,7 @@ public final class Operations implements ClusterOperations {
   public CompletableFuture<Void> connectTerminals(Collection<String> terminals) {
     Set<Integer> groups = new TreeSet<>();
     for (String name : terminals) {
-      ClusterConfig.Terminal terminal = config.terminals().get(name);
+      ClusterConfig.Terminal terminal = environment.config().terminals().get(name);
       if (terminal == null) {
         throw new IllegalArgumentException("unknown terminal " + Names.quote(name));
       }
@@ -59,7 +59,7 @@ public final class Operations implements ClusterOperations {
   public CompletableFuture<ReplicaStatus> readStatus(
       int group, int replicaIndex, boolean includeDetails, Duration timeout) {
     Principal replica = Principal.ofReplica(group, replicaIndex);
-    config.getMember(replica);
+    environment.config().getMember(replica);
     return dispatcher.startWait(new StatusCall(sessions, replica, includeDetails), timeout);
   }
 
@@ -121,9 +121,9 @@ public final class Operations implements ClusterOperations {
   }
 
   private void checkGroup(int group) {
-    if (group < 0 || group >= config.groupCount()) {
+    if (group < 0 || group >= environment.config().groupCount()) {
       throw new IllegalArgumentException(
-          "group=%d; expected 0 to %d".formatted(group, config.groupCount() - 1));
+          "group=%d; expected 0 to %d".formatted(group, environment.config().groupCount() - 1));
     }
   }
 }

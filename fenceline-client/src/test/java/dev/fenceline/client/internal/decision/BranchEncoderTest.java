@@ -11,6 +11,7 @@ import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.Decision;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.effect.PartCodec;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +23,8 @@ import org.junit.jupiter.api.Test;
 final class BranchEncoderTest {
   private static final int GROUP_COUNT = 40;
 
-  private final BranchEncoder encoder = new BranchEncoder(createConfig(), COORDINATOR);
+  private final BranchEncoder encoder =
+      new BranchEncoder(new Membership(createConfig()), COORDINATOR);
 
   @Test
   void splitsInterleavedEffectsIntoPartsInGroupOrder() {

@@ -7,7 +7,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
-import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.BlockPayload;
@@ -46,13 +46,17 @@ public final class SignatureMonitor implements SimulatedNetwork.FrameFilter {
   private Frame lastFrame = Frame.getDefaultInstance();
 
   public SignatureMonitor(
-      ClusterConfig config,
+      Membership membership,
       SignatureRegistry signatures,
       Monitor monitor,
       Predicate<Principal> isByzantineReplica) {
     this.isByzantineReplica = isByzantineReplica;
     this.signatures = signatures;
-    this.verifier = new CertificateVerifier(config, signatures.createKeyring(Principal.OPERATOR));
+    this.verifier =
+        new CertificateVerifier(
+                membership,
+                signatures.createKeyring(Principal.OPERATOR, ByteString.EMPTY, (_, _) -> true))
+            .withExpiredKeys();
     this.monitor = monitor;
   }
 

@@ -92,6 +92,11 @@ public final class VoteMonitor {
     receipts.values().forEach(this::checkReceipt);
   }
 
+  /** The liar's key is retired, and its successor starts with no votes. */
+  public void evictLiar(Principal replica) {
+    liars.remove(replica);
+  }
+
   boolean isLiar(Principal replica) {
     return liars.contains(replica);
   }

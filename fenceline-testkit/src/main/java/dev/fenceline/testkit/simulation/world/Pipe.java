@@ -2,6 +2,7 @@ package dev.fenceline.testkit.simulation.world;
 
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.SignedChange;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -57,6 +58,17 @@ final class Pipe {
     return true;
   }
 
+  /** Like the transport, it loses a change only with the socket. */
+  void sendChange(SignedChange change) {
+    if (!isClosed) {
+      appendSegment(Frame.newBuilder().setMembershipChange(change).build());
+    }
+  }
+
+  SimulatedIdentity getReceiverIdentity() {
+    return receiver.getProcess().getIdentity();
+  }
+
   private void appendSegment(@Nullable Frame frame) {
     segments.add(new Segment(network.drawArrivalNanos(source, destination), frame));
     scheduleDelivery();
@@ -82,7 +94,7 @@ final class Pipe {
         receiver.detachSocket(getReverse());
       } else if (getReverse().equals(receiver.getOutput()) && process.isAlive()) {
         network.recordDelivery(source, destination, frame);
-        process.getEndpoint().onFrame(receiver, frame);
+        process.deliverFrame(receiver, frame);
       }
     }
     isDeliveryScheduled = false;

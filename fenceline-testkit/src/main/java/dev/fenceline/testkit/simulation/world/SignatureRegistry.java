@@ -14,7 +14,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Signatures without cryptography. A signature is the index of an entry that only the signer's
@@ -24,7 +26,7 @@ public final class SignatureRegistry {
   /** A signed message. */
   public record Statement(Principal signer, Keyring.Domain domain, ByteString message) {}
 
-  private record Entry(Statement statement, ByteString signature) {}
+  private record Entry(Statement statement, ByteString publicKey, ByteString signature) {}
 
   /** A pair's key is their two names, and only the keyring of one of them derives it. */
   private record SimulatedKeyAgreement(ByteString getPublicKey) implements KeyAgreement {
@@ -39,9 +41,9 @@ public final class SignatureRegistry {
   private static final int SIGNATURE_BYTES = 64;
 
   private final List<Entry> entries = new ArrayList<>();
-  private final Map<Statement, ByteString> signatures = new HashMap<>();
+  private final Map<Statement, Entry> signatures = new HashMap<>();
   private final Map<Principal.Role, Long> verificationCounts = new HashMap<>();
-  private final Consumer<Statement> listener;
+  private Consumer<Statement> listener;
   private BiConsumer<Principal, Statement> verificationListener = (_, _) -> {};
 
   /** {@code listener} receives each statement when it is first signed. */
@@ -59,11 +61,22 @@ public final class SignatureRegistry {
     verificationListener = newListener;
   }
 
+  /** Hides later statements from the listener, for a test that signs with stolen keys. */
+  public void stopReporting() {
+    listener = _ -> {};
+  }
+
   public boolean isSigned(Statement statement) {
     return signatures.containsKey(statement);
   }
 
-  public Keyring createKeyring(Principal principal) {
+  /**
+   * Creates the keyring of a principal that has {@code ownKey}.
+   *
+   * @param isCurrentKey whether {@link Keyring#verify} accepts a signer's key
+   */
+  public Keyring createKeyring(
+      Principal principal, ByteString ownKey, BiPredicate<Principal, ByteString> isCurrentKey) {
     BitSet verifiedIndexes = new BitSet();
     return new Keyring() {
       @Override
@@ -73,18 +86,36 @@ public final class SignatureRegistry {
 
       @Override
       public KeyAgreement createKeyAgreement() {
-        return new SimulatedKeyAgreement(ByteString.copyFromUtf8(principal.toString()));
+        return new SimulatedKeyAgreement(ownKey);
       }
 
       @Override
       public ByteString sign(Domain domain, ByteString message) {
-        return signStatement(new Statement(principal, domain, message));
+        return signStatement(new Statement(principal, domain, message), ownKey);
       }
 
       @Override
       public boolean verify(
           Principal signer, Domain domain, ByteString message, ByteString signature) {
-        boolean isValid = verifyStatement(new Statement(signer, domain, message), signature);
+        return verifyAndCount(
+            new Statement(signer, domain, message),
+            signature,
+            key -> isCurrentKey.test(signer, key));
+      }
+
+      @Override
+      public boolean verifyWithKey(
+          Principal signer,
+          ByteString publicKey,
+          Domain domain,
+          ByteString message,
+          ByteString signature) {
+        return verifyAndCount(new Statement(signer, domain, message), signature, publicKey::equals);
+      }
+
+      private boolean verifyAndCount(
+          Statement statement, ByteString signature, Predicate<ByteString> isKey) {
+        boolean isValid = verifyStatement(statement, signature, isKey);
         int index = isValid ? signature.asReadOnlyByteBuffer().getInt() : 0;
         if (isValid && !verifiedIndexes.get(index)) {
           verifiedIndexes.set(index);
@@ -96,20 +127,21 @@ public final class SignatureRegistry {
     };
   }
 
-  private ByteString signStatement(Statement statement) {
-    ByteString signature = signatures.get(statement);
-    if (signature == null) {
-      signature =
-          UnsafeByteOperations.unsafeWrap(
-              ByteBuffer.allocate(SIGNATURE_BYTES).putInt(entries.size()).array());
-      signatures.put(statement, signature);
-      entries.add(new Entry(statement, signature));
-      listener.accept(statement);
+  private ByteString signStatement(Statement statement, ByteString publicKey) {
+    Entry entry = signatures.get(statement);
+    if (entry == null || !entry.publicKey().equals(publicKey)) {
+      byte[] signature = ByteBuffer.allocate(SIGNATURE_BYTES).putInt(entries.size()).array();
+      entry = new Entry(statement, publicKey, UnsafeByteOperations.unsafeWrap(signature));
+      entries.add(entry);
+      if (signatures.put(statement, entry) == null) {
+        listener.accept(statement);
+      }
     }
-    return signature;
+    return entry.signature();
   }
 
-  private boolean verifyStatement(Statement statement, ByteString signature) {
+  private boolean verifyStatement(
+      Statement statement, ByteString signature, Predicate<ByteString> isKey) {
     if (signature.size() != SIGNATURE_BYTES) {
       return false;
     }
@@ -117,6 +149,7 @@ public final class SignatureRegistry {
     return index >= 0
         && index < entries.size()
         && entries.get(index).signature().equals(signature)
+        && isKey.test(entries.get(index).publicKey())
         && entries.get(index).statement().equals(statement);
   }
 }

@@ -57,7 +57,8 @@ final class SimulatedConnection implements Connection {
     if (target == null
         || target.isPaused()
         || network.isBlocked(host, peer)
-        || network.isBlocked(peer, host)) {
+        || network.isBlocked(peer, host)
+        || !process.getIdentity().exchangeGreetings(target.getIdentity())) {
       handleDisconnection();
       return;
     }
@@ -96,6 +97,24 @@ final class SimulatedConnection implements Connection {
       process.removeConnection(this);
     }
     process.getEndpoint().onDisconnected(this);
+  }
+
+  /** Passes on the changes that the peer lacks, and closes the socket if they retire its key. */
+  void applyMembership() {
+    Pipe pipe = output;
+    if (pipe == null) {
+      return;
+    }
+    SimulatedIdentity peerIdentity = pipe.getReceiverIdentity();
+    process
+        .getIdentity()
+        .getLog()
+        .listChangesAfter(peerIdentity.getLog().getGeneration())
+        .forEach(pipe::sendChange);
+    if (process.getIdentity().refusesPeer(peerIdentity)) {
+      breakSocket(true);
+      process.execute(() -> detachSocket(pipe));
+    }
   }
 
   /** Ends the socket from this side. Frames in flight arrive only if {@code isOrderly}. */

@@ -1,9 +1,13 @@
 package dev.fenceline.testkit.simulation.world;
 
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.Membership;
+import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Network;
 import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.SignedChange;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -12,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a node, from its start to its crash. */
@@ -27,6 +32,8 @@ public final class SimulatedProcess implements Scheduler, Network {
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private final List<EventQueue.Event> deferredEvents = new ArrayList<>();
   private @Nullable Endpoint endpoint;
+  private UnaryOperator<Frame> inboundRewriter = UnaryOperator.identity();
+  private @Nullable SimulatedIdentity identity;
   private boolean isPaused;
   private boolean isAlive = true;
   private boolean isOnEventLoop = true;
@@ -41,6 +48,36 @@ public final class SimulatedProcess implements Scheduler, Network {
 
   public void setEndpoint(Endpoint endpoint) {
     this.endpoint = endpoint;
+  }
+
+  public void setMembership(Membership membership, Keyring keyring) {
+    identity =
+        new SimulatedIdentity(
+            membership, keyring, membership.getConfig().getPublicKey(host.getPrincipal()));
+    membership.addListener(
+        _ -> List.copyOf(connections).forEach(SimulatedConnection::applyMembership));
+  }
+
+  /** Delivers changes as a connection from outside the simulated network would. */
+  public void receiveChanges(List<SignedChange> changes) {
+    execute(() -> changes.forEach(getIdentity()::receiveChange));
+  }
+
+  SimulatedIdentity getIdentity() {
+    return Objects.requireNonNull(identity);
+  }
+
+  /** Replaces each frame before the endpoint gets it, as if its sender had lied. */
+  public void setInboundRewriter(UnaryOperator<Frame> rewriter) {
+    inboundRewriter = rewriter;
+  }
+
+  void deliverFrame(SimulatedConnection connection, Frame frame) {
+    if (frame.hasMembershipChange()) {
+      getIdentity().receiveChange(frame.getMembershipChange());
+    } else {
+      getEndpoint().onFrame(connection, inboundRewriter.apply(frame));
+    }
   }
 
   Endpoint getEndpoint() {

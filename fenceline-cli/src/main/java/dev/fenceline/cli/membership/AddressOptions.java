@@ -1,0 +1,49 @@
+package dev.fenceline.cli.membership;
+
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ConfigException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that set a member's address. An omitted one keeps its value. */
+final class AddressOptions {
+  @Option(names = "--host", paramLabel = "HOST", description = "The member's host.")
+  @Nullable String host;
+
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      description = "The port of a replica, ledger shard or gateway.")
+  @Nullable Integer port;
+
+  @Option(
+      names = "--metrics-port",
+      paramLabel = "PORT",
+      description = "The metrics port of a replica or ledger shard.")
+  @Nullable Integer metricsPort;
+
+  ClusterConfig.Member applyTo(
+      ClusterConfig config, Principal principal, ClusterConfig.Member member) {
+    if (principal.role() == Principal.Role.REPLICA && !member.host().equals(host)) {
+      for (Principal peer : config.getPrincipals(Principal.Role.REPLICA)) {
+        if (peer.isReplicaOf(principal.group()) && config.getMember(peer).host().equals(host)) {
+          throw new ConfigException(
+              "host %s already has %s, of the same group".formatted(host, peer));
+        }
+      }
+    }
+    if (principal.equals(Principal.OPERATOR)
+        && (host != null || port != null || metricsPort != null)) {
+      throw new ConfigException("the operator has no address");
+    }
+    if (principal.role() == Principal.Role.COORDINATOR && metricsPort != null) {
+      throw new ConfigException("a gateway serves its metrics on --port");
+    }
+    return member.withAddress(
+        Objects.requireNonNullElse(host, member.host()),
+        Objects.requireNonNullElse(port, member.port()),
+        Objects.requireNonNullElse(metricsPort, member.metricsPort()));
+  }
+}

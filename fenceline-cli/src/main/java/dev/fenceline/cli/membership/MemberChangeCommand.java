@@ -1,0 +1,49 @@
+package dev.fenceline.cli.membership;
+
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.MemberSecrets;
+import dev.fenceline.protocol.crypto.CertificateAuthority;
+import dev.fenceline.server.storage.DurableFiles;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import picocli.CommandLine.Parameters;
+
+/** A change of one member. */
+abstract class MemberChangeCommand extends ChangeCommand {
+  @Parameters(
+      paramLabel = "MEMBER",
+      description = "replica-GROUP-INDEX, coordinator-I, consumer-I or operator.")
+  String memberName = "";
+
+  final Principal getMember() {
+    Principal member = Principal.parseName(memberName);
+    checkUsage(
+        member != null,
+        Names.quote(memberName)
+            + " is not replica-GROUP-INDEX, coordinator-I, consumer-I or operator");
+    return Objects.requireNonNull(member);
+  }
+
+  final MemberSecrets generateSecrets(ClusterDirectory directory) {
+    return new MemberSecrets(
+        getMember(),
+        ClusterDirectory.parseKeyFile(
+            directory.getAuthorityKeyFile(),
+            key -> new CertificateAuthority(directory.getConfig().certificateAuthority(), key)));
+  }
+
+  /** Writes a cluster directory with only the cluster file and the member's new keys. */
+  final ClusterDirectory writeBundle(ClusterDirectory directory) throws IOException {
+    ClusterDirectory bundle =
+        ClusterDirectory.ofConfig(
+            directory.getRoot().resolve("members").resolve(memberName), directory.getConfig());
+    DurableFiles.deleteRecursively(bundle.getKeyDirectory());
+    directory.copyKeys(bundle, List.of(getMember()));
+    bundle.saveClusterFile();
+    printLine("The new keys of %s are in %s.".formatted(memberName, bundle.getRoot()));
+    return bundle;
+  }
+}

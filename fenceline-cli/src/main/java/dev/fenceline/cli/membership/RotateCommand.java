@@ -1,0 +1,103 @@
+package dev.fenceline.cli.membership;
+
+import dev.fenceline.cli.cluster.LocalCluster;
+import dev.fenceline.cli.verify.ReceiptDownload;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.KeyReplacement;
+import dev.fenceline.protocol.config.MemberSecrets;
+import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.protocol.config.ReplacementSteps;
+import dev.fenceline.protocol.wire.MembershipChange;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "rotate",
+    description =
+        "Give a member new keys, and optionally a new host. It restarts a process that runs from D.")
+final class RotateCommand extends MemberChangeCommand {
+  @Mixin AddressOptions address;
+
+  private boolean wasRunning;
+
+  @Override
+  void publishChanges(OperatorSession session) throws IOException, InterruptedException {
+    Principal principal = getMember();
+    if (principal.role() != Principal.Role.REPLICA) {
+      replaceKey(session, principal);
+    } else {
+      KeyReplacement last = session.getConfig().log().findLastReplacement(principal.group());
+      session.ignoreReplica(principal);
+      if (last == null || last.pin() != null || !last.replica().equals(principal)) {
+        replaceKey(session, principal);
+      } else {
+        printLine(
+            "Completing the interrupted replacement, with the key and address that it chose.");
+      }
+      pinReceipt(session, principal);
+    }
+    if (!principal.equals(Principal.OPERATOR)) {
+      writeBundle(session.getDirectory());
+    }
+  }
+
+  @Override
+  void finishChanges(OperatorSession session) throws IOException, InterruptedException {
+    if (wasRunning) {
+      try (LocalCluster cluster = LocalCluster.openDetached(session.getDirectory())) {
+        cluster.start(List.of(getMember()));
+      }
+      printLine("Restarted " + memberName + ".");
+    }
+    if (getMember().role() == Principal.Role.REPLICA) {
+      printLine("Saving the receipts that link earlier certificates to the pin.");
+      printLine(
+          ReceiptDownload.saveReceipts(
+              session.getDirectory(), Principal.OPERATOR, getMember().group(), getTimeout()));
+    }
+  }
+
+  private void replaceKey(OperatorSession session, Principal principal)
+      throws IOException, InterruptedException {
+    ClusterConfig config = session.getConfig();
+    MemberSecrets secrets = generateSecrets(session.getDirectory());
+    ClusterConfig.Member member =
+        address
+            .applyTo(config, principal, config.getMember(principal))
+            .withPublicKey(secrets.getPublicKey());
+    MembershipChange.Builder change =
+        principal.role() == Principal.Role.REPLICA
+            ? ReplacementSteps.createReplacement(
+                config,
+                principal,
+                member,
+                session.readStatuses(principal.group()).join(),
+                System.currentTimeMillis())
+            : MembershipChanges.createMemberChange(config, principal, member);
+    session.checkChange(change);
+    try (LocalCluster cluster = LocalCluster.openDetached(session.getDirectory())) {
+      wasRunning = cluster.getProcess(principal).isPresent();
+      cluster.stopMember(principal);
+    }
+    session.publishChange(change, secrets);
+  }
+
+  private static void pinReceipt(OperatorSession session, Principal replica)
+      throws IOException, InterruptedException {
+    KeyReplacement replacement =
+        Objects.requireNonNull(session.getConfig().log().findLastReplacement(replica.group()));
+    session.publishChange(
+        session.waitUntil(
+            () ->
+                ReplacementSteps.createPin(
+                    replacement, session.readStatuses(replica.group()).join()),
+            () ->
+                "the key of %s is retired, but group=%d has not committed in epoch=%d; run this command again once it has a quorum"
+                    .formatted(replica, replica.group(), replacement.startEpoch())),
+        null);
+  }
+}

@@ -1,0 +1,98 @@
+package dev.fenceline.protocol.config;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.limit.MessageLimits;
+import dev.fenceline.protocol.wire.MemberChange;
+import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.protocol.wire.SignedChange;
+import dev.fenceline.protocol.wire.TerminalAddition;
+
+/** Checks an untrusted membership change against the configuration that it extends. */
+final class ChangeValidator {
+  private static final MessageLimits LIMITS =
+      MessageLimits.compileType(SignedChange.getDescriptor());
+
+  private final ClusterConfig config;
+
+  ChangeValidator(ClusterConfig config) {
+    this.config = config;
+  }
+
+  /** Throws {@link ConfigException}. {@link MembershipLog} checks the order of the changes. */
+  void checkChange(SignedChange signed, Keyring keyring) {
+    try {
+      LIMITS.checkMessage(signed.toByteString().newCodedInput());
+    } catch (InvalidProtocolBufferException exception) {
+      throw new ConfigException("invalid membership change: " + exception.getMessage());
+    }
+    checkCondition(signed.getUnknownFields().asMap().isEmpty(), "it has unsigned fields");
+    checkCondition(
+        keyring.verifyWithKey(
+            Principal.OPERATOR,
+            config.getPublicKey(Principal.OPERATOR),
+            Keyring.Domain.MEMBERSHIP,
+            MembershipLog.computeDigest(signed.getChange()),
+            signed.getSignature()),
+        "it lacks a valid signature of the operator");
+    MembershipChange change = MembershipLog.parseChange(signed);
+    switch (change.getKindCase()) {
+      case MEMBER -> checkMemberChange(change.getMember());
+      case TERMINAL -> checkTerminal(change.getTerminal());
+      case PIN -> checkGroup(change.getPin().getGroup());
+      case KIND_NOT_SET -> checkCondition(false, "its kind is unknown to this release");
+    }
+  }
+
+  private void checkMemberChange(MemberChange change) {
+    Principal principal = Principal.decode(change.getPrincipal());
+    ByteString previousKey = config.getPublicKey(principal);
+    ByteString key = change.getEntry().getPublicKey();
+    boolean isPermanent =
+        principal.role() == Principal.Role.REPLICA || principal.role() == Principal.Role.OPERATOR;
+    checkCondition(
+        change.hasEntry() || !isPermanent, principal + " cannot be removed; replace its key");
+    checkCondition(
+        !previousKey.isEmpty() || (change.hasEntry() && !isPermanent),
+        principal + " is not a member");
+    checkCondition(
+        change
+            .getRetiredPublicKey()
+            .equals(key.equals(previousKey) ? ByteString.EMPTY : previousKey),
+        "retired_public_key is not the key that " + principal + " gives up");
+    checkCondition(!config.log().isRetired(key), "the new key of " + principal + " is retired");
+    change.getEntry().getGroupsList().forEach(this::checkGroup);
+    for (String terminal : change.getEntry().getTerminalsList()) {
+      checkCondition(
+          config.terminals().containsKey(terminal), "unknown terminal " + Names.quote(terminal));
+    }
+  }
+
+  private void checkTerminal(TerminalAddition terminal) {
+    checkCondition(
+        !config.terminals().containsKey(terminal.getName()),
+        "terminal " + Names.quote(terminal.getName()) + " exists");
+    checkCondition(terminal.getGroupsCount() > 0, "the terminal has no group");
+    terminal.getGroupsList().forEach(this::checkGroup);
+    terminal.getZoneOverridesList().forEach(zone -> checkGroup(zone.getGroup()));
+    for (int index : terminal.getCoordinatorsList()) {
+      Principal coordinator = Principal.ofCoordinator(index);
+      checkCondition(config.members().containsKey(coordinator), coordinator + " is not a member");
+    }
+  }
+
+  private void checkGroup(int group) {
+    checkCondition(
+        group >= 0 && group < config.groupCount(),
+        "group=%d is not between 0 and %d".formatted(group, config.groupCount() - 1));
+  }
+
+  private static void checkCondition(boolean isMet, String problem) {
+    if (!isMet) {
+      throw new ConfigException("invalid membership change: " + problem);
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package dev.fenceline.protocol.config;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig.Member;
+import dev.fenceline.protocol.config.ClusterConfig.Terminal;
+import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.wire.MemberChange;
+import dev.fenceline.protocol.wire.MemberEntry;
+import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.protocol.wire.SignedChange;
+import dev.fenceline.protocol.wire.TerminalAddition;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Creates membership changes, and applies them to a configuration. */
+public final class MembershipChanges {
+  private MembershipChanges() {}
+
+  /** Returns the change that gives {@code principal} a new entry, or removes it for null. */
+  public static MembershipChange.Builder createMemberChange(
+      ClusterConfig config, Principal principal, @Nullable Member member) {
+    MemberChange.Builder change = MemberChange.newBuilder().setPrincipal(principal.encode());
+    if (member != null) {
+      change
+          .getEntryBuilder()
+          .setPublicKey(member.publicKey())
+          .setHost(member.host())
+          .setPort(member.port())
+          .setMetricsPort(member.metricsPort())
+          .addAllTerminals(new TreeSet<>(member.grantedTerminals()))
+          .addAllGroups(member.consumedGroups());
+    }
+    ByteString previousKey = config.getPublicKey(principal);
+    if (!previousKey.equals(change.getEntry().getPublicKey())) {
+      change.setRetiredPublicKey(previousKey);
+    }
+    return MembershipChange.newBuilder().setMember(change);
+  }
+
+  /** Signs {@code change} as the next one of {@code config}. */
+  public static SignedChange signChange(
+      ClusterConfig config, Keyring operator, MembershipChange.Builder change) {
+    ByteString bytes =
+        change
+            .setGeneration(config.getGeneration() + 1)
+            .setParentDigest(config.log().computeHeadDigest())
+            .build()
+            .toByteString();
+    return SignedChange.newBuilder()
+        .setChange(bytes)
+        .setSignature(operator.sign(Keyring.Domain.MEMBERSHIP, MembershipLog.computeDigest(bytes)))
+        .build();
+  }
+
+  /**
+   * Applies those of {@code changes} that {@code config} lacks. It verifies no signature.
+   *
+   * @throws ConfigException if they contradict its log, or do not extend it
+   */
+  public static ClusterConfig applyChanges(ClusterConfig config, List<SignedChange> changes) {
+    List<SignedChange> missing =
+        changes.stream().filter(change -> !config.log().containsChange(change)).toList();
+    if (missing.isEmpty()) {
+      return config;
+    }
+    MembershipLog log = config.log().appendChanges(missing);
+    Map<Principal, Member> members = new LinkedHashMap<>(config.members());
+    Map<String, Terminal> terminals = new LinkedHashMap<>(config.terminals());
+    for (SignedChange signed : missing) {
+      MembershipChange change = MembershipLog.parseChange(signed);
+      if (change.hasMember()) {
+        applyMemberChange(change.getMember(), members);
+      } else if (change.hasTerminal()) {
+        addTerminal(change.getTerminal(), members, terminals);
+      }
+    }
+    return new ClusterConfig(
+        config.clusterId(),
+        config.certificateAuthority(),
+        config.groupCount(),
+        Collections.unmodifiableMap(members),
+        Collections.unmodifiableMap(terminals),
+        config.settings(),
+        log);
+  }
+
+  /** Returns one line of text for an operator. */
+  public static String describeChange(SignedChange signed) {
+    MembershipChange change = MembershipLog.parseChange(signed);
+    return switch (change.getKindCase()) {
+      case MEMBER -> describeMemberChange(change.getMember());
+      case PIN ->
+          "pin sequence %d of group %d"
+              .formatted(change.getPin().getSequence(), change.getPin().getGroup());
+      case TERMINAL -> "add terminal " + change.getTerminal().getName();
+      case KIND_NOT_SET -> "unknown";
+    };
+  }
+
+  private static String describeMemberChange(MemberChange change) {
+    Principal principal = Principal.decode(change.getPrincipal());
+    if (!change.hasEntry()) {
+      return "revoke " + principal;
+    }
+    if (change.getRetiredPublicKey().isEmpty()) {
+      return "set the entry of " + principal;
+    }
+    return "replace the key of "
+        + principal
+        + (change.getStartEpoch() == 0 ? "" : " from epoch " + change.getStartEpoch());
+  }
+
+  private static void applyMemberChange(MemberChange change, Map<Principal, Member> members) {
+    Principal principal = Principal.decode(change.getPrincipal());
+    if (!change.hasEntry()) {
+      members.remove(principal);
+      return;
+    }
+    Member previous = members.get(principal);
+    List<ByteString> retiredKeys =
+        new ArrayList<>(previous == null ? List.of() : previous.retiredPublicKeys());
+    if (principal.equals(Principal.OPERATOR) && !change.getRetiredPublicKey().isEmpty()) {
+      retiredKeys.add(change.getRetiredPublicKey());
+    }
+    MemberEntry entry = change.getEntry();
+    members.put(
+        principal,
+        new Member(
+            entry.getPublicKey(),
+            entry.getHost(),
+            entry.getPort(),
+            entry.getMetricsPort(),
+            Collections.unmodifiableSet(new LinkedHashSet<>(entry.getTerminalsList())),
+            List.copyOf(entry.getGroupsList()),
+            List.copyOf(retiredKeys)));
+  }
+
+  private static void addTerminal(
+      TerminalAddition addition, Map<Principal, Member> members, Map<String, Terminal> terminals) {
+    Map<String, Integer> overrides = new LinkedHashMap<>();
+    addition.getZoneOverridesList().forEach(zone -> overrides.put(zone.getZone(), zone.getGroup()));
+    terminals.put(
+        addition.getName(),
+        new Terminal(
+            List.copyOf(addition.getGroupsList()), Collections.unmodifiableMap(overrides)));
+    for (int index : addition.getCoordinatorsList()) {
+      members.computeIfPresent(
+          Principal.ofCoordinator(index),
+          (coordinator, member) -> {
+            Set<String> grants = new LinkedHashSet<>(member.grantedTerminals());
+            grants.add(addition.getName());
+            return member.withAccess(grants, List.of());
+          });
+    }
+  }
+}

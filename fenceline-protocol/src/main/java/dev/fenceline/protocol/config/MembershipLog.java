@@ -1,0 +1,221 @@
+package dev.fenceline.protocol.config;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.wire.MemberChange;
+import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.protocol.wire.ReceiptPin;
+import dev.fenceline.protocol.wire.SignedChange;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The operator's changes to a cluster, in order, and the keys that they retire. Immutable. */
+public final class MembershipLog {
+  public static final MembershipLog EMPTY = new MembershipLog(List.of(), Set.of(), Map.of());
+
+  /** This many retired keys and the keys of 2 faulty members are a quorum. */
+  public static final int EXPIRY_KEY_COUNT = Quorums.QUORUM - Quorums.MAX_FAULTY;
+
+  private final List<SignedChange> changes;
+  private final Set<ByteString> retiredKeys;
+  private final Map<Integer, List<KeyReplacement>> replacementsByGroup;
+
+  private MembershipLog(
+      List<SignedChange> changes,
+      Set<ByteString> retiredKeys,
+      Map<Integer, List<KeyReplacement>> replacementsByGroup) {
+    this.changes = changes;
+    this.retiredKeys = retiredKeys;
+    this.replacementsByGroup = replacementsByGroup;
+  }
+
+  /** Returns the number of changes. */
+  public int getGeneration() {
+    return changes.size();
+  }
+
+  /** Returns the {@code parent_digest} of the next change. */
+  public ByteString computeHeadDigest() {
+    return changes.isEmpty()
+        ? ByteString.EMPTY
+        : computeDigest(changes.get(changes.size() - 1).getChange());
+  }
+
+  static ByteString computeDigest(ByteString change) {
+    return Digests.computeDigest(Digests.Domain.MEMBERSHIP_CHANGE, change);
+  }
+
+  /** Throws {@link ConfigException} if {@code signed} is malformed. */
+  public static MembershipChange parseChange(SignedChange signed) {
+    try {
+      return MembershipChange.parseFrom(signed.getChange());
+    } catch (InvalidProtocolBufferException exception) {
+      throw new ConfigException("malformed membership change: " + exception.getMessage());
+    }
+  }
+
+  public List<SignedChange> listChangesAfter(int generation) {
+    return Collections.unmodifiableList(
+        changes.subList(Math.min(generation, changes.size()), changes.size()));
+  }
+
+  /** Throws {@link ConfigException} if the log has another change with the same generation. */
+  public boolean containsChange(SignedChange signed) {
+    int generation = parseChange(signed).getGeneration();
+    SignedChange known = findChange(generation);
+    if (known != null && !known.equals(signed)) {
+      throw new ConfigException("two different membership changes have generation=" + generation);
+    }
+    return known != null;
+  }
+
+  public @Nullable SignedChange findChange(int generation) {
+    return generation < 1 || generation > changes.size() ? null : changes.get(generation - 1);
+  }
+
+  public boolean isRetired(ByteString publicKey) {
+    return retiredKeys.contains(publicKey);
+  }
+
+  /** Returns the first key that each member has retired after {@code generation}. */
+  public Map<Principal, ByteString> collectKeysRetiredAfter(int generation) {
+    Map<Principal, ByteString> keys = new HashMap<>();
+    for (SignedChange signed : listChangesAfter(generation)) {
+      MemberChange change = parseChange(signed).getMember();
+      if (!change.getRetiredPublicKey().isEmpty()) {
+        keys.putIfAbsent(Principal.decode(change.getPrincipal()), change.getRetiredPublicKey());
+      }
+    }
+    return keys;
+  }
+
+  /** Lists the replacements in ascending {@code startEpoch}. */
+  public List<KeyReplacement> listReplacements(int group) {
+    return replacementsByGroup.getOrDefault(group, List.of());
+  }
+
+  public @Nullable KeyReplacement findLastReplacement(int group) {
+    List<KeyReplacement> replacements = listReplacements(group);
+    return replacements.isEmpty() ? null : replacements.get(replacements.size() - 1);
+  }
+
+  /** Returns the first epoch of the group's current key set. */
+  public long getKeyEpoch(int group) {
+    KeyReplacement last = findLastReplacement(group);
+    return last == null ? 0 : last.startEpoch();
+  }
+
+  /** Lists the replacements that start after {@code epoch}. The first ends that epoch's key set. */
+  public List<KeyReplacement> listReplacementsAfter(int group, long epoch) {
+    List<KeyReplacement> replacements = listReplacements(group);
+    int index = replacements.size();
+    while (index > 0 && Long.compareUnsigned(replacements.get(index - 1).startEpoch(), epoch) > 0) {
+      index--;
+    }
+    return index == replacements.size()
+        ? List.of()
+        : replacements.subList(index, replacements.size());
+  }
+
+  /**
+   * Returns whether so many keys of {@code epoch} are retired that their signatures prove nothing.
+   */
+  public boolean isKeySetExpired(int group, long epoch) {
+    int retiredMask = 0;
+    for (KeyReplacement replacement : listReplacementsAfter(group, epoch)) {
+      retiredMask |= 1 << replacement.replica().index();
+    }
+    return Integer.bitCount(retiredMask) >= EXPIRY_KEY_COUNT;
+  }
+
+  MembershipLog truncateTo(int generation) {
+    return generation == changes.size()
+        ? this
+        : EMPTY.appendChanges(changes.subList(0, generation));
+  }
+
+  /** Throws {@link ConfigException} unless each change follows the one before it. */
+  MembershipLog appendChanges(List<SignedChange> appended) {
+    var log =
+        new MembershipLog(
+            new ArrayList<>(changes),
+            new HashSet<>(retiredKeys),
+            new HashMap<>(replacementsByGroup));
+    appended.forEach(log::addChange);
+    return log;
+  }
+
+  private void addChange(SignedChange signed) {
+    MembershipChange change = parseChange(signed);
+    if (change.getGeneration() != changes.size() + 1
+        || !change.getParentDigest().equals(computeHeadDigest())) {
+      throw new ConfigException(
+          "the membership change with generation=%d does not extend generation=%d"
+              .formatted(change.getGeneration(), changes.size()));
+    }
+    changes.add(signed);
+    ByteString retiredKey = change.getMember().getRetiredPublicKey();
+    if (!retiredKey.isEmpty()) {
+      retiredKeys.add(retiredKey);
+      Principal member = Principal.decode(change.getMember().getPrincipal());
+      if (member.role() == Principal.Role.REPLICA) {
+        addReplacement(
+            new KeyReplacement(member, retiredKey, change.getMember().getStartEpoch(), null));
+      }
+    } else if (change.hasPin()) {
+      addPin(change.getPin());
+    }
+  }
+
+  private void addReplacement(KeyReplacement replacement) {
+    int group = replacement.replica().group();
+    KeyReplacement last = findLastReplacement(group);
+    if (last != null && last.pin() == null) {
+      throw new ConfigException(
+          "the replacement of "
+              + last.replica()
+              + " is unfinished; a group replaces one key at a time");
+    }
+    long previousEpoch = getKeyEpoch(group);
+    if (replacement.startEpoch() <= previousEpoch) {
+      throw new ConfigException(
+          "start_epoch=%d is not above %d".formatted(replacement.startEpoch(), previousEpoch));
+    }
+    List<KeyReplacement> replacements = new ArrayList<>(listReplacements(group));
+    replacements.add(replacement);
+    replacementsByGroup.put(group, List.copyOf(replacements));
+  }
+
+  private void addPin(ReceiptPin pin) {
+    KeyReplacement last = findLastReplacement(pin.getGroup());
+    if (last == null || last.pin() != null || last.startEpoch() != pin.getStartEpoch()) {
+      throw new ConfigException(
+          "group=%d has no unfinished replacement with start_epoch=%d"
+              .formatted(pin.getGroup(), pin.getStartEpoch()));
+    }
+    List<KeyReplacement> replacements = new ArrayList<>(listReplacements(pin.getGroup()));
+    replacements.set(
+        replacements.size() - 1,
+        new KeyReplacement(last.replica(), last.retiredKey(), last.startEpoch(), pin));
+    replacementsByGroup.put(pin.getGroup(), List.copyOf(replacements));
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof MembershipLog log && changes.equals(log.changes);
+  }
+
+  @Override
+  public int hashCode() {
+    return changes.hashCode();
+  }
+}
