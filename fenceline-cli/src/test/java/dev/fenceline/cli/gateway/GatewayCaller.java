@@ -17,14 +17,14 @@ import java.util.stream.Stream;
  * Calls the gateway that the output of {@code cluster status --json} names. Its calls block the
  * caller's thread, so that a measurement includes no hand-off inside an HTTP library.
  */
-record GatewayCaller(String url, String token) {
+public record GatewayCaller(String url, String token) {
   static GatewayCaller fromStatus(JsonNode status) throws IOException {
     return new GatewayCaller(
         status.get("gateway_url").asText(),
         Files.readString(Path.of(status.get("gateway_token_file").asText())).strip());
   }
 
-  JsonNode getJson(String path) throws IOException {
+  public JsonNode getJson(String path) throws IOException {
     return readResponse(openConnection(path), 200);
   }
 

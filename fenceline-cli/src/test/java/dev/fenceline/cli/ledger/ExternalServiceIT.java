@@ -7,10 +7,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fenceline.cli.CommandResult;
-import dev.fenceline.cli.cluster.LocalCluster;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.evidence.EvidenceFiles;
 import dev.fenceline.protocol.json.Json;
@@ -25,8 +23,6 @@ import dev.fenceline.testkit.fixture.Forgery;
 import dev.fenceline.testkit.fixture.SampleBranch;
 import dev.fenceline.testkit.fixture.SigningGroup;
 import dev.fenceline.testkit.fixture.StreamSource;
-import dev.fenceline.transport.NettyNode;
-import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -38,65 +34,12 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /**
  * The service as a real process, streaming from replicas whose blocks and lies the test chooses.
  */
-final class ExternalServiceIT {
-  private static final Principal SHARD = Principal.ofConsumer(0);
-  private static final Duration TIMEOUT = Duration.ofMinutes(1);
-  private static final String ACCOUNT = "T01/quay/account";
-
-  @TempDir Path root;
-  private LocalCluster cluster;
-  private ClusterDirectory directory;
-  private SigningGroup group;
-  private LedgerClient operator;
-  private final List<NettyNode> nodes = new ArrayList<>();
-  private final List<StreamSource> sources = new ArrayList<>();
-
-  @BeforeEach
-  void startCluster() throws IOException, InterruptedException {
-    runCommand(
-            "cluster",
-            "init",
-            "--directory",
-            root,
-            "--groups",
-            1,
-            "--terminals",
-            2,
-            "--coordinators",
-            2,
-            "--base-port",
-            0,
-            "--grant",
-            "1=T02")
-        .getOutput();
-    directory = ClusterDirectory.open(root);
-    cluster = new LocalCluster(directory);
-    group = new SigningGroup(directory, 0);
-    for (Principal replica : directory.getConfig().getPrincipals(Principal.Role.REPLICA)) {
-      nodes.add(new NettyNode(directory, replica));
-      sources.add(
-          nodes.getLast().start(environment -> new StreamSource(environment.scheduler(), group)));
-      nodes.getLast().listen();
-    }
-    cluster.start(List.of(SHARD));
-    operator = new LedgerClient(directory, Principal.OPERATOR, TIMEOUT);
-  }
-
-  @AfterEach
-  void stopCluster() {
-    operator.close();
-    cluster.close();
-    nodes.forEach(NettyNode::close);
-  }
-
+final class ExternalServiceIT extends ScriptedGroupFixture {
   @Test
   void appliesEachEffectOnceAcrossSigkill() throws Exception {
     for (int killCount = 0; killCount < 3; killCount++) {
@@ -340,26 +283,5 @@ final class ExternalServiceIT {
         .getOutput()
         .lines()
         .map(line -> Json.parseValue(line.getBytes(StandardCharsets.UTF_8)));
-  }
-
-  private void commitLine(SigningGroup target, long amount) {
-    commitEffect(target, new Effect.PostLedgerLine(ACCOUNT, amount, 0, ""));
-  }
-
-  /** Block N gives the account version N, at timestamp N. */
-  private DecisionKey commitEffect(SigningGroup target, Effect effect) {
-    long sequence = target.getHeadSequence() + 1;
-    DecisionKey decision =
-        SampleBranch.createDecision(directory.getConfig(), 0, "decision-" + sequence);
-    SampleBranch branch = new SampleBranch(directory.getConfig(), decision, List.of(effect));
-    target.appendBlock(
-        branch.createVerdict(sequence, sequence), branch.createApplied(0, sequence, sequence));
-    return decision;
-  }
-
-  private void awaitDelivery() {
-    await()
-        .atMost(TIMEOUT)
-        .until(() -> operator.readStatus(0).join().getSequence() == group.getHeadSequence());
   }
 }
