@@ -120,9 +120,8 @@ final class SentLaunches extends PendingRequest {
         && health.isBacklogged(index, launch.id);
   }
 
-  /** The read barrier takes about two rounds, and a repeated launch would wait for it again. */
   private long computeLatenessNanos(long ageNanos) {
-    return ageNanos - 2 * session.health.getLatencyNanos();
+    return ageNanos - session.health.getRelayLatencyNanos();
   }
 
   private List<PartLaunch> getRunningLaunches() {

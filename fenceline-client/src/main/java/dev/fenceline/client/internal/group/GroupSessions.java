@@ -39,7 +39,7 @@ public final class GroupSessions implements Endpoint {
     this.ticker = ticker;
     this.forkListener = forkListener;
     this.batcher = new Batcher(environment.scheduler(), ticker::getLagNanos);
-    this.relayPolicy = new RelayPolicy(environment.scheduler());
+    this.relayPolicy = new RelayPolicy(environment.scheduler(), batcher);
     this.sessionsByGroup = new GroupSession[environment.config().groupCount()];
     this.admissionWindows = new AdmissionWindow[sessionsByGroup.length];
     Arrays.setAll(admissionWindows, group -> new AdmissionWindow());

@@ -88,6 +88,14 @@ public final class ReplicaHealth {
   }
 
   /**
+   * Returns the expected latency of a relayed launch or read: one round for the relay and three at
+   * the read barrier, where a repeated request would wait again.
+   */
+  public long getRelayLatencyNanos() {
+    return 4 * latencyNanos;
+  }
+
+  /**
    * Suspects the replicas in {@code replicaMask}. Of the followers that compute hints it suspects
    * at most the number that can be faulty: if more are late, the group is overloaded.
    */

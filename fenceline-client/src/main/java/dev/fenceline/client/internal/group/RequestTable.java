@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * goes directly to all 7 replicas, and its timeout doubles.
  */
 public final class RequestTable {
-  private static final int RELAY_LATENCY_MULTIPLE = 4;
 
   private final Ticker ticker;
   private final GroupView view;
@@ -45,8 +44,7 @@ public final class RequestTable {
 
   /** Tracks a request for the replicas' own answers, which the caller has sent on {@code route}. */
   public void addRequest(long id, PendingRequest request, Route route) {
-    // A group that is slow for all requests would be no faster without the relay.
-    long marginNanos = route == Route.RELAY ? RELAY_LATENCY_MULTIPLE * health.getLatencyNanos() : 0;
+    long marginNanos = route == Route.RELAY ? health.getRelayLatencyNanos() : 0;
     addRequest(
         id,
         request,

@@ -57,7 +57,7 @@ public final class Router {
 
   /** Returns whether {@code count} launches or reads may go directly, and if so counts them. */
   public boolean tryBypassRelay(int count) {
-    return !isRelayAvailable() || policy.bypasses.tryTakeTokens(count);
+    return !isRelayAvailable() || policy.tryBypass(count);
   }
 
   /**
