@@ -61,9 +61,14 @@ async function openPage(context, pageToken, status) {
   }
   page.setDefaultTimeout(60_000);
   await page.goto(`${gatewayUrl}/status`);
+  await submitToken(page, pageToken);
+  return page;
+}
+
+/** @type {(page: import("playwright-core").Page, pageToken: string) => Promise<void>} */
+async function submitToken(page, pageToken) {
   await page.getByLabel("Gateway token").fill(pageToken);
   await page.getByRole("button", { name: "Show the status" }).click();
-  return page;
 }
 
 /** @type {(name: string) => {home: string, date: string, name: string}} */
@@ -259,6 +264,29 @@ test("fits 200 groups on one screen, and lists the unhealthy ones first", async 
   }
   await page.getByRole("button", { name: "Group 5:" }).click();
   assert.equal(await firstColumn.first().innerText(), "5");
+});
+
+test("polls 200 groups, of which one runs", async (context) => {
+  const root = mkdtempSync(join(tmpdir(), "fenceline-status-"));
+  /** @type {(line: string) => string} */
+  const runLine = (line) =>
+    execFileSync(LAUNCHER, [...line.split(" "), "--directory", root], { encoding: "utf8" });
+  runLine("cluster init --groups 200 --terminals 60 --coordinators 1 --base-port 0");
+  context.after(() => {
+    runLine("cluster stop --force");
+    rmSync(root, { recursive: true });
+  });
+  const replicas = Array.from({ length: 7 }, (_, index) => `replica-150-${index}`);
+  const status = JSON.parse(runLine(`cluster start --json --only coordinator-0,${replicas}`));
+  const page = await browser.newPage();
+  context.after(() => page.close());
+  page.setDefaultTimeout(120_000);
+  await page.goto(`${status.gateway_url}/status`);
+  await submitToken(page, readFileSync(status.gateway_token_file, "utf8").trim());
+  await page.getByRole("button", { name: "Group 150: healthy" }).click();
+  assert.equal(await page.getByRole("button", { name: "no quorum" }).count(), 199);
+  assert.equal(await page.locator("#group-table td").first().innerText(), "150");
+  await page.getByText("least healthy or slowest of 200 groups").waitFor();
 });
 
 test("shows the alarm of a restored group until the operator accepts it", async (context) => {
