@@ -111,6 +111,7 @@ final class ConsensusListener implements Application {
     for (CommittedBlock block : services.chain.commitBlocks(sequence, proof)) {
       services.observer.onBlockCommitted(block.results());
       services.resultForwarder.forwardResults(block);
+      services.deliveryAudit.onBlockCommitted(block);
       services.submitService.onBlockCommitted(block);
     }
     services.configService.synchronizeConfig();

@@ -25,6 +25,8 @@ record FrameDispatcher(
     Resolver resolver,
     ResultForwarder resultForwarder,
     ResultReceiver resultReceiver,
+    DeliveryReporter deliveryReporter,
+    DeliveryAudit deliveryAudit,
     ReadService readService,
     RelayService relayService,
     StreamService streamService,
@@ -64,6 +66,13 @@ record FrameDispatcher(
         }
       }
       case CERTIFIED_RESULTS -> resultReceiver.onResults(peer, frame.getCertifiedResults());
+      case DELIVERY_REPORT -> {
+        if (peer.isReplicaOf(self.group())) {
+          deliveryReporter.onReportRequest(peer, frame.getDeliveryReport().getGroup());
+        } else {
+          deliveryAudit.onReport(connection, frame.getDeliveryReport());
+        }
+      }
       case SUBMIT_REPLY -> resolver.onSubmitReply(connection, frame.getSubmitReply());
       case READ -> readService.onRead(connection, frame.getRead());
       case AGREEMENT_KEYS -> keyExchange.onKeys(peer, frame.getAgreementKeys());

@@ -139,6 +139,7 @@ public final class Replica implements Endpoint, FramePreparer {
     services.keyExchange.onTick();
     services.groupLinks.onTick(now, services.consensus.isLeaderOrSuccessor());
     services.resultForwarder.onTick(now);
+    services.deliveryReporter.onTick(now);
     services.readBarrier.onTick(now);
     services.speculationService.onTick(now);
     services.submitService.dispatchBatches();

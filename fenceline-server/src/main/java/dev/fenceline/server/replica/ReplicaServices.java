@@ -51,6 +51,8 @@ final class ReplicaServices {
   final StreamService streamService;
   final GroupLinks groupLinks;
   final ResultForwarder resultForwarder;
+  final DeliveryReporter deliveryReporter;
+  final DeliveryAudit deliveryAudit;
   final Resolver resolver;
   final RelayService relayService;
   final StarvationMonitor starvationMonitor;
@@ -113,6 +115,8 @@ final class ReplicaServices {
     streamService = new StreamService(environment, chain, store);
     groupLinks = new GroupLinks(environment);
     resultForwarder = new ResultForwarder(environment, consensus, groupLinks, voteAuthenticators);
+    deliveryReporter = new DeliveryReporter(environment, consensus, groupLinks);
+    deliveryAudit = new DeliveryAudit(environment.scheduler(), consensus, resultForwarder);
     resolver =
         new Resolver(
             environment, consensus, chain, submitService, groupLinks, verifier, forkDetector);
@@ -141,7 +145,9 @@ final class ReplicaServices {
             submitService,
             resolver,
             resultForwarder,
-            new ResultReceiver(foreignProofs, forkDetector, submitService),
+            new ResultReceiver(foreignProofs, forkDetector, submitService, deliveryReporter),
+            deliveryReporter,
+            deliveryAudit,
             new ReadService(consensus, background, readBarrier, restoreStatus),
             relayService,
             streamService,

@@ -9,7 +9,10 @@ import dev.fenceline.protocol.wire.Receipt;
 
 /** Verifies the results that other groups send, and passes them to the request pool. */
 record ResultReceiver(
-    ForeignProofs foreignProofs, ForkDetector forkDetector, SubmitService submitService) {
+    ForeignProofs foreignProofs,
+    ForkDetector forkDetector,
+    SubmitService submitService,
+    DeliveryReporter deliveryReporter) {
   /** Returns whether one more request or result fits in a batch that has {@code count} of them. */
   static boolean hasRoom(int count, int byteCount) {
     return count < Limits.MAX_REQUESTS_PER_BATCH && byteCount < Limits.MAX_BATCH_BYTES / 2;
@@ -23,7 +26,11 @@ record ResultReceiver(
     try {
       Receipt receipt = foreignProofs.verifyProof(results);
       forkDetector.observeProof(results.getProof(), receipt);
-      if (sender.isReplicaOf(receipt.getGroup()) && !forkDetector.isForked(receipt.getGroup())) {
+      if (!sender.isReplicaOf(receipt.getGroup())) {
+        return;
+      }
+      deliveryReporter.recordDelivery(sender, receipt);
+      if (!forkDetector.isForked(receipt.getGroup())) {
         submitService.submitResults(sender, results);
       }
     } catch (InvalidCertificateException _) {

@@ -7,6 +7,7 @@ import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.wire.GroupFence;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -40,5 +41,13 @@ record ResultRoute(
               leaders));
     }
     return routes;
+  }
+
+  static BitSet collectGroups(List<ResultRoute> routes) {
+    BitSet groups = new BitSet();
+    for (ResultRoute route : routes) {
+      route.leaders().forEach((int leader) -> groups.set(Principal.decode(leader).group()));
+    }
+    return groups;
   }
 }

@@ -46,10 +46,7 @@ final class VoteAuthenticators {
         new SignedStatement(self, Keyring.Domain.COMMIT, receipt, vote.getSignature());
     BlockVote.Builder authenticated =
         vote.toBuilder().addAuthenticators(createAuthenticator(statement, self.group()));
-    BitSet groups = new BitSet();
-    for (ResultRoute route : routes) {
-      route.leaders().forEach((int leader) -> groups.set(Principal.decode(leader).group()));
-    }
+    BitSet groups = ResultRoute.collectGroups(routes);
     for (int group = groups.nextSetBit(0);
         group >= 0 && authenticated.getAuthenticatorsCount() < MAX_GROUPS_PER_VOTE;
         group = groups.nextSetBit(group + 1)) {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class ForwardingBehaviors {
   private ForwardingBehaviors() {}
 
-  /** Drops them in both directions. */
+  /** Drops them in both directions, and so also reports that other leaders withhold them. */
   static final class Withholding implements ByzantineBehavior {
     @Override
     public @Nullable Frame rewriteOutbound(Connection connection, Frame frame) {

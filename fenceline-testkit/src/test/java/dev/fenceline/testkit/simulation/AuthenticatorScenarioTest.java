@@ -79,7 +79,8 @@ final class AuthenticatorScenarioTest {
       commitLeases(1);
     }
     stopDropping.run();
-    cluster.runFor(Duration.ofSeconds(1));
+    // For 10 s, the followers of group 1 receive the verdicts too, to report on the leader.
+    cluster.runFor(Duration.ofSeconds(15));
     verifications.clear();
     Set<Integer> senderIndexes = new HashSet<>();
     cluster

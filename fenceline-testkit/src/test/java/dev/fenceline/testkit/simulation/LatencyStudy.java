@@ -37,6 +37,8 @@ import java.util.function.UnaryOperator;
  * <p>Arguments: the seed, the hot berth's branches per second, and the names of the variants.
  * System properties such as {@code -Dlaunch_linger_ms=15} override settings. {@code -Drate} sets
  * the decisions per second, and {@code -Dsite_round_trip_ms} spreads each group over 3 sites.
+ * {@code -Dhot} replaces the hot berth with another component, and {@code -Dcertificate_format=1}
+ * commits with the home last.
  */
 final class LatencyStudy {
   private static final int GROUP_COUNT = 3;
@@ -103,7 +105,9 @@ final class LatencyStudy {
     cluster.getNetwork().addFilter(this::countFrame);
     ProfileOptions profile =
         ProfileOptions.createPort(RATE, SECONDS, seed)
-            .withExtraRate(ProfileOptions.Component.HOT_BERTH, hotBerthRate);
+            .withExtraRate(
+                ProfileOptions.Component.valueOf(System.getProperty("hot", "HOT_BERTH")),
+                hotBerthRate);
     DecisionSource source =
         new ProfileWorkload(cluster.getConfig(), profile, "study").openAllSources(0);
     for (PlannedDecision next = source.readDecision(); next != null; next = source.readDecision()) {

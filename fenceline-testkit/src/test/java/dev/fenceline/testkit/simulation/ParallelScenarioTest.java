@@ -7,13 +7,19 @@ import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.DeliveryReport;
+import dev.fenceline.protocol.wire.Frame;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -155,6 +161,52 @@ final class ParallelScenarioTest {
     }
     scenario.awaitCommit(scenario.startParallelCommit("last", createCommands(0, 1)));
     awaitApplied(PROMPT_DURATION);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void deposesALeaderThatWithholdsVerdictsOrVotes(int group) {
+    Principal leader = cluster.getLeader(group).getPrincipal();
+    scenario.dropFrames((sender, _, frame) -> sender.equals(leader) && frame.hasCertifiedResults());
+    commitForTenSeconds(() -> {});
+    assertThat(cluster.getEpoch(group)).isPositive();
+    assertThat(cluster.getEpoch(1 - group)).isZero();
+  }
+
+  @Test
+  void keepsALeaderThatTwoLiarsOfAnotherGroupAccuse() {
+    Principal accused = cluster.getLeader(1).getPrincipal();
+    List<ReplicaNode> home = cluster.listReplicas(0);
+    Set<Principal> reporters = new HashSet<>();
+    scenario.dropFrames(
+        (sender, receiver, frame) -> {
+          if (receiver.isReplicaOf(1) && frame.hasDeliveryReport()) {
+            reporters.add(sender);
+          }
+          return sender.equals(accused) && receiver.index() < 2 && frame.hasCertifiedResults();
+        });
+    Frame accusation =
+        Frame.newBuilder()
+            .setDeliveryReport(
+                DeliveryReport.newBuilder()
+                    .setGroup(1)
+                    .addAllSequences(Collections.nCopies(Quorums.GROUP_SIZE, 0L)))
+            .build();
+
+    commitForTenSeconds(
+        () ->
+            home.subList(0, 2)
+                .forEach(liar -> scenario.sendFrame(liar, cluster.listReplicas(1), accusation)));
+    assertThat(reporters).hasSize(Quorums.GROUP_SIZE);
+    assertThat(cluster.getEpoch(1)).isZero();
+  }
+
+  private void commitForTenSeconds(Runnable afterEachCommit) {
+    for (int index = 0; index < 100; index++) {
+      scenario.awaitCommit(scenario.startParallelCommit("call-" + index, createCommands(0, 1)));
+      afterEachCommit.run();
+      cluster.runFor(Duration.ofMillis(100));
+    }
   }
 
   private Runnable separateGroups() {

@@ -25,8 +25,10 @@ public final class FrameLimitMonitor implements SimulatedNetwork.FrameFilter {
   @SuppressWarnings("ReferenceEquality")
   public boolean acceptFrame(Principal sender, Principal receiver, Frame frame) {
     boolean isReplica = sender.role() == Principal.Role.REPLICA;
-    // A replica is a client only for the batches that it submits to another group.
-    SenderRole role = FrameLimits.getRole(sender, receiver, isReplica && !frame.hasSubmit());
+    // A replica is a client only for the batches and reports that it sends to another group.
+    SenderRole role =
+        FrameLimits.getRole(
+            sender, receiver, isReplica && !frame.hasSubmit() && !frame.hasDeliveryReport());
     if (frame == lastAcceptedFrame && role == lastAcceptedRole) {
       return true;
     }
