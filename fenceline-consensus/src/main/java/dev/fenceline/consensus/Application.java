@@ -39,6 +39,11 @@ public interface Application {
     return false;
   }
 
+  /** Returns the time until the pending requests' senders flush again, or 0 if none has said. */
+  default long getNextFlushDelayNanos() {
+    return 0;
+  }
+
   /** Takes the next block's requests. The payload is empty if none is pending. */
   Content createContent(long epoch);
 

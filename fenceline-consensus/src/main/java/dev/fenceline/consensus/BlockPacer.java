@@ -3,17 +3,18 @@ package dev.fenceline.consensus;
 /**
  * Spaces a busy leader's blocks, because every replica and client pays for each block in signature
  * checks, messages and syncs. The interval is a multiple of the time to a commit proof, so slow
- * hosts get larger blocks, and pacing adds a bounded share of the latency on any hardware. An idle
- * group does not wait, and neither does one whose requests arrive one at a time. See
- * journal/block-pacing.md.
+ * hosts get larger blocks. An idle group does not wait, and neither does one whose requests arrive
+ * one at a time. A client that spaces its own batches starts a block with each, and the other
+ * requests wait for those blocks. See journal/block-pacing.md and journal/one-batching-wait.md.
  */
 final class BlockPacer {
-  private static final int BURST_BLOCK_COUNT = 2;
+  /** Urgent requests multiply the block rate by at most this factor. */
+  private static final int URGENT_RATE_FACTOR = 2;
 
-  /** Urgent requests raise the block rate by at most the inverse of this factor. */
-  private static final int EARLY_COST_FACTOR = 4;
-
-  private static final int EARLY_BURST_INTERVALS = 8;
+  /**
+   * Slow commits and a client's flushes extend the interval to at most this multiple of its cap.
+   */
+  private static final int EXTENSION_FACTOR = 2;
 
   /** Pacing ends after this many blocks during which no other request arrived. */
   private static final int SEQUENTIAL_BLOCK_COUNT = 8;
@@ -22,7 +23,7 @@ final class BlockPacer {
   private final long maxIntervalNanos;
   private long smoothedCommitNanos;
   private long nextBlockNanos;
-  private long nextEarlyBlockNanos;
+  private long nextUrgentBlockNanos;
   private long sampledSequence = Long.MAX_VALUE;
   private long sampleStartNanos;
   private int remainingPacedBlockCount;
@@ -31,19 +32,21 @@ final class BlockPacer {
     this.intervalPercent = intervalPercent;
     this.maxIntervalNanos = maxIntervalNanos;
     nextBlockNanos = nowNanos;
-    nextEarlyBlockNanos = nowNanos;
+    nextUrgentBlockNanos = nowNanos;
   }
 
   long getIntervalNanos() {
     return remainingPacedBlockCount == 0
         ? 0
-        : Math.min(maxIntervalNanos, smoothedCommitNanos * intervalPercent / 100);
+        : Math.min(
+            Math.max(maxIntervalNanos, smoothedCommitNanos),
+            smoothedCommitNanos * intervalPercent / 100);
   }
 
   long getDelayNanos(long nowNanos, boolean isUrgent) {
     long delayNanos = nextBlockNanos - nowNanos;
     return Math.max(
-        0, isUrgent ? Math.min(delayNanos, nextEarlyBlockNanos - nowNanos) : delayNanos);
+        0, isUrgent ? Math.min(delayNanos, nextUrgentBlockNanos - nowNanos) : delayNanos);
   }
 
   /** Records that a request is waiting while a block is uncommitted. */
@@ -51,18 +54,22 @@ final class BlockPacer {
     remainingPacedBlockCount = SEQUENTIAL_BLOCK_COUNT;
   }
 
-  /** Records a proposal. The next one does not wait if requests did not fit ({@code isFull}). */
-  void recordBlock(long sequence, boolean isFull, long nowNanos) {
+  /**
+   * Records a proposal in two token buckets, each with a credit of one interval. The next proposal
+   * does not wait if requests did not fit ({@code isFull}). Otherwise it also waits for a flush
+   * that is announced after {@code flushDelayNanos}, until that is half as much overdue.
+   */
+  void recordBlock(long sequence, boolean isFull, long flushDelayNanos, long nowNanos) {
     long intervalNanos = getIntervalNanos();
-    long creditNanos = Math.min(nowNanos - nextBlockNanos, (BURST_BLOCK_COUNT - 1) * intervalNanos);
-    if (creditNanos < 0) {
-      // An early block pays for the skipped time from a second bucket, so the next one is not late.
-      long earlyCreditNanos =
-          Math.min(nowNanos - nextEarlyBlockNanos, EARLY_BURST_INTERVALS * intervalNanos);
-      nextEarlyBlockNanos = nowNanos - earlyCreditNanos - EARLY_COST_FACTOR * creditNanos;
-      creditNanos = 0;
-    }
-    nextBlockNanos = isFull ? nowNanos : nowNanos - creditNanos + intervalNanos;
+    nextUrgentBlockNanos =
+        nowNanos
+            + Math.clamp(nextUrgentBlockNanos - nowNanos, -intervalNanos, 0)
+            + intervalNanos / URGENT_RATE_FACTOR;
+    long delayNanos =
+        Math.max(
+            Math.clamp(nextBlockNanos - nowNanos, -intervalNanos, 0) + intervalNanos,
+            Math.min(flushDelayNanos * 3 / 2, EXTENSION_FACTOR * maxIntervalNanos));
+    nextBlockNanos = isFull ? nowNanos : nowNanos + delayNanos;
     remainingPacedBlockCount = Math.max(0, remainingPacedBlockCount - 1);
     if (sampledSequence == Long.MAX_VALUE) {
       sampledSequence = sequence;
@@ -74,7 +81,7 @@ final class BlockPacer {
     if (committedSequence >= sampledSequence) {
       sampledSequence = Long.MAX_VALUE;
       // The cap keeps one stall from slowing the blocks after it.
-      long sampleNanos = Math.min(nowNanos - sampleStartNanos, maxIntervalNanos);
+      long sampleNanos = Math.min(nowNanos - sampleStartNanos, EXTENSION_FACTOR * maxIntervalNanos);
       smoothedCommitNanos += (sampleNanos - smoothedCommitNanos) / 16;
     }
   }

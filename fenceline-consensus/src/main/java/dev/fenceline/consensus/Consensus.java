@@ -25,6 +25,9 @@ public interface Consensus {
   /** Signals that {@link Application#hasPendingRequests} may have become true. */
   void onRequestsPending();
 
+  /** As leader, sends the latest commit proof without waiting for a block that could carry it. */
+  void expediteCommitProof();
+
   /** Signals that the execution of {@link Application#startExecution} has ended. */
   void onExecutionFinished();
 

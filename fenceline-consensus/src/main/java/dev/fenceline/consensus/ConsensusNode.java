@@ -112,6 +112,13 @@ public final class ConsensusNode implements Consensus {
   }
 
   @Override
+  public void expediteCommitProof() {
+    if (isLeader()) {
+      epoch.proposer.expediteCommitProof();
+    }
+  }
+
+  @Override
   public void onExecutionFinished() {
     if (isRunning()) {
       epoch.voter.castCommitVotes();

@@ -40,6 +40,8 @@ final class Proposer {
   private boolean isStopped;
   private long sentPreparedSequence;
   private long sentCommittedSequence;
+  private long expeditedSequence;
+  private long flushDelayNanos;
   private long nextProofNanos;
   private @Nullable Long proofDeadlineNanos;
   private Scheduler.@Nullable Timer wakeUpTimer;
@@ -87,6 +89,11 @@ final class Proposer {
     isStopped = true;
   }
 
+  void expediteCommitProof() {
+    expeditedSequence = context.chain.getCommitted().getSequence();
+    context.scheduleStep();
+  }
+
   boolean isDrained() {
     return tip == null || tip.getSequence() <= context.chain.getCommitted().getSequence();
   }
@@ -131,8 +138,11 @@ final class Proposer {
     boolean hasRequests = isRequestPending && hasWindowSpace();
     long delayNanos = pacer.getDelayNanos(nowNanos, context.application.hasUrgentRequests());
     if (hasRequests && delayNanos == 0) {
+      flushDelayNanos = context.application.getNextFlushDelayNanos();
       sendRound(context.application.createContent(context.getEpoch()));
-    } else if (isRelaying && highestSequence > Math.max(sentPreparedSequence, committedSequence)) {
+    } else if (isRelaying
+        && (highestSequence > Math.max(sentPreparedSequence, committedSequence)
+            || (expeditedSequence > sentCommittedSequence && !isProofWithheld()))) {
       sendRound(null);
       context.scheduleStep();
     } else if (hasRequests) {
@@ -209,7 +219,9 @@ final class Proposer {
       proofDeadlineNanos =
           nowNanos
               + (isProofWithheld() ? nextProofNanos - nowNanos : 0)
-              + Math.max(proofDelayNanos, pacer.getIntervalNanos());
+              + Math.max(
+                  proofDelayNanos,
+                  Math.max(pacer.getIntervalNanos(), pacer.getDelayNanos(nowNanos, false)));
     }
     if (proofDeadlineNanos - nowNanos > 0) {
       scheduleWakeUp(nowNanos, proofDeadlineNanos - nowNanos);
@@ -227,7 +239,10 @@ final class Proposer {
       tip.proposalNanos = context.getNowNanos();
       message.setProposal(createProposal(hashed));
       pacer.recordBlock(
-          tip.getSequence(), context.application.hasPendingRequests(), context.getNowNanos());
+          tip.getSequence(),
+          context.application.hasPendingRequests(),
+          flushDelayNanos,
+          context.getNowNanos());
       collector.addProposedBlock(tip);
       voter.addCandidate(tip);
     }

@@ -24,7 +24,7 @@ final class BlockPacerTests {
   private void proposeBlock(boolean isUrgent) {
     pacer.recordConcurrentRequest();
     nowNanos += pacer.getDelayNanos(nowNanos, isUrgent);
-    pacer.recordBlock(++sequence, false, nowNanos);
+    pacer.recordBlock(++sequence, false, 0, nowNanos);
   }
 
   @Test
@@ -41,6 +41,34 @@ final class BlockPacerTests {
     while (nowNanos < endNanos) {
       proposeBlock(true);
     }
-    assertThat(sequence - firstSequence).isBetween(1200L, 1260L);
+    assertThat(sequence - firstSequence).isBetween(2000L, 2003L);
+  }
+
+  @Test
+  void startsABlockWithEachFlushAndHoldsOtherRequestsUntilItIsOverdue() {
+    long flushDelayNanos = INTERVAL_NANOS * 5 / 4;
+    for (int count = 0; count < 100; count++) {
+      nowNanos += flushDelayNanos;
+      assertThat(pacer.getDelayNanos(nowNanos, true)).isZero();
+      pacer.recordConcurrentRequest();
+      pacer.recordBlock(++sequence, false, flushDelayNanos, nowNanos);
+      assertThat(pacer.getDelayNanos(nowNanos, false)).isEqualTo(flushDelayNanos * 3 / 2);
+    }
+  }
+
+  @Test
+  void boundsTheWaitForAnAnnouncedFlush() {
+    pacer.recordBlock(++sequence, false, 1000 * INTERVAL_NANOS, nowNanos);
+    assertThat(pacer.getDelayNanos(nowNanos, false)).isEqualTo(2 * INTERVAL_NANOS);
+  }
+
+  @Test
+  void extendsTheIntervalToTheTimeOfSlowCommits() {
+    long commitNanos = INTERVAL_NANOS * 3 / 2;
+    for (int count = 0; count < 200; count++) {
+      proposeBlock(false);
+      pacer.recordCommitted(sequence, nowNanos + commitNanos);
+    }
+    assertThat(pacer.getIntervalNanos()).isBetween(commitNanos - 1000, commitNanos);
   }
 }

@@ -86,7 +86,7 @@ final class NormalPathTests {
 
   @Test
   void overlapsPhasesOfSuccessiveBlocksWhenRoundIsLongerThanInterval() {
-    TestGroup group = TestGroup.createWarm(Map.of(Setting.MAX_BLOCK_INTERVAL_US, 1_000L));
+    TestGroup group = TestGroup.createWarm(Map.of(Setting.MAX_BLOCK_INTERVAL_US, 500L));
     TestReplica follower = group.getReplica(3);
     TestReplica leader = group.getReplica(0);
     long firstSequence = group.checker.getCommittedSequence();

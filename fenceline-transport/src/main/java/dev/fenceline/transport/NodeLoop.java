@@ -1,5 +1,6 @@
 package dev.fenceline.transport;
 
+import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Frame;
 import io.netty.channel.EventLoop;
@@ -31,9 +32,6 @@ final class NodeLoop implements Scheduler {
 
   /** After this time, tasks that other tasks submit wait for the next poll of the sockets. */
   private static final long NESTED_TASK_BUDGET_NANOS = 200_000;
-
-  /** The longest wait of a deferred frame. A busy connection has other output before that. */
-  private static final long MAX_DEFERRAL_NANOS = 15_000_000;
 
   private static final class TaskCost {
     long averageNanos;
@@ -129,10 +127,10 @@ final class NodeLoop implements Scheduler {
   }
 
   void requestDeferredFlush(Session session) {
-    deferralDeadlines.put(session, System.nanoTime() + MAX_DEFERRAL_NANOS);
+    deferralDeadlines.put(session, System.nanoTime() + Connection.MAX_DEFERRAL_NANOS);
     if (!isDeferralTimerSet) {
       isDeferralTimerSet = true;
-      schedule(MAX_DEFERRAL_NANOS, this::flushDeferredOutput);
+      schedule(Connection.MAX_DEFERRAL_NANOS, this::flushDeferredOutput);
     }
   }
 

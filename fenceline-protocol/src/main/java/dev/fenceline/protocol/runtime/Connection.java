@@ -5,6 +5,9 @@ import dev.fenceline.protocol.wire.Frame;
 
 /** An authenticated, ordered channel to one process. Frames may be lost when it breaks. */
 public interface Connection {
+  /** The longest wait of a deferred frame. A busy connection has other output before that. */
+  long MAX_DEFERRAL_NANOS = 15_000_000;
+
   Principal getPeer();
 
   /**

@@ -33,6 +33,11 @@ final class ConsensusListener implements Application {
   }
 
   @Override
+  public long getNextFlushDelayNanos() {
+    return services.pool.getNextFlushDelayNanos();
+  }
+
+  @Override
   public Content createContent(long blockEpoch) {
     services.synchronizeEpoch();
     services.configService.synchronizeConfig();

@@ -39,6 +39,9 @@ final class PendingBatch {
   /** Whether it waits for a block that another batch starts. */
   boolean isLingering;
 
+  /** The time after which its sender will flush again, or 0 if it has not said. */
+  long nextFlushDelayNanos;
+
   boolean isUrgent;
   boolean isForwarded;
 

@@ -109,6 +109,8 @@ final class ReadService {
     @Override
     void sendAnswer() {
       sendReply(connection, request, reply);
+      // The followers' answers wait for the same block.
+      consensus.expediteCommitProof();
     }
   }
 }

@@ -52,6 +52,11 @@ final class RelayService {
     final int[] forwardedByteCounts = new int[Quorums.GROUP_SIZE];
 
     final TokenBucket requestBytes;
+
+    /** The replicas whose urgent replies are deferred, since the last urgent request. */
+    int urgentReplyMask;
+
+    boolean areReadsUrgent;
     long replySequence;
     int replyByteCount;
 
@@ -60,6 +65,17 @@ final class RelayService {
       this.id = id;
       this.client = client;
       this.authenticator = new RelayAuthenticator(key, false);
+    }
+
+    /** Sends a read's first 5 replies in one packet. The others are seldom needed. */
+    boolean sendToClient(RelayReply reply) {
+      boolean isQueued = client.sendDeferred(Frame.newBuilder().setRelayReply(reply).build());
+      urgentReplyMask |= reply.getIsUrgent() ? 1 << reply.getReplicaIndex() : 0;
+      if (Integer.bitCount(urgentReplyMask) == Quorums.QUORUM) {
+        urgentReplyMask = 0;
+        client.flush();
+      }
+      return isQueued;
     }
 
     /** The limit has slack for the envelopes, and for ticks that are out of phase. */
@@ -153,6 +169,11 @@ final class RelayService {
         getMember(index).sendDeferred(frame);
       }
     }
+    if (request.getIsUrgent()) {
+      session.urgentReplyMask = 0;
+      consensus.expediteCommitProof();
+      environment.scheduler().execute(this::flushMembers);
+    }
     acceptRequest(self.index(), forwarded);
   }
 
@@ -163,7 +184,7 @@ final class RelayService {
         && connection.getPeer().index() == reply.getReplicaIndex()
         && session.chargeForwardedReply(reply)
         && session.client.isWritable()) {
-      session.client.sendDeferred(Frame.newBuilder().setRelayReply(reply).build());
+      session.sendToClient(reply);
     }
   }
 
@@ -188,9 +209,20 @@ final class RelayService {
         connection = new RelayedConnection(session, relayIndex);
         session.connectionsByRelay[relayIndex] = connection;
       }
+      if (frame.hasRead()) {
+        session.areReadsUrgent = request.getIsUrgent();
+      }
       Connection source = connection;
       // A timer runs after the tasks of this iteration, and so after the vote.
       environment.scheduler().schedule(0, () -> requestHandler.accept(source, frame));
+    }
+  }
+
+  private void flushMembers() {
+    for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
+      if (index != self.index()) {
+        getMember(index).flush();
+      }
     }
   }
 
@@ -229,10 +261,18 @@ final class RelayService {
               .setReplicaIndex(self.index())
               .setSequence(sequence)
               .setFrame(bytes)
+              .setIsUrgent(frame.hasReadReply() && session.areReadsUrgent)
               .setTag(
                   session.authenticator.createTag(
                       sequence, RelayAuthenticator.computeFrameDigest(bytes)));
-      return nextHop.sendDeferred(Frame.newBuilder().setRelayReply(reply).build());
+      if (nextHop.equals(session.client)) {
+        return session.sendToClient(reply.build());
+      }
+      boolean isQueued = nextHop.sendDeferred(Frame.newBuilder().setRelayReply(reply).build());
+      if (reply.getIsUrgent()) {
+        environment.scheduler().execute(nextHop::flush);
+      }
+      return isQueued;
     }
 
     @Override

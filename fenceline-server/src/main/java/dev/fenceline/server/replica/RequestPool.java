@@ -45,6 +45,7 @@ final class RequestPool {
   private final SharedCapacity<Principal> sharedBytes;
   private long epoch;
   private boolean hasUrgentBatch;
+  private long nextFlushDelayNanos;
 
   RequestPool(ClusterConfig config, int group, ProvisionalStore provisional) {
     this.sharedBytes =
@@ -71,6 +72,10 @@ final class RequestPool {
 
   void endLinger() {
     batchesByDigest.values().forEach(pending -> pending.isLingering = false);
+  }
+
+  long getNextFlushDelayNanos() {
+    return nextFlushDelayNanos;
   }
 
   boolean hasUrgentBatch() {
@@ -115,6 +120,7 @@ final class RequestPool {
     pending.queuedSources.clear();
     queues.enqueueBatch(pending, pending.source);
     hasUrgentBatch |= pending.isUrgent;
+    nextFlushDelayNanos = Math.max(nextFlushDelayNanos, pending.nextFlushDelayNanos);
   }
 
   void addSource(PendingBatch pending, Principal follower) {
@@ -183,6 +189,7 @@ final class RequestPool {
   /** Takes the batches of the next block. They stay findable until they commit. */
   BlockContent takeContent(@Nullable GroupConfig config, long restartEpoch) {
     hasUrgentBatch = false;
+    nextFlushDelayNanos = 0;
     BlockPayload.Builder payload =
         BlockPayload.newBuilder()
             .setRulesVersion(RulesVersion.CURRENT.getCode())

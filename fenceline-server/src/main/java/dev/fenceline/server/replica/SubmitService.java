@@ -268,7 +268,8 @@ final class SubmitService {
     } catch (IllegalArgumentException exception) {
       throw new RefusalException(exception);
     }
-    pending.isUrgent = submit.getIsUrgent();
+    pending.nextFlushDelayNanos = Integer.toUnsignedLong(submit.getNextFlushUs()) * 1000;
+    pending.isUrgent = submit.getIsUrgent() || pending.nextFlushDelayNanos > 0;
     pool.addBatch(pending);
     scheduleDispatch();
     return pending;

@@ -8,6 +8,7 @@ import dev.fenceline.client.FencelineClient;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.testkit.byzantine.Behavior;
 import dev.fenceline.testkit.byzantine.FaultyBehavior;
@@ -173,7 +174,9 @@ final class RelayScenarioTest {
     scenario.sendFrame(replicas.get(1), replicas.subList(2, 7), held.getFirst().frame());
     scenario.cluster.runFor(Duration.ofMillis(10));
     scenario.sendFrame(replicas.get(0), replicas.subList(2, 7), held.getFirst().frame());
-    assertThat(measureCall(() -> launch)).isLessThan(Duration.ofMillis(20));
+    // The followers and then the leader defer the replies.
+    assertThat(measureCall(() -> launch))
+        .isLessThan(Duration.ofMillis(20).plusNanos(2 * Connection.MAX_DEFERRAL_NANOS));
   }
 
   @Test
@@ -194,5 +197,30 @@ final class RelayScenarioTest {
     for (int count = 0; count < 20; count++) {
       assertThat(scenario.readHolders(0, 0)).containsExactly("a");
     }
+  }
+
+  @Test
+  void answersAReadWithoutWaitingForTheDelayedCommitProof() {
+    scenario =
+        new Scenario(
+            ClusterPlan.createDefault(1).withSetting(Setting.COMMIT_PROOF_DELAY_US, 50_000));
+    scenario.awaitCommit(scenario.startCommit(0, "lease", Scenario.createLease("a", 0)));
+    assertThat(
+            measureCall(
+                () -> scenario.cluster.getCoordinator(0).readResource(Scenario.getBerth(0))))
+        .isLessThan(Duration.ofMillis(10));
+  }
+
+  @Test
+  void relaysAReadWithoutWaitingForOtherPackets() {
+    startCluster(Map.of());
+    recordFrames(Frame::hasRead);
+    for (int count = 0; count < 20; count++) {
+      assertThat(
+              measureCall(
+                  () -> scenario.cluster.getCoordinator(0).readResource(Scenario.getBerth(0))))
+          .isLessThan(Duration.ofMillis(10));
+    }
+    assertThat(frames).as("direct reads").isEmpty();
   }
 }

@@ -9,14 +9,23 @@ public final class Timing {
   /** Timeouts are checked, and admission is renewed, at this interval. */
   public static final long TICK_NANOS = toNanos(20);
 
-  /**
-   * A flush delays the next by at least this time for each group. A client with more lag is
-   * saturated.
-   */
-  public static final long BATCH_INTERVAL_NANOS = 2_500_000;
+  /** A client whose ticks are later than this on average is saturated. */
+  public static final long SATURATED_LAG_NANOS = 2_500_000;
+
+  /** A flush delays the next by this time for each request, up to the flush interval. */
+  public static final long FLUSH_NANOS_PER_REQUEST = toNanos(2);
+
+  /** The least flush interval, and the credit that an idle client accumulates. */
+  public static final long MIN_FLUSH_INTERVAL_NANOS = toNanos(8);
+
+  /** The round trip at which the flush interval is shortest. */
+  private static final long NOMINAL_LATENCY_NANOS = toNanos(12);
+
+  /** The first pause between attempts. */
+  public static final long MIN_BACKOFF_NANOS = 2_500_000;
 
   /** The longest interval between flushes, unless the client is saturated. */
-  public static final long MAX_FLUSH_INTERVAL_NANOS = toNanos(16);
+  public static final long MAX_FLUSH_INTERVAL_NANOS = toNanos(24);
 
   /**
    * The interval between a group's launch frames grows by this time for each live decision. That
@@ -85,6 +94,17 @@ public final class Timing {
     return Math.min(
         config.getSetting(Setting.ATTEMPT_LIFETIME_MS) << Math.min(expiredAttemptCount, 16),
         safeMs);
+  }
+
+  /**
+   * Returns a busy client's flush interval for a mean round trip of {@code latencyNanos}. Groups
+   * that are faster than {@link #NOMINAL_LATENCY_NANOS} spend the difference on larger, cheaper
+   * blocks. Slower ones are short of CPU time, and need larger blocks.
+   */
+  public static long computeFlushIntervalNanos(long latencyNanos) {
+    return Math.min(
+        MIN_FLUSH_INTERVAL_NANOS + Math.abs(latencyNanos - NOMINAL_LATENCY_NANOS),
+        MAX_FLUSH_INTERVAL_NANOS);
   }
 
   public static long toNanos(long millis) {

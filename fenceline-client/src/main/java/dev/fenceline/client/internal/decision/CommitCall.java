@@ -410,7 +410,7 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
   /** The first retry is immediate. Later ones wait for a random, growing delay. */
   private void retryAfterBackoff() {
     if (backoffNanos == 0) {
-      backoffNanos = Timing.BATCH_INTERVAL_NANOS;
+      backoffNanos = Timing.MIN_BACKOFF_NANOS;
       startAttemptIfReady();
       return;
     }

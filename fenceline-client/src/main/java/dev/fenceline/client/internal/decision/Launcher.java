@@ -20,7 +20,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -143,7 +142,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
   }
 
   @Override
-  public OptionalLong flushMessages() {
+  public void flushMessages() {
     if (!urgent.isEmpty() && (!sender.canRelay() || session.router.tryBypassRelay(urgent.size()))) {
       flushUrgentLaunches();
     }
@@ -156,7 +155,6 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
     } else if (!queued.isEmpty()) {
       batcher.requestFlush(this);
     }
-    return OptionalLong.empty();
   }
 
   @Override

@@ -15,6 +15,7 @@ import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Refusal;
 import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.Submit;
 import dev.fenceline.protocol.wire.SubmitReply;
 import java.util.List;
 import org.slf4j.Logger;
@@ -76,9 +77,10 @@ final class BatchSender {
             scheduler.getMonotonicNanos());
   }
 
-  SentBatch sendBatch(Batches.Signed signed, List<Submission> submissions, boolean isUrgent) {
+  /** {@code pacing} holds the fields that tell the leader when to start a block. */
+  SentBatch sendBatch(Batches.Signed signed, List<Submission> submissions, Submit pacing) {
     var batch =
-        new SentBatch(router, router.authenticateBatch(self, group, signed), submissions, isUrgent);
+        new SentBatch(router, router.authenticateBatch(self, group, signed), submissions, pacing);
     FencelineException distrust = health.findDistrust();
     if (distrust != null) {
       batch.failSubmissions(distrust);

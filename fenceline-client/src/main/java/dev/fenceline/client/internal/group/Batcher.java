@@ -4,16 +4,16 @@ import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.protocol.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
-import java.util.OptionalLong;
+import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Flushes the queues of all groups together, in one wake-up. A token bucket spaces the flushes. One
- * costs its groups' mean latency, since a sooner batch would only wait at the leader, or {@link
- * Timing#BATCH_INTERVAL_NANOS} for each group if that is more. Below that rate nothing waits. See
- * journal/client-batches.md.
+ * Flushes the queues of all groups together, in one wake-up. A token bucket spaces the flushes:
+ * each request costs {@link Timing#FLUSH_NANOS_PER_REQUEST}, up to one flush interval. Below that
+ * rate nothing waits. Above it, each flush starts its groups' blocks, so a request waits only here.
+ * See journal/one-batching-wait.md.
  */
 public final class Batcher {
   /** Messages for one group that wait for a flush. */
@@ -23,8 +23,17 @@ public final class Batcher {
       return 0;
     }
 
-    /** Sends the messages. If they include a signed batch, it returns the group's mean latency. */
-    OptionalLong flushMessages();
+    /** Returns the number of queued requests for the group's log. */
+    default int getRequestCount() {
+      return 0;
+    }
+
+    /** Returns the mean time from a flush of such requests to their reply. */
+    default long getLatencyNanos() {
+      return 0;
+    }
+
+    void flushMessages();
   }
 
   private static final int LAG_MULTIPLE = 2;
@@ -41,7 +50,7 @@ public final class Batcher {
   Batcher(Scheduler scheduler, LongSupplier lagNanos) {
     this.lagNanos = lagNanos;
     this.scheduler = scheduler;
-    this.nextFlushNanos = scheduler.getMonotonicNanos() - Timing.MAX_FLUSH_INTERVAL_NANOS;
+    this.nextFlushNanos = scheduler.getMonotonicNanos() - Timing.MIN_FLUSH_INTERVAL_NANOS;
   }
 
   /**
@@ -53,8 +62,15 @@ public final class Batcher {
   }
 
   /** Returns whether the client's thread is so busy that an extra flush would delay the others. */
-  boolean isSaturated() {
-    return lagNanos.getAsLong() > Timing.BATCH_INTERVAL_NANOS;
+  public boolean isSaturated() {
+    return lagNanos.getAsLong() > Timing.SATURATED_LAG_NANOS;
+  }
+
+  /**
+   * Returns the time before which no further flush starts, or 0 if the client is below its rate.
+   */
+  long getNextFlushDelayNanos() {
+    return Math.max(0, nextFlushNanos - scheduler.getMonotonicNanos());
   }
 
   private void scheduleFlush(Queue queue, long nowNanos) {
@@ -78,26 +94,30 @@ public final class Batcher {
     isFlushPending = true;
     timer = null;
     long nowNanos = scheduler.getMonotonicNanos();
-    int batchCount = 0;
-    long latencySumNanos = 0;
-    for (Queue queue : new ArrayList<>(queues)) {
-      if (queue.computeLingerNanos(nowNanos) <= 0) {
-        queues.remove(queue);
-        OptionalLong latencyNanos = queue.flushMessages();
-        batchCount += latencyNanos.isPresent() ? 1 : 0;
-        latencySumNanos += latencyNanos.orElse(0);
-      }
+    List<Queue> dueQueues = new ArrayList<>(queues);
+    dueQueues.removeIf(queue -> queue.computeLingerNanos(nowNanos) > 0);
+    long creditNanos = Math.min(nowNanos - nextFlushNanos, Timing.MIN_FLUSH_INTERVAL_NANOS);
+    nextFlushNanos = nowNanos - creditNanos + computeCostNanos(dueQueues);
+    for (Queue queue : dueQueues) {
+      queues.remove(queue);
+      queue.flushMessages();
     }
-    long creditNanos = Math.min(nowNanos - nextFlushNanos, Timing.MAX_FLUSH_INTERVAL_NANOS);
-    long costNanos =
-        Math.max(
-            batchCount * Timing.BATCH_INTERVAL_NANOS, latencySumNanos / Math.max(1, batchCount));
-    nextFlushNanos =
-        nowNanos
-            - creditNanos
-            + Math.min(costNanos, Timing.MAX_FLUSH_INTERVAL_NANOS)
-            + (batchCount > 0 && isSaturated() ? LAG_MULTIPLE * lagNanos.getAsLong() : 0);
     isFlushPending = false;
     queues.forEach(queue -> scheduleFlush(queue, nowNanos));
+  }
+
+  private long computeCostNanos(List<Queue> dueQueues) {
+    int requestCount = 0;
+    long latencySumNanos = 0;
+    for (Queue queue : dueQueues) {
+      requestCount += queue.getRequestCount();
+      latencySumNanos += queue.getRequestCount() * queue.getLatencyNanos();
+    }
+    if (requestCount == 0) {
+      return 0;
+    }
+    long intervalNanos = Timing.computeFlushIntervalNanos(latencySumNanos / requestCount);
+    return Math.min(requestCount * Timing.FLUSH_NANOS_PER_REQUEST, intervalNanos)
+        + (isSaturated() ? LAG_MULTIPLE * lagNanos.getAsLong() : 0);
   }
 }

@@ -60,7 +60,7 @@ public final class GroupView {
     clockOffsetMs = offsets[count / 2];
   }
 
-  int getLeaderIndex() {
+  public int getLeaderIndex() {
     return epoch == UNKNOWN_EPOCH ? NO_REPLICA : Quorums.getLeaderIndex(epoch);
   }
 

@@ -70,11 +70,15 @@ final class Relay {
     return authenticator == null ? null : authenticator.getKey();
   }
 
-  Frame wrapRequest(int recipientMask, Frame frame) {
+  Frame wrapRequest(int recipientMask, Frame frame, boolean isUrgent) {
     ByteString bytes = frame.toByteString();
     ByteString digest = RelayAuthenticator.computeFrameDigest(bytes);
     RelayRequest.Builder request =
-        RelayRequest.newBuilder().setSessionId(sessionId).setSequence(++sequence).setFrame(bytes);
+        RelayRequest.newBuilder()
+            .setSessionId(sessionId)
+            .setSequence(++sequence)
+            .setFrame(bytes)
+            .setIsUrgent(isUrgent);
     for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
       RelayAuthenticator authenticator = authenticators[index];
       request.addTags(

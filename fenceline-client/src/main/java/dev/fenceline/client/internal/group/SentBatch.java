@@ -26,14 +26,14 @@ final class SentBatch extends PendingRequest {
   boolean isProbe;
 
   private final Router router;
-  private final boolean isUrgent;
+  private final Submit pacing;
   private @Nullable Frame frameWithParts;
 
-  SentBatch(Router router, Batches.Signed signed, List<Submission> submissions, boolean isUrgent) {
+  SentBatch(Router router, Batches.Signed signed, List<Submission> submissions, Submit pacing) {
     this.router = router;
     this.signed = signed;
     this.submissions = submissions;
-    this.isUrgent = isUrgent;
+    this.pacing = pacing;
   }
 
   void failSubmissions(FencelineException failure) {
@@ -84,7 +84,7 @@ final class SentBatch extends PendingRequest {
   }
 
   private Frame createFrame(Predicate<Submission.Attachment> isIncluded) {
-    Submit.Builder submit = Submit.newBuilder().setBatch(signed.batch()).setIsUrgent(isUrgent);
+    Submit.Builder submit = pacing.toBuilder().setBatch(signed.batch());
     for (Submission submission : submissions) {
       for (Submission.Attachment part : submission.parts) {
         if (isIncluded.test(part)) {

@@ -5,12 +5,12 @@ import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.batch.IssuedTimestamps;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.Submit;
 import dev.fenceline.protocol.wire.SubmitReply;
 import dev.fenceline.protocol.wire.TimestampProof;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Queues the requests for one group's log, and packs them into signed batches at each flush. */
@@ -68,22 +68,32 @@ public final class Submitter implements Batcher.Queue {
   }
 
   @Override
-  public OptionalLong flushMessages() {
+  public int getRequestCount() {
+    return queuedSubmissions.size();
+  }
+
+  @Override
+  public long getLatencyNanos() {
+    return sender.getLatencyNanos();
+  }
+
+  @Override
+  public void flushMessages() {
     ArrayDeque<Submission> queue = queuedSubmissions;
-    if (queue.isEmpty()) {
-      return OptionalLong.empty();
-    }
     queuedSubmissions = new ArrayDeque<>();
-    boolean isUrgent = hasUrgentRequest;
+    Submit pacing =
+        Submit.newBuilder()
+            .setIsUrgent(hasUrgentRequest)
+            .setNextFlushUs((int) (batcher.getNextFlushDelayNanos() / 1000))
+            .build();
     hasUrgentRequest = false;
 
     queue.removeIf(submission -> !submission.isPending());
     while (!queue.isEmpty()) {
       List<Submission> submissions = pollBatch(queue);
       Batches.Signed signed = authenticator.signBatch(group, submissions, timestampProof);
-      sender.sendBatch(signed, submissions, isUrgent);
+      sender.sendBatch(signed, submissions, pacing);
     }
-    return OptionalLong.of(sender.getLatencyNanos());
   }
 
   void onReply(int replicaIndex, SubmitReply reply) {

@@ -105,6 +105,10 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
       return;
     }
 
+    if (session.router.isRelayAvailable()) {
+      // The relay forwards the first 5 replies together, and its own is among them.
+      fullAnswerMask = 1 << session.view.getLeaderIndex();
+    }
     for (int offset = 0; offset < Quorums.GROUP_SIZE; offset++) {
       int index = Math.floorMod(id + offset, Quorums.GROUP_SIZE);
       if (session.health.isConnected(index)
@@ -115,8 +119,11 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
     if (Integer.bitCount(fullAnswerMask) < FULL_ANSWER_COUNT) {
       fullAnswerMask = -1;
     }
-    if (session.router.relayFrame(fullAnswerMask, createRequest(false))
-        && session.router.relayFrame(~fullAnswerMask, createRequest(true))) {
+    if (session.router.relayRead(
+        fullAnswerMask,
+        createRequest(false),
+        createRequest(true),
+        !sessions.batcher.isSaturated())) {
       session.requests.addRequest(id, new ReadExchange(), Route.RELAY);
     } else {
       session.requests.sendRequest(id, new ReadExchange());

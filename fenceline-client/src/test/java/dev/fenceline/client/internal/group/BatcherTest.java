@@ -6,9 +6,10 @@ import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.protocol.runtime.ManualScheduler;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class BatcherTest {
   private final ManualScheduler scheduler = new ManualScheduler();
@@ -18,6 +19,8 @@ final class BatcherTest {
 
   private final class RecordingQueue implements Batcher.Queue {
     final List<Long> flushTimesNanos = new ArrayList<>();
+    final List<Long> announcedDelaysNanos = new ArrayList<>();
+    int requestCount;
     long dueNanos = scheduler.getMonotonicNanos();
 
     @Override
@@ -26,9 +29,25 @@ final class BatcherTest {
     }
 
     @Override
-    public OptionalLong flushMessages() {
+    public int getRequestCount() {
+      return requestCount;
+    }
+
+    @Override
+    public long getLatencyNanos() {
+      return latencyNanos;
+    }
+
+    @Override
+    public void flushMessages() {
+      requestCount = 0;
       flushTimesNanos.add(scheduler.getMonotonicNanos());
-      return OptionalLong.of(latencyNanos);
+      announcedDelaysNanos.add(batcher.getNextFlushDelayNanos());
+    }
+
+    void addRequest() {
+      requestCount++;
+      batcher.requestFlush(this);
     }
   }
 
@@ -36,42 +55,42 @@ final class BatcherTest {
   void addsNoWaitBelowTheBatchRate() {
     var queue = new RecordingQueue();
     for (int count = 1; count <= 100; count++) {
-      batcher.requestFlush(queue);
+      queue.addRequest();
       scheduler.advance(0);
       assertThat(queue.flushTimesNanos).hasSize(count);
-      scheduler.advance(5);
+      scheduler.advance(2);
     }
+    assertThat(queue.announcedDelaysNanos).containsOnly(0L);
   }
 
   @Test
-  void flushesBusyGroupsTogetherAtTheBatchRate() {
+  void flushesBusyGroupsTogetherAndAnnouncesEachNextFlush() {
     List<RecordingQueue> queues = runBusySecond(4);
-    List<Long> expectedTimes = queues.get(0).flushTimesNanos;
-    assertThat(queues).allMatch(queue -> queue.flushTimesNanos.equals(expectedTimes));
-    long expectedBatchCount = Timing.toNanos(1000) / Timing.BATCH_INTERVAL_NANOS;
-    assertThat(4L * expectedTimes.size()).isBetween(expectedBatchCount, expectedBatchCount + 12);
-  }
-
-  @Test
-  void flushesOnceInEachRoundTrip() {
-    latencyNanos = Timing.toNanos(10);
-    assertThat(runBusySecond(1).get(0).flushTimesNanos).hasSizeBetween(100, 103);
-  }
-
-  @Test
-  void flushesLessOftenWhileTheClientIsSaturated() {
-    lagNanos = Timing.toNanos(10);
-    assertThat(runBusySecond(2).get(0).flushTimesNanos).hasSizeBetween(40, 42);
-  }
-
-  @Test
-  void boundsTheWaitForAnyNumberOfGroups() {
-    List<Long> times = runBusySecond(50).get(0).flushTimesNanos;
-    assertThat(times).hasSizeGreaterThan(50);
-    for (int index = 1; index < times.size(); index++) {
+    List<Long> times = queues.get(0).flushTimesNanos;
+    assertThat(queues).allMatch(queue -> queue.flushTimesNanos.equals(times));
+    assertThat(times).hasSizeGreaterThan(10);
+    for (int index = 2; index < times.size(); index++) {
       assertThat(times.get(index) - times.get(index - 1))
-          .isLessThanOrEqualTo(Timing.MAX_FLUSH_INTERVAL_NANOS);
+          .isEqualTo(queues.get(0).announcedDelaysNanos.get(index - 1));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 12, 0, 8",
+    "50, 12, 0, 8",
+    "4, 4, 0, 16",
+    "4, 20, 0, 16",
+    "4, 500, 0, 24",
+    "2, 12, 10, 28"
+  })
+  void derivesTheIntervalFromLatencyAndLag(
+      int groupCount, long latencyMs, long lagMs, long expectedIntervalMs) {
+    latencyNanos = Timing.toNanos(latencyMs);
+    lagNanos = Timing.toNanos(lagMs);
+    List<Long> times = runBusySecond(groupCount).get(0).flushTimesNanos;
+    assertThat(times.get(times.size() - 1) - times.get(times.size() - 2))
+        .isEqualTo(Timing.toNanos(expectedIntervalMs));
   }
 
   @Test
@@ -90,7 +109,7 @@ final class BatcherTest {
   private List<RecordingQueue> runBusySecond(int groupCount) {
     List<RecordingQueue> queues = Stream.generate(RecordingQueue::new).limit(groupCount).toList();
     for (int timeMs = 0; timeMs < 1000; timeMs++) {
-      queues.forEach(batcher::requestFlush);
+      queues.forEach(RecordingQueue::addRequest);
       scheduler.advance(1);
     }
     return queues;

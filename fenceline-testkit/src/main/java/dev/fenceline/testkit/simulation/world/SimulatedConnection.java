@@ -2,7 +2,9 @@ package dev.fenceline.testkit.simulation.world;
 
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Frame;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /** One process's end of a connection. A socket is a pair of {@link Pipe}s. */
@@ -22,6 +24,8 @@ final class SimulatedConnection implements Connection {
   private final SimulatedProcess process;
   private final Host peer;
   private final Kind kind;
+  private final ArrayDeque<Frame> deferredFrames = new ArrayDeque<>();
+  private Scheduler.@Nullable Timer deferralTimer;
   private @Nullable Pipe output;
   private long redialNanos = MIN_REDIAL_NANOS;
   private boolean isClosed;
@@ -85,6 +89,7 @@ final class SimulatedConnection implements Connection {
   void detachSocket(Pipe pipe) {
     if (pipe.equals(output)) {
       output = null;
+      deferredFrames.clear();
       handleDisconnection();
     }
   }
@@ -132,6 +137,33 @@ final class SimulatedConnection implements Connection {
   @Override
   public boolean send(Frame frame) {
     process.checkEventLoop("Connection.send");
+    if (!deferredFrames.isEmpty()) {
+      process.execute(this::flush);
+    }
+    return writeFrame(frame);
+  }
+
+  @Override
+  public boolean sendDeferred(Frame frame) {
+    process.checkEventLoop("Connection.sendDeferred");
+    if (deferralTimer == null) {
+      deferralTimer = process.schedule(MAX_DEFERRAL_NANOS, this::flush);
+    }
+    return output != null && deferredFrames.add(frame);
+  }
+
+  @Override
+  public void flush() {
+    if (deferralTimer != null) {
+      deferralTimer.cancel();
+      deferralTimer = null;
+    }
+    while (!deferredFrames.isEmpty()) {
+      writeFrame(deferredFrames.remove());
+    }
+  }
+
+  private boolean writeFrame(Frame frame) {
     return output != null && process.isAlive() && output.sendFrame(frame);
   }
 
