@@ -2,18 +2,18 @@ package dev.fenceline.cli.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.fenceline.cli.DirectoryOption;
-import dev.fenceline.cli.Main;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.lang.management.ManagementFactory;
-import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Starts a member through bin/fenceline, with this JVM's JDK and jars. */
 final class ProcessLauncher {
@@ -106,19 +106,15 @@ final class ProcessLauncher {
         >= byteCount * directory.getConfig().countHostReplicas(member);
   }
 
-  /** Finds bin/fenceline above this class's jar, in a checkout or in an unpacked release. */
+  /** Searches above the class path, since a class from a moved AOT cache has no location. */
   private static Path findLauncher() throws IOException {
-    Path location;
-    try {
-      location = Path.of(Main.class.getProtectionDomain().getCodeSource().getLocation().toURI());
-    } catch (URISyntaxException exception) {
-      throw new IOException(exception);
-    }
-    for (Path parent = location.getParent(); parent != null; parent = parent.getParent()) {
-      if (Files.isRegularFile(parent.resolve("bin/fenceline"))) {
-        return parent.resolve("bin/fenceline");
-      }
-    }
-    throw new IOException("no parent directory of " + location + " contains bin/fenceline");
+    String classPath = System.getProperty("java.class.path");
+    return Stream.of(classPath.split(File.pathSeparator))
+        .map(entry -> Path.of(entry).toAbsolutePath())
+        .flatMap(entry -> Stream.iterate(entry, Objects::nonNull, Path::getParent))
+        .map(parent -> parent.resolve("bin/fenceline"))
+        .filter(Files::isRegularFile)
+        .findFirst()
+        .orElseThrow(() -> new IOException("no parent of " + classPath + " has bin/fenceline"));
   }
 }
