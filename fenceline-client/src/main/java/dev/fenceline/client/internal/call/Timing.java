@@ -36,8 +36,8 @@ public final class Timing {
   /** A withdrawal waits this long, so that a slow follower still holds the winner's part. */
   public static final long WITHDRAWAL_DELAY_NANOS = toNanos(100);
 
-  /** The reruns that no commit is waiting for are spread over this time. */
-  public static final long RERUN_SPREAD_NANOS = toNanos(1000);
+  /** A group announces its next epoch within this time after its leader disconnects. */
+  public static final long LEADER_CHANGE_NANOS = toNanos(80);
 
   /** A healthy group answers within this time. It is a batch's least timeout. */
   public static final long MIN_TIMEOUT_NANOS = toNanos(150);

@@ -190,6 +190,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
 
   /** Reruns the fenced launches: at once those of a running commit, and the others gradually. */
   private void onEpochChanged() {
+    reruns.onEpochChanged();
     for (PartLaunch launch : launchesById.values()) {
       if (launch.getEpoch() != GroupView.UNKNOWN_EPOCH) {
         requestRerun(launch, DecisionListener.RerunCause.EPOCH_CHANGED);

@@ -122,6 +122,10 @@ final class PartLaunch {
     return answers == null || Integer.bitCount(answers.answeredMask) >= Quorums.QUORUM;
   }
 
+  boolean isAwaitingAnswers() {
+    return state == State.QUEUED || (state == State.SENT && !isAnswered());
+  }
+
   String describeWait() {
     return "5 acknowledgements from group=%d (%d arrived)"
         .formatted(session.group, answers == null ? 0 : Integer.bitCount(answers.acknowledgedMask));

@@ -1,35 +1,49 @@
 package dev.fenceline.client.internal.decision;
 
-import dev.fenceline.client.internal.call.Timing;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
-/** Spreads over time the reruns of one group's launches that no choice is waiting for. */
+/**
+ * Paces the reruns of one group's launches that no choice is waiting for, oldest first. A window
+ * limits the unanswered ones, so they wait for a new leader's first answers, and slow down with a
+ * busy group. See journal/failover-latency.md.
+ */
 final class RerunQueue {
-  private static final int RERUN_TICK_COUNT = (int) (Timing.RERUN_SPREAD_NANOS / Timing.TICK_NANOS);
+  private static final int INITIAL_WINDOW = 4;
+  private static final int MIN_FULL_WINDOW = 96;
 
-  private static final int MIN_RERUNS_PER_TICK = 16;
+  /** A long queue takes this many full windows. */
+  private static final int WINDOWS_PER_QUEUE = 12;
 
   private final ArrayDeque<PartLaunch> deferred = new ArrayDeque<>();
-  private int rerunsPerTick = MIN_RERUNS_PER_TICK;
+  private final List<PartLaunch> unanswered = new ArrayList<>();
+  private int window = INITIAL_WINDOW;
+  private int fullWindow = MIN_FULL_WINDOW;
 
   void addLaunch(PartLaunch launch) {
     launch.state = PartLaunch.State.DEFERRED;
     deferred.add(launch);
-    rerunsPerTick = Math.max(rerunsPerTick, deferred.size() / RERUN_TICK_COUNT);
+    fullWindow = Math.max(fullWindow, deferred.size() / WINDOWS_PER_QUEUE);
   }
 
-  /** Passes the launches that are due in this tick to {@code runner}. */
+  void onEpochChanged() {
+    window = INITIAL_WINDOW;
+    fullWindow = MIN_FULL_WINDOW;
+  }
+
+  /** Widens the window by the number of new answers, and fills it through {@code runner}. */
   void runDueLaunches(Consumer<PartLaunch> runner) {
-    for (int count = 0; count < rerunsPerTick && !deferred.isEmpty(); ) {
+    int previousCount = unanswered.size();
+    unanswered.removeIf(launch -> !launch.isAwaitingAnswers());
+    window = Math.min(fullWindow, window + previousCount - unanswered.size());
+    while (unanswered.size() < window && !deferred.isEmpty()) {
       PartLaunch launch = deferred.remove();
       if (launch.state == PartLaunch.State.DEFERRED) {
         runner.accept(launch);
-        count++;
+        unanswered.add(launch);
       }
-    }
-    if (deferred.isEmpty()) {
-      rerunsPerTick = MIN_RERUNS_PER_TICK;
     }
   }
 }

@@ -145,8 +145,14 @@ final class BatchSender {
   void onEpochChanged() {
     probe.onEpochChanged(scheduler.getMonotonicNanos());
     for (PendingRequest request : requests.listRequests()) {
-      if (request instanceof SentBatch && view.getLeaderIndex() != GroupView.NO_REPLICA) {
-        request.sendToReplica(view.getLeaderIndex());
+      if (request instanceof SentBatch batch && view.getLeaderIndex() != GroupView.NO_REPLICA) {
+        batch.route = Route.LEADER;
+        batch.isOverdue = false;
+        batch.latencyStartNanos = scheduler.getMonotonicNanos();
+        // Otherwise the leader's own notice causes the copy.
+        if (view.getReportedEpoch(view.getLeaderIndex()) >= view.getEpoch()) {
+          batch.sendToReplica(view.getLeaderIndex());
+        }
       }
     }
   }

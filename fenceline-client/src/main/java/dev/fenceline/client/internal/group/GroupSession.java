@@ -61,6 +61,7 @@ public final class GroupSession {
     this.requests = new RequestTable(ticker, view, health, router, admission);
     var sender = new BatchSender(group, environment, authenticator, view, health, router, requests);
     this.submitter = new Submitter(group, environment.scheduler(), batcher, authenticator, sender);
+    view.addEpochListener(requests::onEpochChanged);
     view.addEpochListener(sender::onEpochChanged);
     ticker.addListener(requests::onTick);
   }
@@ -102,8 +103,7 @@ public final class GroupSession {
     health.setActive(replicaIndex, false);
     relay.discardKey(replicaIndex);
     if (replicaIndex == view.getLeaderIndex()) {
-      requests.bypassRoute(Route.RELAY);
-      requests.bypassRoute(Route.LEADER);
+      requests.onLeaderDisconnected();
     }
     requests.listRequests().forEach(request -> request.onConnectionChanged(replicaIndex, false));
   }

@@ -22,6 +22,7 @@ public final class RequestTable {
   private final AdmissionWindow admission;
   private final Map<Object, PendingRequest> requestsById = new LinkedHashMap<>();
   private int deferredResendMask;
+  private @Nullable Long leaderBypassNanos;
 
   RequestTable(
       Ticker ticker,
@@ -86,8 +87,31 @@ public final class RequestTable {
     return new ArrayList<>(requestsById.values());
   }
 
+  /** Waits for a new epoch, which copies sent to the followers would only delay. */
+  void onLeaderDisconnected() {
+    if (leaderBypassNanos == null) {
+      leaderBypassNanos = ticker.getResponsiveNanos() + Timing.LEADER_CHANGE_NANOS;
+      ticker.requestTick();
+    }
+  }
+
+  /**
+   * Restarts the timeouts, so that no delay under its predecessor counts against the new leader.
+   */
+  void onEpochChanged() {
+    leaderBypassNanos = null;
+    for (PendingRequest request : requestsById.values()) {
+      request.addedAtNanos = ticker.getResponsiveNanos();
+      request.retryAtNanos = request.addedAtNanos + request.timeoutNanos;
+      if (request.route == Route.RELAY) {
+        // Each replica's notice causes a direct copy.
+        request.route = Route.DIRECT;
+      }
+    }
+  }
+
   /** Sends to all 7 replicas the requests that depend on {@code failedRoute}. */
-  void bypassRoute(Route failedRoute) {
+  private void bypassRoute(Route failedRoute) {
     for (PendingRequest request : requestsById.values()) {
       if (request.route == failedRoute) {
         request.switchToDirectRoute();
@@ -123,6 +147,11 @@ public final class RequestTable {
     for (; deferredResendMask != 0; deferredResendMask &= deferredResendMask - 1) {
       resendRequests(Integer.numberOfTrailingZeros(deferredResendMask));
     }
+    if (leaderBypassNanos != null && ticker.getResponsiveNanos() - leaderBypassNanos >= 0) {
+      leaderBypassNanos = null;
+      bypassRoute(Route.RELAY);
+      bypassRoute(Route.LEADER);
+    }
     int unansweredCount = 0;
     long oldestAgeNanos = 0;
     long responsiveNanos = ticker.getResponsiveNanos();
@@ -150,7 +179,7 @@ public final class RequestTable {
     }
     health.checkProgress(nowNanos, unansweredCount, oldestAgeNanos);
     boolean hasWindow = admission.updateWindow(nowNanos, unansweredCount, oldestAgeNanos);
-    return hasWindow || !requestsById.isEmpty();
+    return hasWindow || leaderBypassNanos != null || !requestsById.isEmpty();
   }
 
   private void retransmitRequest(PendingRequest request, long nowNanos) {

@@ -254,11 +254,25 @@ final class CommitTest extends ScriptedTestBase {
   }
 
   @Test
+  void sendsABatchOnlyToTheSuccessorOfAClosedLeaderAndRestartsItsTimeout() {
+    assertThat(startCommit(createBranch("a", 0))).isNotDone();
+    cluster.scheduler.advance(60);
+    home.replicas.get(0).close();
+    cluster.scheduler.advance(40);
+    home.epoch = 1;
+    home.announceEpoch(1, 2, 3, 4, 1, 5, 6);
+    cluster.scheduler.advance(120);
+    assertThat(home.takeFrames(1, Frame.KindCase.SUBMIT)).hasSize(1);
+    assertThat(home.takeFrames(6, Frame.KindCase.SUBMIT)).isEmpty();
+  }
+
+  @Test
   void sendsThePartsToAllReplicasWhenTheLeadersConnectionCloses() {
     assertThat(startCommit(createBranch("a", 0))).isNotDone();
     assertThat(home.takeFrames(0, Frame.KindCase.SUBMIT).get(0).getSubmit().getPartsCount())
         .isZero();
     home.replicas.get(0).close();
+    cluster.scheduler.advance(100);
     assertThat(home.takeFrames(6, Frame.KindCase.SUBMIT).get(0).getSubmit().getPartsCount())
         .isEqualTo(1);
   }

@@ -124,6 +124,27 @@ final class SpeculationTest extends ScriptedTestBase {
   }
 
   @Test
+  void sendsFurtherRerunsOnlyAsTheNewEpochAnswers() {
+    for (int index = 0; index < 30; index++) {
+      client.launch(new DecisionId("T01/g0", 0, "call-" + index), List.of(createBranch("a", 0)));
+    }
+    home.acknowledge(QUORUM);
+    home.epoch = 1;
+    home.announceEpoch(1, QUORUM);
+    home.takeFrames(6, Frame.KindCase.LAUNCH);
+    List<Integer> launchCounts = new ArrayList<>();
+    for (int round = 0; round < 3; round++) {
+      cluster.scheduler.advance(200);
+      launchCounts.add(
+          home.takeFrames(6, Frame.KindCase.LAUNCH).stream()
+              .mapToInt(frame -> frame.getLaunch().getLaunchesCount())
+              .sum());
+      home.acknowledge(QUORUM);
+    }
+    assertThat(launchCounts).containsExactly(4, 8, 16);
+  }
+
+  @Test
   void rerunsBeforeTheProvisionalEffectsExpire() {
     client.launch(ID, List.of(createBranch("a", 0)), reruns::add);
     home.acknowledge(QUORUM);
