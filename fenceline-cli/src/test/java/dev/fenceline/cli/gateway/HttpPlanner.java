@@ -63,6 +63,9 @@ final class HttpPlanner implements PlannerBenchmark.Planner {
 
   @Override
   public Callable<Boolean> launchDecision(DecisionId id, List<Branch> branches) throws IOException {
+    if (connectionPermits.hasQueuedThreads()) {
+      throw new IOException("all connections are busy");
+    }
     JsonNode reply =
         MAPPER.readTree(postRequest("launch", id, output -> writeBranches(output, branches)));
     String[] branchIds =

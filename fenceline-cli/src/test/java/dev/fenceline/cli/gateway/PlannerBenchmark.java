@@ -34,6 +34,7 @@ import org.HdrHistogram.Histogram;
  */
 final class PlannerBenchmark {
   private static final long FAILURE_NANOS = TimeUnit.HOURS.toNanos(1);
+  private static final long MAX_LAUNCH_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int RAMP_FACTOR = 10;
 
   /** Each commit returns whether it got a certificate. */
@@ -158,6 +159,9 @@ final class PlannerBenchmark {
     long choiceNanos =
         startNanos + (mode == Mode.THINK ? plan.getChoiceNanos() : plan.launchNanos());
     try {
+      if (System.nanoTime() - startNanos - plan.launchNanos() > MAX_LAUNCH_DELAY_NANOS) {
+        return FAILURE_NANOS;
+      }
       Callable<Boolean> commit =
           mode == Mode.IMMEDIATE
               ? () -> planner.commitDecision(id, plan.branches())

@@ -3,6 +3,7 @@ package dev.fenceline.protocol.json;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ContainerNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.protocol.Names;
 import java.io.IOException;
@@ -39,15 +40,14 @@ public final class ExactIntegers {
    * {@link IllegalArgumentException} if the two differ by more than that rounding.
    */
   static void mergeExactForms(JsonNode tree) {
-    if (!tree.isContainerNode()) {
-      return;
-    }
-    for (JsonNode child : tree) {
-      mergeExactForms(child);
+    if (tree.isArray()) {
+      tree.forEach(ExactIntegers::mergeExactForms);
     }
     List<String> exactNames = new ArrayList<>();
     for (Map.Entry<String, JsonNode> field : tree.properties()) {
-      if (field.getKey().endsWith(SUFFIX) && field.getValue().isTextual()) {
+      if (field.getValue() instanceof ContainerNode<?> child) {
+        mergeExactForms(child);
+      } else if (field.getKey().endsWith(SUFFIX) && field.getValue().isTextual()) {
         exactNames.add(field.getKey());
       }
     }
