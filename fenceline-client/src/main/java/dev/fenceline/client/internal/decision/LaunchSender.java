@@ -93,7 +93,7 @@ final class LaunchSender {
       var request = new SentLaunches(session, launches);
       launches.forEach(launch -> launch.request = request);
       session.requests.addRequest(
-          launches.get(0).id, request, isRelayed ? Route.RELAY : Route.DIRECT);
+          /* id= */ request, request, isRelayed ? Route.RELAY : Route.DIRECT);
     }
   }
 }

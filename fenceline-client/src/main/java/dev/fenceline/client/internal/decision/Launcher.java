@@ -16,13 +16,10 @@ import dev.fenceline.protocol.wire.LaunchAnswer;
 import dev.fenceline.protocol.wire.LaunchReply;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.IntSupplier;
-import java.util.function.LongSupplier;
 
 /** Queues one group's launches, and follows each from its first run to its end. */
 final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
@@ -41,7 +38,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
 
   private final Scheduler scheduler;
   private final Batcher batcher;
-  private final LongSupplier launchIds;
+
   private final IntSupplier liveDecisionCount;
   private final LaunchSender sender;
   private final RerunQueue reruns = new RerunQueue();
@@ -49,7 +46,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
   private final long renewalAgeNanos;
 
   /** The launches that were sent and have not ended, by the id and in the order of their runs. */
-  private final Map<Long, PartLaunch> launchesById = new LinkedHashMap<>();
+  private final SequenceTable<PartLaunch> launchesById;
 
   private final List<PartLaunch> queued = new ArrayList<>();
   private final Set<PartLaunch> urgent = new LinkedHashSet<>();
@@ -65,7 +62,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
     this.session = sessions.getSession(group);
     this.scheduler = environment.scheduler();
     this.batcher = sessions.batcher;
-    this.launchIds = sessions::createMessageId;
+    this.launchesById = new SequenceTable<>(sessions.createMessageId());
     this.liveDecisionCount = liveDecisionCount;
     this.sender =
         new LaunchSender(
@@ -102,7 +99,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
     if (isWithdrawn) {
       launch.branches.forEach(branch -> withdrawPart(launch, branch));
     }
-    launchesById.remove(launch.id);
+    launchesById.removeElement(launch.id);
     launch.request = null;
     launch.state = PartLaunch.State.ENDED;
   }
@@ -162,7 +159,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
     long nowNanos = scheduler.getMonotonicNanos();
     for (int index = 0; index < reply.getAnswersCount(); index++) {
       LaunchAnswer answer = reply.getAnswers(index);
-      PartLaunch launch = launchesById.get(answer.getLaunchId());
+      PartLaunch launch = launchesById.findElement(answer.getLaunchId());
       if (launch != null) {
         session.health.recordAnswer(replicaIndex, launch.id, nowNanos);
         long previousEpoch = launch.getEpoch();
@@ -175,7 +172,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
 
   @Override
   public void onDistrust(FencelineException failure) {
-    for (PartLaunch launch : List.copyOf(launchesById.values())) {
+    for (PartLaunch launch : launchesById.streamElements().toList()) {
       launch.invalidateRun();
       if (launch.state == PartLaunch.State.SENT) {
         failRun(launch, failure);
@@ -191,7 +188,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
   /** Reruns the fenced launches: at once those of a running commit, and the others gradually. */
   private void onEpochChanged() {
     reruns.onEpochChanged();
-    for (PartLaunch launch : launchesById.values()) {
+    for (PartLaunch launch : launchesById.streamElements().toList()) {
       if (launch.getEpoch() != GroupView.UNKNOWN_EPOCH) {
         requestRerun(launch, DecisionListener.RerunCause.EPOCH_CHANGED);
       }
@@ -199,14 +196,11 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
   }
 
   private boolean onTick(long nowNanos) {
-    for (PartLaunch launch : launchesById.values()) {
-      if (nowNanos - launch.sentAtNanos < renewalAgeNanos) {
-        break;
-      }
-      if (launch.state == PartLaunch.State.IDLE) {
-        requestRerun(launch, DecisionListener.RerunCause.EXPIRED);
-      }
-    }
+    launchesById
+        .streamElements()
+        .takeWhile(launch -> nowNanos - launch.sentAtNanos >= renewalAgeNanos)
+        .filter(launch -> launch.state == PartLaunch.State.IDLE)
+        .forEach(launch -> requestRerun(launch, DecisionListener.RerunCause.EXPIRED));
     reruns.runDueLaunches(launch -> requestRun(launch, false));
     return sender.onTick(nowNanos) || !launchesById.isEmpty();
   }
@@ -243,9 +237,8 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
         failRun(launch, distrust);
         continue;
       }
-      launchesById.remove(launch.id);
-      launch.startRun(launchIds.getAsLong(), nowNanos);
-      launchesById.put(launch.id, launch);
+      launchesById.removeElement(launch.id);
+      launch.startRun(launchesById.addElement(launch), nowNanos);
       launches.add(launch);
     }
     if (!launches.isEmpty()) {

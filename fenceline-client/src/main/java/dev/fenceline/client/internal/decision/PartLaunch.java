@@ -46,6 +46,37 @@ final class PartLaunch {
     int assignedMask = Router.ALL_REPLICAS;
 
     @Nullable RefusalTally refusals;
+
+    /** Returns a hint whose feasibility 3 replicas agree on, or null. */
+    @Nullable PartHint findAgreedHint(int partIndex) {
+      for (int mask = hintedMask; Integer.bitCount(mask) >= Quorums.WEAK_QUORUM; mask &= mask - 1) {
+        PartHint hint = getFirstHint(mask, partIndex);
+        int matchCount = 0;
+        for (int otherMask = mask; otherMask != 0; otherMask &= otherMask - 1) {
+          PartHint other = getFirstHint(otherMask, partIndex);
+          if (hint.hasFailure() == other.hasFailure()
+              && hint.getFailure().equals(other.getFailure())
+              && ++matchCount == Quorums.WEAK_QUORUM) {
+            return hint;
+          }
+        }
+      }
+      return null;
+    }
+
+    int computeMedianHoldCount(int partIndex) {
+      int[] counts = new int[Integer.bitCount(hintedMask)];
+      for (int mask = hintedMask, index = 0; mask != 0; mask &= mask - 1) {
+        counts[index++] = Math.max(0, getFirstHint(mask, partIndex).getRivalHoldCount());
+      }
+      Arrays.sort(counts);
+      return counts[counts.length / 2];
+    }
+
+    private PartHint getFirstHint(int replicaMask, int partIndex) {
+      return Objects.requireNonNull(hints[Integer.numberOfTrailingZeros(replicaMask)])
+          .getHints(partIndex);
+    }
   }
 
   final LiveDecision decision;
@@ -216,9 +247,7 @@ final class PartLaunch {
     if (run == null || matchingMask == 0) {
       return false;
     }
-    if (run.assignedMask != Router.ALL_REPLICAS
-        && !decision.isAwaited()
-        && !doAssignedHintsMatch(run)) {
+    if (run.assignedMask != Router.ALL_REPLICAS && !decision.isAwaited() && !hasAgreedHints(run)) {
       return false;
     }
     epoch = session.view.getEpoch();
@@ -226,7 +255,11 @@ final class PartLaunch {
     isValid = true;
     session.view.updateClock(matchingMask);
     for (int index = 0; index < sentParts.size(); index++) {
-      mergeHints(run, index);
+      EncodedBranch.Part part = sentParts.get(index);
+      PartHint hint = run.findAgreedHint(index);
+      part.hasHint = hint != null;
+      part.hintedFailure = hint != null && hint.hasFailure() ? hint.getFailure() : null;
+      part.rivalHoldCount = run.computeMedianHoldCount(index);
     }
     answers = null;
     sentParts = List.of();
@@ -250,26 +283,13 @@ final class PartLaunch {
     return Integer.bitCount(mask) < Quorums.QUORUM ? 0 : mask;
   }
 
-  private boolean doAssignedHintsMatch(Answers run) {
-    if (getMissingHintMask() != 0) {
-      return false;
-    }
-    LaunchAnswer first =
-        Objects.requireNonNull(run.hints[Integer.numberOfTrailingZeros(run.assignedMask)]);
-    for (int mask = run.assignedMask & (run.assignedMask - 1); mask != 0; mask &= mask - 1) {
-      LaunchAnswer other = Objects.requireNonNull(run.hints[Integer.numberOfTrailingZeros(mask)]);
-      for (int index = 0; index < sentParts.size(); index++) {
-        if (!doHintsMatch(first.getHints(index), other.getHints(index))) {
-          return false;
-        }
+  private boolean hasAgreedHints(Answers run) {
+    for (int index = 0; index < sentParts.size(); index++) {
+      if (run.findAgreedHint(index) == null) {
+        return false;
       }
     }
     return true;
-  }
-
-  private static boolean doHintsMatch(PartHint first, PartHint second) {
-    return first.hasFailure() == second.hasFailure()
-        && first.getFailure().equals(second.getFailure());
   }
 
   private boolean addRefusal(Answers run, int replicaIndex, Refusal refusal) {
@@ -282,35 +302,5 @@ final class PartLaunch {
     }
     failRun(RefusalTally.createFailure(session.group, refusal));
     return true;
-  }
-
-  /** Keeps the feasibility that 3 replicas agree on, and the median count of rival holds. */
-  private void mergeHints(Answers run, int partIndex) {
-    PartHint[] hints = new PartHint[Quorums.GROUP_SIZE];
-    int[] holdCounts = new int[Quorums.GROUP_SIZE];
-    int count = 0;
-    for (LaunchAnswer answer : run.hints) {
-      if (answer != null) {
-        hints[count] = answer.getHints(partIndex);
-        holdCounts[count] = Math.max(0, hints[count].getRivalHoldCount());
-        count++;
-      }
-    }
-    EncodedBranch.Part part = sentParts.get(partIndex);
-    Arrays.sort(holdCounts, 0, count);
-    part.rivalHoldCount = holdCounts[count / 2];
-    part.hasHint = false;
-    part.hintedFailure = null;
-    for (int first = 0; first < count && !part.hasHint; first++) {
-      int matchCount = 1;
-      for (int second = first + 1; second < count; second++) {
-        if (doHintsMatch(hints[first], hints[second])) {
-          matchCount++;
-        }
-      }
-      part.hasHint = matchCount >= Quorums.WEAK_QUORUM;
-      part.hintedFailure =
-          part.hasHint && hints[first].hasFailure() ? hints[first].getFailure() : null;
-    }
   }
 }

@@ -44,7 +44,7 @@ public final class RequestTable {
   }
 
   /** Tracks a request for the replicas' own answers, which the caller has sent on {@code route}. */
-  public void addRequest(long id, PendingRequest request, Route route) {
+  public void addRequest(Object id, PendingRequest request, Route route) {
     long marginNanos = route == Route.RELAY ? health.getRelayLatencyNanos() : 0;
     addRequest(
         id,
