@@ -1,9 +1,17 @@
 package dev.fenceline.protocol;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 
 /** Validates names and text. Each check throws {@link IllegalArgumentException}. */
 public final class Names {
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long LOW_BITS = 0x0101010101010101L;
+
   private Names() {}
 
   /** Checks the form {@code terminal/zone/name}. */
@@ -18,10 +26,10 @@ public final class Names {
 
   /** Checks that {@code text} is well-formed Unicode of an allowed length in UTF-8. */
   public static void checkText(String field, String text, int minimumBytes, int maximumBytes) {
-    int byteCount = 0;
-    while (byteCount < text.length() && text.charAt(byteCount) < 0x80) {
-      byteCount++;
-    }
+    // The encoder substitutes "?" for an unpaired surrogate.
+    boolean isAscii =
+        text.getBytes(StandardCharsets.UTF_8).length == text.length() && text.indexOf('?') < 0;
+    int byteCount = isAscii ? text.length() : 0;
     for (int index = byteCount; index < text.length(); ) {
       int codePoint = text.codePointAt(index);
       if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
@@ -64,16 +72,33 @@ public final class Names {
   }
 
   /**
-   * Returns whether {@code text} has only ASCII letters, digits and punctuation, as most names do.
-   * The loop has no branch, since a client checks about 250 names for each decision.
+   * Returns whether {@code text} has only ASCII letters, digits and punctuation other than "?", as
+   * most names do. It reads 8 at a time, since a client checks about 250 names for each decision.
    */
   static boolean isGraphicAscii(String text) {
-    int signs = 0;
-    for (int index = 0; index < text.length(); index++) {
-      char character = text.charAt(index);
-      signs |= (character - '!') | ('~' - character);
+    byte[] bytes = text.getBytes(StandardCharsets.ISO_8859_1);
+    long flags = 0;
+    if (bytes.length < Long.BYTES) {
+      for (byte character : bytes) {
+        flags |= flagOtherBytes(Byte.toUnsignedLong(character) * LOW_BITS);
+      }
+    } else {
+      for (int offset = 0; offset < bytes.length; offset += Long.BYTES) {
+        flags |=
+            flagOtherBytes((long) LONGS.get(bytes, Math.min(offset, bytes.length - Long.BYTES)));
+      }
     }
-    return signs >= 0;
+    return flags == 0;
+  }
+
+  /**
+   * Returns 0 if each byte of {@code word} is from "!" to "~" and is not "?", which the encoder
+   * substitutes for a character above U+00FF. No valid byte borrows from or carries into the next.
+   */
+  private static long flagOtherBytes(long word) {
+    long flags =
+        word | (word + LOW_BITS) | (word - '!' * LOW_BITS) | ((word ^ ('?' * LOW_BITS)) - LOW_BITS);
+    return flags & (LOW_BITS << 7);
   }
 
   /** Returns 0 if a segment is empty. */

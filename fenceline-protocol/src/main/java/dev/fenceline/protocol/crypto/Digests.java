@@ -6,6 +6,7 @@ import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.PartReference;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -81,12 +82,12 @@ public final class Digests {
    * (8 bytes), the compensation flag (1), and each part's group (4) and digest, big-endian.
    */
   public static ByteString computeBranchId(DecisionKey decision, Candidate branch) {
-    ByteString home = decision.getHomeBytes();
-    ByteString name = decision.getNameBytes();
-    byte[] content = new byte[11 + home.size() + name.size() + branch.getPartsCount() * (4 + SIZE)];
+    // getHomeBytes would replace the message's string, which the next getHome would decode again.
+    byte[] home = decision.getHome().getBytes(StandardCharsets.UTF_8);
+    byte[] name = decision.getName().getBytes(StandardCharsets.UTF_8);
+    byte[] content = new byte[11 + home.length + name.length + branch.getPartsCount() * (4 + SIZE)];
     ByteBuffer buffer = ByteBuffer.wrap(content);
-    home.copyTo(buffer.put((byte) home.size()));
-    name.copyTo(buffer.put((byte) name.size()));
+    buffer.put((byte) home.length).put(home).put((byte) name.length).put(name);
     buffer.putLong(decision.getDate()).put((byte) (decision.getIsCompensation() ? 1 : 0));
     for (PartReference part : branch.getPartsList()) {
       part.getDigest().copyTo(buffer.putInt(part.getGroup()));
