@@ -80,7 +80,7 @@ final class BlockExecutor {
     this.settlements = new Settlements(state);
     ParallelAttempts parallelAttempts = new ParallelAttempts(state, settlements);
     this.home = new HomeRequests(state, parallelAttempts);
-    this.participant = new ParticipantRequests(state);
+    this.participant = new ParticipantRequests(state, parallelAttempts);
     this.foreignResults = new ForeignResults(state, settlements, parallelAttempts);
     this.restores = new RestoreRequests(state, queries, settlements, parallelAttempts);
   }
@@ -100,7 +100,7 @@ final class BlockExecutor {
       results.setReply(verdictIndex, Results.encodeVerdict(settled.verdict().toBuilder()));
       results.outboundResults.add(
           new StateMachine.OutboundResult(
-              verdictIndex++, settled.attempt(), settled.isContended()));
+              verdictIndex++, settled.attempt(), /* isVote= */ false, settled.isContended()));
     }
     preparedByteCount = 0;
     List<PendingRequest> reads = new ArrayList<>();
@@ -150,12 +150,11 @@ final class BlockExecutor {
       return;
     }
     Result.KindCase kind = Results.getKind(reply);
-    boolean isParticipantVote =
-        kind == Result.KindCase.VOTE && attempt.isParallel() && attempt.homeGroup() != state.group;
-    if (isParticipantVote || kind == Result.KindCase.VERDICT) {
+    boolean isVote = kind == Result.KindCase.VOTE;
+    if (isVote ? attempt.isParallel() : kind == Result.KindCase.VERDICT) {
       results.outboundResults.add(
           new StateMachine.OutboundResult(
-              request.resultIndex, attempt, request.parsed.getAgeProof().hasProof()));
+              request.resultIndex, attempt, isVote, request.parsed.getAgeProof().hasProof()));
     }
   }
 

@@ -7,6 +7,7 @@ import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.DecisionRow;
@@ -15,17 +16,20 @@ import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.protocol.wire.Vote;
+import dev.fenceline.protocol.wire.WinnerPart;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The home group's side of parallel attempts. Its vote binds the decision to the attempt: the votes
- * may then prove a commit that this group has not seen, so only they can end the attempt.
+ * Counts the votes on parallel attempts. The home's vote binds the decision to the attempt: the
+ * votes may then prove a commit that the home has not seen, so only they can end the attempt. A
+ * participant acts on them too, but keeps its own vote until the home has a verdict.
  */
 final class ParallelAttempts {
-  /** A vote that precedes the home's own is kept this long. After that the home must ask for it. */
+  /** A vote that precedes this group's own is kept this long. */
   private static final long EARLY_VOTE_LIFETIME_MS = 1_000;
 
   /** A verdict that a forwarded vote has completed. */
@@ -55,24 +59,37 @@ final class ParallelAttempts {
     }
     ReservedAttempt bound =
         Objects.requireNonNull(state.reservations.findAttempt(decisionId, attempt.id()));
-    bound.tally().addVote(state.group, vote);
-    for (int group : bound.tally().listMissingGroups()) {
-      // The date must outlast the participant's reservation, however late the verdict is.
-      state.retention.recordCommit(group, attempt.getDate());
-      ByteString earlyVote = state.recentRecords.getValue(createEarlyVoteKey(group, attempt.id()));
-      if (earlyVote != null) {
-        bound.tally().addVote(group, KeySpace.parseRow(Vote.parser(), earlyVote.toByteArray()));
-      }
-    }
-    removeLostVotes(bound);
-    Verdict verdict = settleIfDetermined(bound);
+    // The date must outlast each participant's reservation, however late the verdict is.
+    attempt
+        .listVotingFences()
+        .forEach(fence -> state.retention.recordCommit(fence.getGroup(), attempt.getDate()));
+    Verdict verdict = countOwnVote(bound, vote);
     return verdict == null ? bound.vote() : Results.encodeVerdict(verdict.toBuilder());
   }
 
-  /** Counts a participant's certified vote, and returns the verdict that it completes, if any. */
+  /** Counts this group's new vote and those that preceded it, and returns the verdict, if any. */
+  @Nullable Verdict countOwnVote(ReservedAttempt reserved, Vote vote) {
+    reserved.tally().addVote(state.group, vote);
+    for (int group : reserved.tally().listMissingGroups()) {
+      ByteString earlyVote =
+          state.recentRecords.getValue(createEarlyVoteKey(group, vote.getAttemptId()));
+      if (earlyVote != null) {
+        tryCountVote(reserved, group, KeySpace.parseRow(Vote.parser(), earlyVote.toByteArray()));
+      }
+    }
+    removeLostVotes(reserved);
+    return settleIfDetermined(reserved);
+  }
+
+  /**
+   * Counts another group's certified vote. In the home, returns the verdict that it completes, if
+   * any.
+   */
   @Nullable Settled addVote(int group, Vote vote) {
-    ReservedAttempt bound = state.reservations.findBoundAttempt(vote.getDecision());
-    if (bound == null || !bound.attempt().id().equals(vote.getAttemptId())) {
+    ReservedAttempt reserved =
+        state.reservations.findAttempt(
+            DecisionIndex.createDecisionId(vote.getDecision()), vote.getAttemptId());
+    if (reserved == null) {
       if (state.recentRecords.hasRoom(ExpiringRecords.NO_OWNER)) {
         state.recentRecords.addRecord(
             createEarlyVoteKey(group, vote.getAttemptId()),
@@ -82,11 +99,23 @@ final class ParallelAttempts {
       }
       return null;
     }
-    boolean hasClaim = state.claims.hasClaim(bound.decisionId());
-    Verdict verdict = bound.tally().addVote(group, vote) ? settleIfDetermined(bound) : null;
-    return verdict == null
+    boolean hasClaim = state.claims.hasClaim(reserved.decisionId());
+    Verdict verdict = tryCountVote(reserved, group, vote) ? settleIfDetermined(reserved) : null;
+    return verdict == null || !isHome(reserved)
         ? null
-        : new Settled(bound.attempt(), verdict, hasClaim || verdict.hasRelease());
+        : new Settled(reserved.attempt(), verdict, hasClaim || verdict.hasRelease());
+  }
+
+  /**
+   * A group also declines an attempt that it has forgotten, and only the home can rule that out.
+   */
+  private boolean tryCountVote(ReservedAttempt reserved, int group, Vote vote) {
+    return (isHome(reserved) || (!vote.hasDeclined() && reserved.hasReservedPart()))
+        && reserved.tally().addVote(group, vote);
+  }
+
+  private boolean isHome(ReservedAttempt reserved) {
+    return reserved.attempt().homeGroup() == state.group;
   }
 
   /** Answers a Resolve request for {@code bound}, which may carry {@code votes}. */
@@ -108,21 +137,53 @@ final class ParallelAttempts {
     return Results.encodeVerdict(verdict.toBuilder());
   }
 
-  /** Forgets the counted votes that a participant's restore has discarded. */
+  /**
+   * Forgets the counted votes that a restore has discarded, unless this group has acted on them.
+   */
   void removeLostVotes() {
-    state.reservations.listAttemptsOfHome(state.group).forEach(this::removeLostVotes);
+    state.reservations.listAttempts().stream()
+        .filter(reserved -> reserved.tally().deriveVerdict() == null)
+        .forEach(this::removeLostVotes);
   }
 
-  private void removeLostVotes(ReservedAttempt bound) {
-    Map<Integer, Vote> votes = bound.tally().getVotes();
-    for (GroupFence fence : bound.attempt().attempt().getFencesList()) {
+  private void removeLostVotes(ReservedAttempt reserved) {
+    Map<Integer, Vote> votes = reserved.tally().getVotes();
+    for (GroupFence fence : reserved.attempt().attempt().getFencesList()) {
       Vote vote = votes.get(fence.getGroup());
       if (vote != null
           && state.restores.isVoid(fence.getGroup(), fence.getEpoch(), vote.getSequence())) {
         votes.remove(fence.getGroup());
-        state.reservations.markChanged(bound);
+        state.reservations.markChanged(reserved);
       }
     }
+  }
+
+  /** Records a commit whose votes a restore has lost. Returns null unless its attempt is bound. */
+  @Nullable Verdict completeAttempt(WinnerPart commit) {
+    ReservedAttempt bound = state.reservations.findBoundAttempt(commit.getDecision());
+    int index = bound == null ? -1 : bound.attempt().branchIds().indexOf(commit.getBranchId());
+    if (bound == null || index < 0 || commit.getCommitTimestamp() < bound.proposedTimestamp()) {
+      return null;
+    }
+    Verdict verdict =
+        Results.startVerdict(bound.attempt())
+            .setOutcome(bound.tally().createCommit(index, commit.getCommitTimestamp()))
+            .build();
+    recordVerdict(bound, verdict);
+    return verdict;
+  }
+
+  /** Lists the commits that this participant has derived for attempts that name {@code group}. */
+  List<WinnerPart> listVotedCommits(int group) {
+    List<WinnerPart> commits = new ArrayList<>();
+    for (ReservedAttempt reserved : state.reservations.listAttempts()) {
+      Verdict verdict =
+          reserved.attempt().findFence(group) == null ? null : reserved.tally().deriveVerdict();
+      if (verdict != null && verdict.getOutcome().getKind() == OutcomeKind.COMMITTED) {
+        commits.add(Restores.describeCommit(verdict));
+      }
+    }
+    return commits;
   }
 
   /** Ends the attempts of a restored group whose lost outcomes the operator has imported. */
@@ -137,26 +198,38 @@ final class ParallelAttempts {
     }
   }
 
-  private @Nullable Verdict settleIfDetermined(ReservedAttempt bound) {
-    Verdict verdict = bound.tally().deriveVerdict();
+  private @Nullable Verdict settleIfDetermined(ReservedAttempt reserved) {
+    Verdict verdict = reserved.tally().deriveVerdict();
     if (verdict == null) {
-      state.reservations.markChanged(bound);
-      return null;
+      state.reservations.markChanged(reserved);
+    } else if (isHome(reserved)) {
+      recordVerdict(reserved, verdict);
+    } else {
+      applyVerdict(reserved, verdict);
+      state.reservations.addReservation(reserved.withoutParts(state.clock));
     }
+    return verdict;
+  }
+
+  private void applyVerdict(ReservedAttempt reserved, Verdict verdict) {
+    if (verdict.hasOutcome()) {
+      settlements.applyOutcome(reserved.decisionId(), verdict.getOutcome());
+    } else {
+      settlements.releaseAttempt(reserved.decisionId(), verdict);
+    }
+  }
+
+  private void recordVerdict(ReservedAttempt bound, Verdict verdict) {
     RowKey decisionId = bound.decisionId();
     if (verdict.hasOutcome()) {
       DecisionOutcome outcome = verdict.getOutcome();
       state.decisions.recordOutcome(decisionId, outcome.toByteArray());
       state.committedDecisionCount += outcome.getKind() == OutcomeKind.COMMITTED ? 1 : 0;
-      settlements.applyOutcome(decisionId, outcome);
-      return verdict;
-    }
-    if (!state.retention.isPruned(bound.attempt().getDate())) {
+    } else if (!state.retention.isPruned(bound.attempt().getDate())) {
       state.decisions.recordRelease(
           bound.attempt(), decisionId, verdict.getRelease().toByteArray());
     }
-    settlements.releaseAttempt(decisionId, verdict);
-    return verdict;
+    applyVerdict(bound, verdict);
   }
 
   /**

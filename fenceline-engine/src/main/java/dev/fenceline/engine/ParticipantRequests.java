@@ -12,7 +12,9 @@ import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.ReserveRequest;
 import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.Vote;
 import dev.fenceline.protocol.wire.Watermark;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the requests for decisions with another home. */
@@ -24,8 +26,10 @@ final class ParticipantRequests {
 
   private final GroupState state;
   private final CandidateVoter voter;
+  private final ParallelAttempts parallelAttempts;
 
-  ParticipantRequests(GroupState state) {
+  ParticipantRequests(GroupState state, ParallelAttempts parallelAttempts) {
+    this.parallelAttempts = parallelAttempts;
     this.state = state;
     this.voter = new CandidateVoter(state);
   }
@@ -153,7 +157,12 @@ final class ParticipantRequests {
                   + " effects"));
     }
     try {
-      return Results.encodeVote(voter.castVote(attempt, decisionId, request.getAgeProof(), parts));
+      Vote vote = voter.castVote(attempt, decisionId, request.getAgeProof(), parts);
+      if (attempt.isParallel() && !vote.hasDeclined()) {
+        parallelAttempts.countOwnVote(
+            Objects.requireNonNull(state.reservations.findAttempt(decisionId, attempt.id())), vote);
+      }
+      return Results.encodeVote(vote);
     } catch (RefusalException exception) {
       return Results.encodeDeclinedVote(
           decision, attempt.id(), Results.createInvalidRelease(exception));

@@ -7,7 +7,9 @@ import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.VoteTally;
 import dev.fenceline.protocol.wire.ReservationRow;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param vote a serialized {@link Result}
  * @param parts by candidate index; null unless that candidate is reserved
- * @param tally the votes so far; empty in a participant
+ * @param tally the votes so far, if the attempt is parallel
  */
 record ReservedAttempt(
     ParsedAttempt attempt,
@@ -42,6 +44,22 @@ record ReservedAttempt(
 
   Quotas.Cost computeCost() {
     return computeCost(attempt, parts);
+  }
+
+  boolean hasReservedPart() {
+    return parts.stream().anyMatch(Objects::nonNull);
+  }
+
+  /** Returns a new entry that keeps only the votes. */
+  ReservedAttempt withoutParts(GroupClock clock) {
+    return new ReservedAttempt(
+        attempt,
+        decisionId,
+        clock.issueTimestamp(),
+        clock.getNowMs(),
+        vote,
+        Collections.nCopies(parts.size(), null),
+        tally);
   }
 
   /** Returns the highest timestamp with which the attempt can commit a reserved part. */

@@ -5,7 +5,6 @@ import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Applied;
@@ -69,8 +68,8 @@ final class RestoreRequests {
         state.restores.voidLostBlocks(state.authorizer.verifyProof(request.getVoidLostBlocks()));
         parallelAttempts.removeLostVotes();
       }
-      case COUNT_VOTE -> {
-        return countVote(request);
+      case COMPLETE_ATTEMPT -> {
+        return completeAttempt(request);
       }
       case ACCEPT -> {
         int byteCount = request.getAccept().size();
@@ -114,17 +113,14 @@ final class RestoreRequests {
     return null;
   }
 
-  private @Nullable ByteString countVote(RestoreRequest request) throws RefusalException {
+  private @Nullable ByteString completeAttempt(RestoreRequest request) throws RefusalException {
     state.restores.checkNotSuspended();
-    state.budget.addCertificate(request.getCountVote());
-    CertificateVerifier.CertifiedResult vote =
-        state.authorizer.verifyCertificate("count_vote", request.getCountVote());
-    ParallelAttempts.Settled settled =
-        parallelAttempts.addVote(vote.receipt().getGroup(), vote.result().getVote());
-    return settled == null
+    checkTimestamp(request.getCompleteAttempt().getCommitTimestamp());
+    Verdict verdict = parallelAttempts.completeAttempt(request.getCompleteAttempt());
+    return verdict == null
         ? null
         : Results.encodeVerdict(
-            settled.verdict().toBuilder().setAttemptId(Restores.computeRequestDigest(request)));
+            verdict.toBuilder().setAttemptId(Restores.computeRequestDigest(request)));
   }
 
   private RestoreAnswer.Builder inspectState(RestoreInspection inspection) throws RefusalException {
@@ -138,6 +134,7 @@ final class RestoreRequests {
               || state.commitOrder.isQueued(decisionId)
               || state.decisions.getRow(decisionId).getAppliedLocationsCount() > 0);
     }
+    answer.addAllVotedCommits(parallelAttempts.listVotedCommits(inspection.getHomeGroup()));
     List<WinnerPart> queued = new ArrayList<>();
     for (Commit commit : state.commitOrder.listQueuedCommits()) {
       if (commit.timestamp > inspection.getAfterTimestamp()

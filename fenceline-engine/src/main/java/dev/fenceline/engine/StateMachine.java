@@ -71,11 +71,9 @@ public interface StateMachine {
       List<OutboundResult> outboundResults,
       @Nullable Checkpoint checkpoint) {}
 
-  /**
-   * A participant's vote for the home of {@code attempt}, or the home's verdict for its
-   * participants.
-   */
-  record OutboundResult(int resultIndex, ParsedAttempt attempt, boolean isContended) {}
+  /** A vote or a verdict that the other groups of {@code attempt} need. */
+  record OutboundResult(
+      int resultIndex, ParsedAttempt attempt, boolean isVote, boolean isContended) {}
 
   /** The entries that were reserved or queued on some resources at one point. */
   interface Barrier {

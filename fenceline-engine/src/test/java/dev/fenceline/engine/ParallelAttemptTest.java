@@ -209,15 +209,61 @@ final class ParallelAttemptTest {
   }
 
   @Test
-  void commitsWithALostVoteThatTheOperatorBringsFromACertificate() {
+  void appliesInAParticipantFromTheVotesAndKeepsItsVoteUntilTheVerdict() {
     Attempt attempt = createAttempt(List.of(HOME_LEASE, FIRST_LEASE));
-    cluster.commitAttempt(attempt);
-    Certificate vote = cluster.reserveAttempt(1, attempt).certificate();
-    TestRestore restore = new TestRestore(cluster, 1, 0);
+    Reply vote = cluster.reserveAttempt(1, attempt);
+    assertThat(forwardVote(1, cluster.commitAttempt(attempt))).isEmpty();
+    assertThat(cluster.getGroup(1).appliedResults).hasSize(1);
 
-    Reply reply =
-        TestRestore.submitStep(cluster.getGroup(0), restore.createStep().setCountVote(vote));
-    assertThat(reply.getOutcome().getKind()).isEqualTo(OutcomeKind.COMMITTED);
+    cluster.timeMs += 60_000;
+    Reply repeated = resolveVote(Principal.ofReplica(0, 0), attempt);
+    assertThat(repeated.getVote()).isEqualTo(vote.getVote());
+    cluster.finalizeVerdict(1, forwardVote(repeated).getFirst());
+    assertThat(cluster.getGroup(1).appliedResults).hasSize(1);
+    assertThat(cluster.getGroup(1).engine.getReservationCount()).isZero();
+  }
+
+  @Test
+  void ignoresInAParticipantTheDeclineOfAGroupThatHasForgottenTheCommit() {
+    Attempt attempt = createAttempt(List.of(FIRST_LEASE, SECOND_LEASE));
+    forwardVote(cluster.reserveAttempt(2, attempt));
+    forwardVote(2, cluster.commitAttempt(attempt));
+    Reply verdict = forwardVote(cluster.reserveAttempt(1, attempt)).getFirst();
+    cluster.finalizeVerdict(1, verdict);
+    cluster.timeMs += 60_000;
+
+    Reply decline = cluster.reserveAttempt(1, attempt);
+    assertThat(decline.getReleaseReason()).isEqualTo(ReleaseReason.EXPIRED);
+    forwardVote(2, decline);
+    cluster.finalizeVerdict(2, verdict);
+    assertThat(cluster.getGroup(2).appliedResults).hasSize(1);
+  }
+
+  @Test
+  void completesAnAttemptThatAParticipantHasAppliedWithALostVote()
+      throws InvalidCertificateException {
+    Attempt attempt = createAttempt(List.of(HOME_LEASE, FIRST_LEASE, SECOND_LEASE));
+    List<Reply> votes =
+        List.of(
+            cluster.commitAttempt(attempt),
+            cluster.reserveAttempt(1, attempt),
+            cluster.reserveAttempt(2, attempt));
+    votes.forEach(vote -> forwardVote(2, vote));
+    TestRestore restore = new TestRestore(cluster, 1, 0);
+    restore.voidLostBlocks(cluster.getGroup(2));
+
+    Reply inspection =
+        TestRestore.submitStep(
+            cluster.getGroup(2),
+            restore.createStep().setInspect(RestoreInspection.newBuilder().setHomeGroup(1)));
+    Reply completion =
+        TestRestore.submitStep(
+            cluster.getGroup(0),
+            restore
+                .createStep()
+                .setCompleteAttempt(inspection.result().getRestore().getVotedCommits(0)));
+    assertThat(completion.getOutcome()).isEqualTo(verifyVotes(attempt, votes));
+    assertThat(cluster.getGroup(0).appliedResults).hasSize(1);
   }
 
   @Test
@@ -259,14 +305,19 @@ final class ParallelAttemptTest {
 
   /** Returns the verdicts that the vote completes. */
   private List<Reply> forwardVote(Reply vote) {
+    return forwardVote(0, vote);
+  }
+
+  private List<Reply> forwardVote(int group, Reply vote) {
     Request.Builder request = Request.newBuilder();
     request
         .getCertifiedResultsBuilder()
         .setProof(vote.certificate().getProof())
         .addVotes(vote.certificate().getIncluded());
-    TestGroup home = cluster.getGroup(0);
+    TestGroup recipient = cluster.getGroup(group);
     List<Reply> replies =
-        home.executeBlock(List.of(home.createBatch(Principal.ofReplica(0, 0), request.build())));
+        recipient.executeBlock(
+            List.of(recipient.createBatch(Principal.ofReplica(group, 0), request.build())));
     return replies.subList(1, replies.size());
   }
 

@@ -4,6 +4,7 @@ import dev.fenceline.cli.restore.RestoreSession.Inspection;
 import dev.fenceline.cli.verify.CertificateFiles;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.GroupConfigs;
 import dev.fenceline.protocol.restore.Restores;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Asks every holder what it has of the blocks that a suspended group has lost. */
 public final class LossSurvey {
@@ -31,6 +33,9 @@ public final class LossSurvey {
   private final long keptTimestamp;
   private final LossReport report;
   private final LostDecisions lost;
+
+  /** Null unless the survey may change other groups. */
+  private @Nullable LostVotes lostVotes;
 
   LossSurvey(RestoreSession session, Inspection restored, LossReport report) {
     this.session = session;
@@ -63,10 +68,12 @@ public final class LossSurvey {
    * accepting lost votes and verdicts, so that it gains no further part of the loss afterward.
    */
   LostDecisions collectLoss(CertificateFiles files, boolean voidsLostBlocks) throws IOException {
+    lostVotes = voidsLostBlocks ? new LostVotes(session, restored) : null;
     searchLedger();
-    if (voidsLostBlocks) {
-      files.visitCertificates(new LostVotes(session, restored)::completeCommit);
-    }
+    completeAttempts(
+        session.inspectGroup(
+            group,
+            RestoreInspection.newBuilder().setHomeGroup(group).setAfterTimestamp(Long.MAX_VALUE)));
     for (int otherGroup : session.listOtherGroups(group)) {
       try {
         searchGroup(otherGroup, voidsLostBlocks);
@@ -86,8 +93,7 @@ public final class LossSurvey {
 
   private void searchLedger() {
     try {
-      session.ledgerHistory.visitBlocks(
-          group, restored.getRestore(), block -> lost.addRecordedBlock(LEDGER, block));
+      session.ledgerHistory.visitBlocks(group, restored.getRestore(), this::addRecordedBlock);
     } catch (IOException exception) {
       report.addUnreachable(LEDGER, String.valueOf(exception.getMessage()));
     }
@@ -113,6 +119,7 @@ public final class LossSurvey {
     String holder = describeGroup(otherGroup);
     // A commit moves from the queue to the stream, so this order misses none.
     Inspection other = searchQueuedCommits(otherGroup);
+    completeAttempts(other);
     report.addReservations(holder, other.answer().getReservationCount());
     if (voidsLostBlocks) {
       // The restored group may have lost its own record of the other group's restores.
@@ -138,6 +145,27 @@ public final class LossSurvey {
           other.getRestore(),
           block ->
               block.results().forEach(result -> addRemoteResult(recordHolder, otherGroup, result)));
+    }
+  }
+
+  private void addRecordedBlock(LedgerHistory.RecordedBlock block) throws IOException {
+    lost.addRecordedBlock(LEDGER, block);
+    for (Result result : block.results()) {
+      if (result.hasApplied()) {
+        completeAttempt(LEDGER, LostDecisions.describePart(group, result.getApplied()));
+      }
+    }
+  }
+
+  private void completeAttempts(Inspection participant) throws IOException {
+    for (WinnerPart commit : participant.answer().getVotedCommitsList()) {
+      completeAttempt(describeGroup(participant.getGroup()), commit);
+    }
+  }
+
+  private void completeAttempt(String holder, WinnerPart commit) throws IOException {
+    if (lostVotes != null) {
+      lostVotes.completeAttempt(commit).ifPresent(verdict -> lost.addVerdict(holder, verdict));
     }
   }
 
@@ -169,6 +197,9 @@ public final class LossSurvey {
     Verdict verdict = session.verifyCertificate(source, certificate).result().getVerdict();
     if (verdict.hasOutcome()) {
       lost.addVerdict(source, verdict);
+    }
+    if (certificate.getFormatVersion() == VoteCertificates.FORMAT_VERSION) {
+      completeAttempt(source, Restores.describeCommit(verdict));
     }
   }
 

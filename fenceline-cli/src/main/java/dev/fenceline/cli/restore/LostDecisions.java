@@ -283,13 +283,7 @@ final class LostDecisions {
     if (part != null && !recordedPartTimestamps.contains(outcome.getCommitTimestamp())) {
       absentParts.put(
           outcome.getBranchId(),
-          WinnerPart.newBuilder()
-              .setDecision(verdict.getDecision())
-              .setBranchId(outcome.getBranchId())
-              .setCommitTimestamp(outcome.getCommitTimestamp())
-              .setPart(part)
-              .setAttemptId(outcome.getAttemptId())
-              .build());
+          Restores.describeCommit(verdict).toBuilder().setPart(part).build());
     }
   }
 

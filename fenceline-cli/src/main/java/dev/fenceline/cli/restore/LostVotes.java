@@ -1,20 +1,21 @@
 package dev.fenceline.cli.restore;
 
 import dev.fenceline.cli.restore.RestoreSession.Inspection;
-import dev.fenceline.protocol.certificate.CertificateVerifier.CertifiedResult;
 import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.RestoreRequest;
+import dev.fenceline.protocol.wire.Verdict;
+import dev.fenceline.protocol.wire.WinnerPart;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
- * Has other homes record the commits that planners' format 2 certificates prove. Such a home would
- * otherwise ask the restored group for its lost vote, and release the attempt.
+ * Has other homes record the commits that votes have proved to a planner or to a participant. Such
+ * a home would otherwise ask the restored group for its lost vote, and release the attempt.
  */
 final class LostVotes {
   private final RestoreSession session;
@@ -26,23 +27,20 @@ final class LostVotes {
     this.restoredGroup = restored.getGroup();
   }
 
-  void completeCommit(String source, Certificate certificate) throws IOException {
-    if (certificate.getFormatVersion() != VoteCertificates.FORMAT_VERSION) {
-      return;
-    }
-    CertifiedResult certified = session.verifyCertificate(source, certificate);
-    int homeGroup = certified.receipt().getGroup();
-    long fingerprint = Restores.computeFingerprint(certified.result().getVerdict().getDecision());
-    if (homeGroup != restoredGroup
-        && boundDecisionsByGroup
+  /** Returns the verdict, or nothing unless the home of {@code commit} was awaiting its votes. */
+  Optional<Verdict> completeAttempt(WinnerPart commit) throws IOException {
+    int homeGroup = session.config.getGroup(commit.getDecision().getHome());
+    if (homeGroup == restoredGroup
+        || !boundDecisionsByGroup
             .computeIfAbsent(homeGroup, this::listBoundDecisions)
-            .contains(fingerprint)) {
-      List<Certificate> votes = VoteCertificates.splitCertificate(certificate);
-      for (Certificate vote : votes.subList(1, votes.size())) {
-        RestoreSession.awaitResult(
-            session.submitStep(homeGroup, RestoreRequest.newBuilder().setCountVote(vote)));
-      }
+            .contains(Restores.computeFingerprint(commit.getDecision()))) {
+      return Optional.empty();
     }
+    Certificate reply =
+        RestoreSession.awaitResult(
+            session.submitStep(homeGroup, RestoreRequest.newBuilder().setCompleteAttempt(commit)));
+    return Optional.of(VoteCertificates.parseAnyFormat(reply).result().getVerdict())
+        .filter(Verdict::hasOutcome);
   }
 
   private Set<Long> listBoundDecisions(int group) {

@@ -81,9 +81,7 @@ public final class VoteTally {
     int index = failures.size();
     if (index == attempt.getCandidatesCount()) {
       return attempt.getIsLast()
-          ? verdict
-              .setOutcome(startOutcome(OutcomeKind.REJECTED, homeVote).addAllFailures(failures))
-              .build()
+          ? verdict.setOutcome(startOutcome(OutcomeKind.REJECTED).addAllFailures(failures)).build()
           : verdict
               .setRelease(startRelease(ReleaseReason.CANDIDATES_EXHAUSTED).addAllFailures(failures))
               .build();
@@ -101,13 +99,17 @@ public final class VoteTally {
     if (release != null) {
       return verdict.setRelease(release.addAllFailures(failures)).build();
     }
-    return verdict
-        .setOutcome(
-            startOutcome(OutcomeKind.COMMITTED, homeVote)
-                .setBranchId(Digests.computeBranchId(attempt.getDecision(), candidate))
-                .setCandidateIndex(index)
-                .setBranch(candidate)
-                .setCommitTimestamp(timestamp))
+    return verdict.setOutcome(createCommit(index, timestamp)).build();
+  }
+
+  /** Returns the outcome that commits the candidate at {@code index}. It needs the home's vote. */
+  public DecisionOutcome createCommit(int index, long timestamp) {
+    Candidate candidate = attempt.getCandidates(index);
+    return startOutcome(OutcomeKind.COMMITTED)
+        .setBranchId(Digests.computeBranchId(attempt.getDecision(), candidate))
+        .setCandidateIndex(index)
+        .setBranch(candidate)
+        .setCommitTimestamp(timestamp)
         .build();
   }
 
@@ -165,12 +167,12 @@ public final class VoteTally {
     return "the candidate at index " + candidateIndex + " lacks the vote of group=" + group;
   }
 
-  private DecisionOutcome.Builder startOutcome(OutcomeKind kind, Vote homeVote) {
+  private DecisionOutcome.Builder startOutcome(OutcomeKind kind) {
     return DecisionOutcome.newBuilder()
         .setKind(kind)
         .setAttemptId(attemptId)
         .setEpoch(Objects.requireNonNull(ParsedAttempt.findFence(attempt, homeGroup)).getEpoch())
-        .setSequence(homeVote.getSequence())
+        .setSequence(getVote(homeGroup).getSequence())
         .setIsVoted(true);
   }
 

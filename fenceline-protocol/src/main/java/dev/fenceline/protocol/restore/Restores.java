@@ -16,6 +16,8 @@ import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.Verdict;
+import dev.fenceline.protocol.wire.WinnerPart;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -135,6 +137,17 @@ public final class Restores {
   /** Returns the digest by which a {@code RestoreAnswer} names its request. */
   public static ByteString computeRequestDigest(RestoreRequest request) {
     return Digests.computeDigest(Digests.Domain.ORDERED_READ, request.toByteString());
+  }
+
+  /** Returns the commit in {@code verdict}, without a part. */
+  public static WinnerPart describeCommit(Verdict verdict) {
+    DecisionOutcome outcome = verdict.getOutcome();
+    return WinnerPart.newBuilder()
+        .setDecision(verdict.getDecision())
+        .setBranchId(outcome.getBranchId())
+        .setCommitTimestamp(outcome.getCommitTimestamp())
+        .setAttemptId(outcome.getAttemptId())
+        .build();
   }
 
   /** Returns a 64-bit hash of {@code decision}. */

@@ -13,21 +13,25 @@ import java.util.List;
 /**
  * The other groups that need one result.
  *
- * @param isVote whether the result is a participant's vote; otherwise it is a verdict
+ * @param isVote whether the result is a vote; otherwise it is a verdict
  * @param leaders for each such group, the encoded leader of the epoch that the attempt names
  */
 record ResultRoute(
     int resultIndex, int coordinator, boolean isVote, boolean isUrgent, IntArrayList leaders) {
+
+  /**
+   * With more participants they wait for the verdict, since exchanging votes has a quadratic cost.
+   */
+  private static final int MAX_EXCHANGING_PARTICIPANTS = 4;
 
   /** Lists the routes of a block of {@code group}. */
   static List<ResultRoute> listRoutes(int group, StateMachine.BlockOutput block) {
     List<ResultRoute> routes = new ArrayList<>();
     for (StateMachine.OutboundResult result : block.outboundResults()) {
       ParsedAttempt attempt = result.attempt();
-      boolean isVote = attempt.homeGroup() != group;
+      boolean isVote = result.isVote();
       IntArrayList leaders = new IntArrayList();
-      for (GroupFence fence :
-          isVote ? List.of(attempt.getHomeFence()) : attempt.listVotingFences()) {
+      for (GroupFence fence : listRecipients(group, attempt)) {
         leaders.add(
             Principal.ofReplica(fence.getGroup(), Quorums.getLeaderIndex(fence.getEpoch()))
                 .encode());
@@ -49,5 +53,14 @@ record ResultRoute(
       route.leaders().forEach((int leader) -> groups.set(Principal.decode(leader).group()));
     }
     return groups;
+  }
+
+  private static List<GroupFence> listRecipients(int group, ParsedAttempt attempt) {
+    List<GroupFence> fences = attempt.listVotingFences();
+    if (group != attempt.homeGroup() && fences.size() > MAX_EXCHANGING_PARTICIPANTS) {
+      return List.of(attempt.getHomeFence());
+    }
+    fences.replaceAll(fence -> fence.getGroup() == group ? attempt.getHomeFence() : fence);
+    return fences;
   }
 }

@@ -158,7 +158,7 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
       int lastIndex = firstOpenIndex + selection.getCandidates().size() - 1;
       boolean isReleaseCheck = needsReleaseCheck(lastIndex);
       boolean isLast = lastIndex == ranking.size() - 1 && !isReleaseCheck;
-      boolean isParallel = format == CertificateFormat.VOTES && ageProof == null;
+      boolean isParallel = format == CertificateFormat.VOTES;
       boolean isLate =
           attemptCount > 0 || missingLaunch != null || (!isParallel && selection.hasExtraRound());
       missingLaunch = null;
