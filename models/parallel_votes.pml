@@ -13,13 +13,13 @@
  *                winner exactly once and end every reservation
  *
  * Broken variants: ABORT_WHILE_BOUND, VOTE_WHILE_BOUND, RELEASE_WHILE_BOUND, FORGET_INFEASIBLE_VOTE,
- * UNRECORDED_DECLINE, ANY_DECLINE_RELEASES.
+ * UNRECORDED_DECLINE, ANY_DECLINE_RELEASES, FORGET_APPLIED_VOTE, PARTICIPANT_COUNTS_DECLINE.
  */
 
 #define ATTEMPT_COUNT 2
 #define PARTICIPANT_COUNT 2
 
-mtype = { KEPT, SETTLED, FIRST_WINS, SECOND_WINS, RELEASE };
+mtype = { KEPT, APPLIED, SETTLED, FIRST_WINS, SECOND_WINS, RELEASE };
 
 typedef Participation {
   mtype state;
@@ -119,6 +119,22 @@ inline count_votes() {
   fi
 }
 
+inline apply_votes() {
+  if
+  :: PART.state == KEPT && IS_PROVEN(a) ->
+     PART.applied_count = PART.applied_count + (p == 0 -> PROVES_FIRST(a) : PROVES_SECOND(a));
+#ifdef FORGET_APPLIED_VOTE
+     PART.state = SETTLED
+#else
+     PART.state = APPLIED
+#endif
+#ifdef PARTICIPANT_COUNTS_DECLINE
+  :: PART.state == KEPT && FIRST(a).has_declined_vote -> PART.state = APPLIED
+#endif
+  :: else
+  fi
+}
+
 inline apply_verdict() {
   if
   :: ATTEMPT.verdict != 0 ->
@@ -158,7 +174,9 @@ inline check_completion() {
 active proctype cluster() {
   do
   :: atomic {
+#if !defined(IS_VARIANT) || defined(VOTE_WHILE_BOUND)
        select (a : 0 .. ATTEMPT_COUNT - 1);
+#endif
        select (p : 0 .. PARTICIPANT_COUNT - 1);
        if
        :: true -> execute_reserve()
@@ -166,6 +184,7 @@ active proctype cluster() {
        :: true -> resolve_in_participant()
        :: true -> resolve_in_home()
        :: true -> count_votes()
+       :: true -> apply_votes()
        :: true -> apply_verdict()
 #ifdef ABORT_WHILE_BOUND
        :: !has_outcome -> has_outcome = true; is_aborted = true
