@@ -212,7 +212,7 @@ abstract sealed class AttemptRun permits HomeLastRun, ParallelRun {
 
   /** Reports a release that the votes imply. The home's verdict follows in the background. */
   protected final void reportImpliedRelease(Release release) {
-    Certificate certificate = votes.getCertificate(votes.findProposer(release.getTimestamp()));
+    Certificate certificate = votes.selectProof(release);
     passExceededTimestamp(release, certificate);
     Owner releasedOwner = owner;
     if (releasedOwner == null) {

@@ -5,6 +5,8 @@ import dev.fenceline.protocol.batch.VoteTally;
 import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.Release;
+import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Vote;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 
 /** The votes on one attempt that the client has verified, with their certificates. */
 final class CertifiedVotes {
@@ -40,22 +43,31 @@ final class CertifiedVotes {
 
   boolean hasReservation() {
     return tally.getVotes().values().stream()
-        .flatMap(vote -> vote.getCandidatesList().stream())
-        .anyMatch(candidate -> candidate.getStatus() == CandidateStatus.RESERVED);
+        .anyMatch(vote -> hasStatus(vote, CandidateStatus.RESERVED));
   }
 
   List<Certificate> listParticipantVotes() {
     return listCertificates((group, vote) -> group != plan.home().group);
   }
 
-  /** Returns a group whose vote proposes {@code timestamp}, or else any group that has voted. */
-  int findProposer(long timestamp) {
+  /** Returns the first group whose vote matches {@code isSelected}, or else any that has voted. */
+  int selectGroup(Predicate<Vote> isSelected) {
     for (Map.Entry<Integer, Vote> entry : tally.getVotes().entrySet()) {
-      if (entry.getValue().getProposedTimestamp() == timestamp) {
+      if (isSelected.test(entry.getValue())) {
         return entry.getKey();
       }
     }
     return tally.getVotes().firstKey();
+  }
+
+  /** Returns the vote that proves the timestamp of an implied {@code release}, if it has one. */
+  Certificate selectProof(Release release) {
+    return getCertificate(
+        selectGroup(
+            vote ->
+                vote.getProposedTimestamp() == release.getTimestamp()
+                    && (release.getReason() != ReleaseReason.CONTENDED
+                        || hasStatus(vote, CandidateStatus.BLOCKED))));
   }
 
   Certificate getCertificate(int group) {
@@ -78,5 +90,9 @@ final class CertifiedVotes {
       }
     }
     return certificates;
+  }
+
+  private static boolean hasStatus(Vote vote, CandidateStatus status) {
+    return vote.getCandidatesList().stream().anyMatch(candidate -> candidate.getStatus() == status);
   }
 }

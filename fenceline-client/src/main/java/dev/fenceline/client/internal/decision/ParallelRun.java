@@ -95,7 +95,8 @@ final class ParallelRun extends AttemptRun {
   }
 
   private void reportCommit(Verdict verdict) {
-    int proposerGroup = votes.findProposer(verdict.getOutcome().getCommitTimestamp());
+    long timestamp = verdict.getOutcome().getCommitTimestamp();
+    int proposerGroup = votes.selectGroup(vote -> vote.getProposedTimestamp() == timestamp);
     Outcomes.requireTimestamp(
         sessions, proposerGroup, verdict, votes.getCertificate(proposerGroup));
     reportVerdict(verdict, votes.createCertificate());

@@ -19,7 +19,9 @@ import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.wire.CandidateStatus;
+import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Frame;
@@ -195,6 +197,17 @@ final class CommitTest extends ScriptedTestBase {
     assertThat(listKinds(resolve)).containsExactly(RESOLVE);
 
     assertThat(outcome).isNotDone();
+  }
+
+  @Test
+  void takesTheAgeProofFromTheBlockedOneOfTwoVotesWithEqualProposals() {
+    assertThat(startCommit(createBranch("a", 1, 2))).isNotDone();
+    cluster.groups.get(2).acknowledge(QUORUM);
+    remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.RESERVED));
+    cluster.groups.get(2).answerBatch(attempt -> createVote(attempt, CandidateStatus.BLOCKED));
+    cluster.scheduler.advance(10);
+    Certificate ageProof = remote.takeBatch().requests().get(0).getAgeProof();
+    assertThat(VoteCertificates.parseAnyFormat(ageProof).receipt().getGroup()).isEqualTo(2);
   }
 
   @Test
