@@ -107,11 +107,7 @@ final class ConsensusListener implements Application {
         && ledEpoch != services.consensus.getEpoch()) {
       ledEpoch = services.consensus.getEpoch();
       services.resultForwarder.repeatRecentBlocks(services.chain);
-      services
-          .environment
-          .scheduler()
-          .execute(
-              () -> services.background.runWhenIdle(services.resolver::resolveAllReservations));
+      scheduleResolution();
     }
     for (CommittedBlock block : services.chain.commitBlocks(sequence, proof)) {
       services.observer.onBlockCommitted(block.results());
@@ -168,10 +164,18 @@ final class ConsensusListener implements Application {
       services.environment.scheduler().execute(services::resumeWaiters);
       // A restarted replica orders pending changes before it serves clients.
       services.environment.scheduler().execute(services::advanceMembership);
+      scheduleResolution();
     } else {
       services.readBarrier.suspendWaiters();
     }
     services.clients.broadcastEpoch();
+  }
+
+  private void scheduleResolution() {
+    services
+        .environment
+        .scheduler()
+        .execute(() -> services.background.runWhenIdle(services.resolver::resolveAllReservations));
   }
 
   @Override

@@ -16,6 +16,7 @@ import dev.fenceline.protocol.wire.AdvanceClockRequest;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CertifiedResults;
 import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.IncludedResult;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Request;
@@ -55,7 +56,10 @@ final class Resolver {
   private static final class Remote {
     final Principal replica;
     int usedRoundCount;
-    boolean isReplyAwaited;
+    int awaitedReplyCount;
+
+    /** Whether the awaited results went to this leader's predecessor, so nobody withheld them. */
+    boolean isAfterLeaderChange;
 
     Remote(Principal replica) {
       this.replica = replica;
@@ -71,6 +75,7 @@ final class Resolver {
   private final CertificateVerifier verifier;
   private final ForkDetector forkDetector;
   private final Map<Integer, Remote> remotes = new TreeMap<>();
+  private long resolvedEpoch;
   private long round;
   private long lastRoundNanos;
 
@@ -113,10 +118,17 @@ final class Resolver {
 
   /**
    * As a new leader, asks for every vote and verdict, since other groups send them to its
-   * predecessor.
+   * predecessor. It asks as the epoch begins, so that the answers arrive during the first block,
+   * and again after that block, for the reservations of the blocks that it carries over.
    */
   void resolveAllReservations() {
-    remotes.clear();
+    if (!consensus.isLeader() || !consensus.isActive()) {
+      return;
+    }
+    if (resolvedEpoch != consensus.getEpoch()) {
+      resolvedEpoch = consensus.getEpoch();
+      selectLeaders();
+    }
     int subscriptionMs = (int) environment.config().getSetting(Setting.ATTEMPT_LIFETIME_MS);
     collectRequests(0).forEach((group, requests) -> sendRequests(group, requests, subscriptionMs));
   }
@@ -127,14 +139,14 @@ final class Resolver {
     // order.
     if (remote == null
         || !remote.replica.equals(connection.getPeer())
-        || !remote.isReplyAwaited
+        || remote.awaitedReplyCount == 0
         || reply.hasRefusal()
         || reply.getResultsCount() > Limits.MAX_REQUESTS_PER_BATCH) {
       return;
     }
-    remote.isReplyAwaited = false;
+    remote.awaitedReplyCount--;
     try {
-      List<Request> requests = convertResults(connection, reply);
+      List<Request> requests = convertResults(connection, reply, remote);
       if (!requests.isEmpty()) {
         submitService.submitOwnRequests(limitBatch(requests));
       }
@@ -143,7 +155,34 @@ final class Resolver {
     }
   }
 
-  /** Returns the epochs until this replica leads. One with at most 2 is honest. */
+  /** Asks the leaders that the reservations name, which saves a follower's forwarding. */
+  private void selectLeaders() {
+    Map<Integer, Long> epochsByGroup = new TreeMap<>();
+    for (StateMachine.Reservation reservation : listReservations(0)) {
+      for (GroupFence fence : reservation.attempt().attempt().getFencesList()) {
+        epochsByGroup.merge(fence.getGroup(), fence.getEpoch(), Math::max);
+      }
+    }
+    remotes.clear();
+    epochsByGroup.forEach(
+        (group, epoch) -> {
+          Principal leader = Principal.ofReplica(group, Quorums.getLeaderIndex(epoch));
+          if (links.isConnected(leader)) {
+            remotes.put(group, new Remote(leader));
+          }
+        });
+  }
+
+  private List<StateMachine.Reservation> listReservations(long minimumAgeMs) {
+    return chain
+        .getEngine()
+        .listReservations(
+            environment.scheduler().getWallClockMillis(), minimumAgeMs, MAX_LISTED_RESERVATIONS);
+  }
+
+  /**
+   * Returns this replica's distance from the leader in index order. One with at most 2 is honest.
+   */
   private int getLeaderDistance() {
     return Math.floorMod(
         self.index() - Quorums.getLeaderIndex(consensus.getEpoch()), Quorums.GROUP_SIZE);
@@ -161,9 +200,7 @@ final class Resolver {
           .listAwaitedWatermarks()
           .forEach(group -> requests.computeIfAbsent(group, _ -> new ArrayList<>()).add(request));
     }
-    for (StateMachine.Reservation reservation :
-        engine.listReservations(
-            environment.scheduler().getWallClockMillis(), minimumAgeMs, MAX_LISTED_RESERVATIONS)) {
+    for (StateMachine.Reservation reservation : listReservations(minimumAgeMs)) {
       Request request =
           Request.newBuilder()
               .setResolve(ResolveRequest.newBuilder().setAttempt(reservation.attempt().bytes()))
@@ -188,7 +225,8 @@ final class Resolver {
       Batches.Signed signed =
           Batches.signBatch(
               environment.keyring(), group, limitBatch(requests), environment.random().nextLong());
-      remote.isReplyAwaited = true;
+      remote.isAfterLeaderChange = subscriptionMs != 0;
+      remote.awaitedReplyCount++;
       Submit.Builder submit =
           Submit.newBuilder().setBatch(signed.batch()).setVerdictSubscriptionMs(subscriptionMs);
       connection.send(Frame.newBuilder().setSubmit(submit).build());
@@ -210,7 +248,7 @@ final class Resolver {
         .orElse(Principal.ofReplica(group, firstIndex));
   }
 
-  private List<Request> convertResults(Connection connection, SubmitReply reply)
+  private List<Request> convertResults(Connection connection, SubmitReply reply, Remote remote)
       throws InvalidCertificateException {
     Receipt receipt = verifier.verifyProof(reply.getProof());
     forkDetector.observeProof(reply.getProof(), receipt);
@@ -242,7 +280,9 @@ final class Resolver {
       }
     }
     // Unlike an expiry, an outcome or a vote should have arrived unasked.
-    if (isResultWithheld && getLeaderDistance() <= Quorums.MAX_FAULTY) {
+    if (isResultWithheld
+        && !remote.isAfterLeaderChange
+        && getLeaderDistance() <= Quorums.MAX_FAULTY) {
       connection.send(
           Frame.newBuilder()
               .setSubmit(
