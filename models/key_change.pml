@@ -1,0 +1,157 @@
+/*
+ * A group of 7 that replaces the keys of its replicas in turn. Each key set has one epoch, with
+ * one pair of rival blocks. Replicas 5 and 6 and every leader are Byzantine, and they get each
+ * retired key once its replacement is pinned. Epochs run one after another, since a replica that has
+ * reported for an epoch signs nothing in earlier ones.
+ *
+ * The properties are those of a verifier with the current membership log: the receipts that it
+ * accepts are on one chain, and it accepts none without an honest signer.
+ *
+ * Broken variants: RETIRED_KEY_COUNTS, IGNORE_PIN, NO_EXPIRY, REPLACE_BEFORE_PIN.
+ */
+
+#ifndef SET_COUNT
+#define SET_COUNT 4
+#endif
+#define HONEST_COUNT 5
+#define FAULTY_COUNT 2
+#define QUORUM 5
+#define EXPIRY_KEY_COUNT 3
+
+/* Block 0 is the genesis, and epoch e has blocks 2e + 1 and 2e + 2, so numbers order the ranks. */
+#define BLOCK_COUNT (2 * SET_COUNT + 1)
+#define get_epoch(block) (((block) - 1) / 2)
+#define get_rank(block) (((block) + 1) / 2)
+
+byte parent[BLOCK_COUNT], sequence[BLOCK_COUNT];
+byte prepare_count[BLOCK_COUNT], commit_count[BLOCK_COUNT];
+
+/* The number of honest replicas whose highest certificate has each rank. */
+byte lock_count[SET_COUNT + 1];
+
+/* pin[e] is the last block under key set e, for e < pinned_count. */
+byte pin[SET_COUNT];
+byte pinned_count, stolen_count, epoch;
+byte block, other, ancestor, rank, count, moved_count;
+
+/* The adversary's signatures that are valid in an epoch. */
+#ifdef RETIRED_KEY_COUNTS
+#define count_forged(e) (FAULTY_COUNT + stolen_count)
+#else
+#define count_forged(e) (FAULTY_COUNT + (stolen_count > (e) -> stolen_count - (e) : 0))
+#endif
+
+#define is_certified(b) ((b) == 0 || prepare_count[b] + count_forged(get_epoch(b)) >= QUORUM)
+#define is_signed(b) (commit_count[b] + count_forged(get_epoch(b)) >= QUORUM)
+
+#ifdef NO_EXPIRY
+#define is_expired(e) false
+#else
+#define is_expired(e) (epoch - (e) >= EXPIRY_KEY_COUNT)
+#endif
+
+#ifdef IGNORE_PIN
+#define is_before_pin(e, s) true
+#else
+#define is_before_pin(e, s) ((e) >= pinned_count || (s) < sequence[pin[e]])
+#endif
+
+#define is_pinned(b) (get_epoch(b) < pinned_count && pin[get_epoch(b)] == (b))
+#define is_admitted(e, s) (is_before_pin(e, s) && !is_expired(e))
+#define is_accepted(b) (is_signed(b) && (is_pinned(b) || is_admitted(get_epoch(b), sequence[b])))
+
+/* Chooses a certified parent that 5 reports allow. A false report claims the genesis. */
+inline propose_block(b) {
+  select (other : 0 .. 2 * epoch);
+  count = count_forged(epoch);
+  for (rank : 0 .. get_rank(other)) {
+    count = count + lock_count[rank]
+  }
+  if
+  :: is_certified(other) && count >= QUORUM ->
+    /* Each honest replica votes for at most one of the rivals. */
+    select (count : 0 .. HONEST_COUNT - prepare_count[2 * epoch + 1]);
+    prepare_count[b] = count
+  :: else -> skip
+  fi;
+  parent[b] = (prepare_count[b] > 0 -> other : 0);
+  sequence[b] = sequence[parent[b]] + 1
+}
+
+/* Any honest replicas that have not done so in this epoch adopt the certificate and vote. */
+inline cast_commit_votes(b) {
+  for (rank : 0 .. epoch) {
+    if
+    :: is_certified(b) ->
+      select (moved_count : 0 .. lock_count[rank]);
+      lock_count[rank] = lock_count[rank] - moved_count;
+      lock_count[epoch + 1] = lock_count[epoch + 1] + moved_count;
+      commit_count[b] = commit_count[b] + moved_count
+    :: else
+    fi
+  }
+  if
+  :: is_signed(b) && pinned_count < epoch ->
+    for (rank : pinned_count .. epoch - 1) {
+      pin[rank] = parent[b]
+    }
+    pinned_count = epoch
+  :: else
+  fi
+}
+
+inline check_verifier() {
+  for (block : 1 .. 2 * epoch + 2) {
+    /* A receipt that the adversary invents may have any sequence, and 1 passes the most pins. */
+    assert(count_forged(get_epoch(block)) < QUORUM || !is_admitted(get_epoch(block), 1));
+    for (other : 1 .. block - 1) {
+      ancestor = block;
+      do
+      :: ancestor > other -> ancestor = parent[ancestor]
+      :: else -> break
+      od;
+      assert(!is_accepted(block) || !is_accepted(other) || ancestor == other)
+    }
+  }
+}
+
+inline clear_temporaries() {
+  block = 0; other = 0; ancestor = 0; rank = 0; count = 0; moved_count = 0
+}
+
+/* Merges states that differ only in votes above a quorum, or in blocks that a commit outranks. */
+inline normalize_counts() {
+  for (block : 1 .. 2 * epoch + 2) {
+    count = QUORUM - FAULTY_COUNT;
+    commit_count[block] = (commit_count[block] > count -> count : commit_count[block]);
+    prepare_count[block] = (get_epoch(block) >= pinned_count && is_certified(block) -> count : 0)
+  }
+}
+
+active proctype group() {
+  /* Block 0 stands for the earlier history of the first key set. */
+  sequence[0] = 2;
+  lock_count[0] = HONEST_COUNT;
+  do
+  :: atomic { propose_block(2 * epoch + 1); clear_temporaries() }
+    atomic { propose_block(2 * epoch + 2); normalize_counts(); clear_temporaries() }
+    atomic { cast_commit_votes(2 * epoch + 1); clear_temporaries() }
+    atomic { cast_commit_votes(2 * epoch + 2); clear_temporaries() }
+    d_step {
+#ifndef REPLACE_BEFORE_PIN
+      stolen_count = pinned_count;
+#endif
+      check_verifier();
+      normalize_counts();
+      clear_temporaries()
+    }
+    if
+#ifdef REPLACE_BEFORE_PIN
+    :: epoch + 1 < SET_COUNT -> epoch++; stolen_count = epoch
+#else
+    :: epoch + 1 < SET_COUNT && pinned_count == epoch -> epoch++
+#endif
+    :: else -> break
+    fi
+  od
+}
