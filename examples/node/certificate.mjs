@@ -3,12 +3,16 @@ import { createHash } from "node:crypto";
 import { isDeepStrictEqual } from "node:util";
 import { verifySignature } from "./ed25519.mjs";
 import { narrowInteger } from "./json.mjs";
+import { listReplacements } from "./membership.mjs";
 import { Message } from "./protobuf.mjs";
 import { encodeBranch, findWinner } from "./votes.mjs";
 
 /**
  * @typedef {object} Cluster The parts of cluster.json that verification uses.
+ * @property {number} version
  * @property {string} cluster_id
+ * @property {{bytes: string}[]} [changes]
+ * @property {(group: number) => Iterable<Buffer>} [readReceipts] The caller adds it, if it has any.
  * @property {{group: number, index: number, public_key: string}[]} replicas
  * @property {Record<string, {groups: number[], zone_overrides?: Record<string, number>}>} terminals
  */
@@ -66,6 +70,7 @@ export function verifyDocument(cluster, json) {
 
 /** @type {(cluster: Cluster, base64: unknown) => Record<string, any>} */
 function verifyBytes(cluster, base64) {
+  checkCondition([1, 2].includes(cluster.version), "the cluster file's version is not 1 or 2");
   checkCondition(typeof base64 === "string" && !/\s/.test(base64), "bytes is not Base64");
   // Unlike Buffer.from, atob rejects characters outside the alphabet.
   const certificate = new Message(Buffer.from(atob(base64), "latin1"));
@@ -183,12 +188,14 @@ function verifySignatures(cluster, group, proof) {
     Buffer.from(cluster.cluster_id, "hex"),
     ...proof.listBytes(1).slice(-1),
   ]);
+  const replacements = verifyKeySet(cluster, group, proof.getBytes(1));
   for (const [position, index] of signers.entries()) {
     const replica = cluster.replicas.find((each) => each.group === group && each.index === index);
     checkCondition(replica !== undefined, `replica-${group}-${index} is not in the cluster file`);
     checkCondition(
       verifySignature(
-        Buffer.from(replica.public_key, "hex"),
+        replacements.find((each) => each.index === index)?.retiredKey ??
+          Buffer.from(replica.public_key, "hex"),
         content,
         signatures[position].getBytes(2),
       ),
@@ -196,6 +203,30 @@ function verifySignatures(cluster, group, proof) {
     );
   }
   return signers;
+}
+
+/**
+ * Checks that the keys of the signed receipt's epoch count for it, and lists their replacements.
+ * @type {(cluster: Cluster, group: number, signed: Buffer) => import("./membership.mjs").Replacement[]}
+ */
+function verifyKeySet(cluster, group, signed) {
+  const receipt = new Message(signed);
+  const replacements = listReplacements(cluster.changes ?? [], group);
+  const epoch = BigInt.asUintN(64, receipt.getInt64(4));
+  const later = replacements.filter(({ startEpoch }) => startEpoch > epoch);
+  const pin = later[0]?.pin;
+  let hash = computeHash(TAG.RECEIPT, signed);
+  if (pin === undefined || pin.getBytes(4).equals(hash)) return later;
+  checkCondition(
+    BigInt.asUintN(64, receipt.getInt64(3)) < pin.getInt64(3),
+    `the keys of epoch=${epoch} end with another receipt, at sequence=${pin.getInt64(3)}`,
+  );
+  if (new Set(later.map(({ index }) => index)).size < 3) return later;
+  for (const next of cluster.readReceipts?.(group) ?? []) {
+    if (new Message(next).getBytes(8).equals(hash)) hash = computeHash(TAG.RECEIPT, next);
+    if (replacements.some((each) => each.pin?.getBytes(4).equals(hash))) return later;
+  }
+  throw new Error(`the keys of epoch=${epoch} have expired, and no receipts lead to a pinned one`);
 }
 
 /** @type {(included: Message, receipt: Message) => void} */

@@ -2,9 +2,11 @@ import assert from "node:assert/strict";
 import { generateKeyPairSync, sign } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { fileURLToPath } from "node:url";
 import { findGroup, verifyCertificate, verifyDocument } from "./certificate.mjs";
 import { parseJson } from "./json.mjs";
 import { Message } from "./protobuf.mjs";
+import { readReceipts } from "./receipts.mjs";
 
 /** @type {(name: string) => any} */
 const readVectorFile = (name) =>
@@ -108,4 +110,23 @@ test("accepts a verdict after a restore only with an operator signature", () => 
   };
   assert.equal(verifyRestored(Buffer.alloc(64, 1)), "COMMITTED");
   assert.throws(() => verifyRestored(Buffer.alloc(0)), /without operator_signature/);
+});
+
+test("applies the rules for replaced keys", () => {
+  const directory = fileURLToPath(
+    new URL("../../docs/certificate-vectors/replaced-keys", import.meta.url),
+  );
+  const changed = readVectorFile("replaced-keys/cluster.json");
+  const withReceipts = { ...changed, readReceipts: readReceipts.bind(null, directory) };
+  const { valid, valid_with_receipts, invalid } = readVectorFile("replaced-keys/vectors.json");
+  for (const certificate of Object.values(valid)) {
+    assert.equal(verifyCertificate(changed, certificate).outcome, "COMMITTED");
+  }
+  for (const certificate of Object.values(valid_with_receipts)) {
+    assert.throws(() => verifyCertificate(changed, certificate), /expired/);
+    assert.equal(verifyCertificate(withReceipts, certificate).outcome, "COMMITTED");
+  }
+  for (const [name, certificate] of Object.entries(invalid)) {
+    assert.throws(() => verifyCertificate(withReceipts, certificate), /keys of|signature of/, name);
+  }
 });

@@ -1,7 +1,9 @@
 #!/usr/bin/env node
 import { readFileSync } from "node:fs";
+import { dirname } from "node:path";
 import { verifyDocument } from "./certificate.mjs";
 import { parseJson } from "./json.mjs";
+import { readReceipts } from "./receipts.mjs";
 
 /** @type {(file: string) => any} */
 const readJson = (file) => parseJson(new TextDecoder().decode(readFileSync(file)));
@@ -11,7 +13,9 @@ if (process.argv.length !== 4) {
   process.exit(2);
 }
 try {
-  const fields = verifyDocument(readJson(process.argv[2]), readJson(process.argv[3]));
+  const cluster = readJson(process.argv[2]);
+  cluster.readReceipts = readReceipts.bind(null, dirname(process.argv[2]));
+  const fields = verifyDocument(cluster, readJson(process.argv[3]));
   console.log(
     "VALID",
     JSON.stringify(fields, (_, value) => (typeof value === "bigint" ? String(value) : value), 2),

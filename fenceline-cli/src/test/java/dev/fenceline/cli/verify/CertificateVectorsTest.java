@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -73,6 +74,27 @@ final class CertificateVectorsTest {
             .as(vector.getKey())
             .startsWithIgnoringCase(kind);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"valid,0,0", "valid_with_receipts,1,0", "invalid,1,1"})
+  void appliesTheRulesForReplacedKeys(String section, int codeWithoutReceipts, int codeWithReceipts)
+      throws IOException {
+    Path directory = VECTOR_DIRECTORY.resolve("replaced-keys");
+    Files.copy(directory.resolve("cluster.json"), root.resolve("cluster.json"));
+    JsonNode certificates =
+        Json.parseValue(Files.readAllBytes(directory.resolve("vectors.json"))).get(section);
+    assertThat(certificates).isNotEmpty();
+    for (Map.Entry<String, JsonNode> vector : certificates.properties()) {
+      Path file = Files.writeString(root.resolve("certificate.json"), vector.getValue().toString());
+      assertThat(List.of(root, directory))
+          .as(vector.getKey())
+          .map(
+              each ->
+                  CommandResult.runCommand("certificate", "verify", "--directory", each, file)
+                      .exitCode())
+          .containsExactly(codeWithoutReceipts, codeWithReceipts);
     }
   }
 
