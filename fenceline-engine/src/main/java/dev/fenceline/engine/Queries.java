@@ -11,6 +11,7 @@ import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.AppliedEffectsAnswer;
@@ -62,9 +63,22 @@ final class Queries {
         RowKey decisionId = DecisionIndex.createDecisionId(query.getAppliedEffects());
         yield () -> findDecisionBlocker(decisionId);
       }
-      case KIND_NOT_SET ->
-          throw new RefusalException(ErrorCode.INVALID_ARGUMENT, "the query has no known kind");
+      case RESOURCE_LIST, GROUP_TIME -> {
+        if (!state.rules.isAtLeast(RulesVersion.V2)) {
+          throw createKindRefusal();
+        }
+        Authorizer.checkRole(
+            reader.equals(Principal.OPERATOR) || state.authorizer.isConsumer(reader),
+            reader,
+            "copy the group's state");
+        yield StateMachine.Barrier.CLEARED;
+      }
+      case KIND_NOT_SET -> throw createKindRefusal();
     };
+  }
+
+  private static RefusalException createKindRefusal() {
+    return new RefusalException(ErrorCode.INVALID_ARGUMENT, "the query has no known kind");
   }
 
   Answer answerQuery(Principal reader, Query query) {
@@ -77,6 +91,18 @@ final class Queries {
             answer.setOutcome(readOutcome(query.getOutcome(), query.getIsDateImplicit()));
         case APPLIED_EFFECTS ->
             answer.setAppliedEffects(readApplied(reader, query.getAppliedEffects()));
+        case RESOURCE_LIST -> {
+          state.budget.addCost((long) Limits.MAX_PAGE_SIZE * BlockBudget.EFFECT_COST);
+          answer
+              .getResourceListBuilder()
+              .addAllResources(
+                  state.resources.listNames(query.getResourceList().getAfterResource()));
+        }
+        case GROUP_TIME ->
+            answer
+                .getGroupTimeBuilder()
+                .setTimestamp(state.clock.getTimestamp())
+                .setRestartEpoch(Restores.getRestartEpoch(state.lastReceipt));
         case KIND_NOT_SET -> throw new IllegalArgumentException("the query has no known kind");
       }
     } catch (RefusalException exception) {

@@ -185,6 +185,10 @@ final class ResourceTable {
     return ++resource.version;
   }
 
+  List<String> listNames(String afterName) {
+    return ResourceListing.listNames(resources, reader, afterName);
+  }
+
   int getDirtyResourceCount() {
     return dirtyResources.size();
   }

@@ -30,6 +30,7 @@ import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.ResourceAnswer;
+import dev.fenceline.protocol.wire.ResourceListQuery;
 import dev.fenceline.protocol.wire.ResourceQuery;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +86,39 @@ class ReadTest {
     Applied merged = participant.readAnswer(appliedQuery).getAppliedEffects().getApplied(0);
     assertThat(merged.getVersionsList()).containsExactly(2L, 2L, 2L, 2L);
     assertThat(merged.getReleasedLeaseEndsList()).containsExactly(10L, 7L);
+  }
+
+  @Test
+  void listsTheResourcesWithAVersionWhetherOrNotTheirRowsAreStored() {
+    List<String> expected =
+        IntStream.range(0, 2_400).mapToObj(index -> "T01/z0/r" + index).toList();
+    for (int index = 0; index < expected.size(); index += 200) {
+      cluster.commitEffects(
+          expected.stream()
+              .skip(index)
+              .limit(200)
+              .map(name -> postLine(name, 1))
+              .toArray(Effect[]::new));
+    }
+    home.readResource("T01/z0/unused");
+
+    List<String> listed = new ArrayList<>();
+    for (int expectedCount : new int[] {1_000, 1_000, 400, 0}) {
+      var query =
+          ResourceListQuery.newBuilder().setAfterResource(listed.isEmpty() ? "" : listed.getLast());
+      List<String> page =
+          home.readAnswer(Query.newBuilder().setResourceList(query))
+              .getResourceList()
+              .getResourcesList();
+      assertThat(page).hasSize(expectedCount);
+      listed.addAll(page);
+    }
+
+    assertThat(listed).isEqualTo(expected);
+    Query firstPage =
+        Query.newBuilder().setResourceList(ResourceListQuery.getDefaultInstance()).build();
+    assertThatThrownBy(() -> home.engine.createBarrier(COORDINATOR, firstPage))
+        .hasMessageContaining("may not copy");
   }
 
   @Test

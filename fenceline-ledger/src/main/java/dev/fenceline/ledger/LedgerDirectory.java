@@ -1,6 +1,9 @@
 package dev.fenceline.ledger;
 
+import dev.fenceline.client.delivery.StateCopy;
+import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.ledger.storage.Journal;
+import dev.fenceline.ledger.storage.SnapshotFile;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ConfigException;
@@ -20,8 +23,9 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 
 /**
- * A shard's data directory. Only {@link #format} and {@link #recoverGroup} create a journal, so
- * that a lost disk is never mistaken for a first start, which would repeat commands.
+ * A shard's data directory. Only {@link #format}, {@link #recoverGroup} and {@link #installCopy}
+ * create a journal, so that a lost disk is never mistaken for a first start, which would repeat
+ * commands.
  */
 public final class LedgerDirectory {
   private final Path root;
@@ -70,8 +74,7 @@ public final class LedgerDirectory {
       throws IOException {
     createRoot();
     Path directory = getGroupDirectory(group);
-    String suffix = "-" + GroupLedger.getTimeMicros();
-    Path replacement = Path.of(directory + ".new" + suffix);
+    Path replacement = createSiblingPath(directory, "new");
     if (keepsIntactPrefix) {
       Journal.copyIntactPrefix(directory, replacement);
     } else {
@@ -85,13 +88,35 @@ public final class LedgerDirectory {
       ledger.addRecovery(recovery);
       keptSequence = ledger.getDurableState().getPosition(group).getSequence();
     }
+    replaceDirectory(directory, replacement);
+    return keptSequence;
+  }
+
+  /**
+   * Replaces a stopped shard's data of one group by {@code copy}. The previous directory stays
+   * under a new name.
+   */
+  public void installCopy(StateCopy copy) throws IOException {
+    createRoot();
+    Path directory = getGroupDirectory(copy.position().getGroup());
+    Path replacement = createSiblingPath(directory, "new");
+    GroupState state = GroupState.fromCopy(copy);
+    Journal.formatAfter(replacement, state);
+    new SnapshotFile(replacement).writeState(state);
+    replaceDirectory(directory, replacement);
+  }
+
+  private static Path createSiblingPath(Path directory, String label) {
+    return Path.of(directory + "." + label + "-" + GroupLedger.getTimeMicros());
+  }
+
+  private void replaceDirectory(Path directory, Path replacement) throws IOException {
     if (Files.exists(directory)) {
       Files.move(
-          directory, Path.of(directory + ".replaced" + suffix), StandardCopyOption.ATOMIC_MOVE);
+          directory, createSiblingPath(directory, "replaced"), StandardCopyOption.ATOMIC_MOVE);
     }
     Files.move(replacement, directory, StandardCopyOption.ATOMIC_MOVE);
     Journal.syncDirectory(root);
-    return keptSequence;
   }
 
   Path getGroupDirectory(int group) {

@@ -28,7 +28,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "external",
     description = "Inspect and operate the lease-and-ledger service. Output is JSON Lines.",
-    subcommands = RecoverCommand.class,
+    subcommands = {RecoverCommand.class, CopyStateCommand.class},
     synopsisSubcommandLabel = "COMMAND")
 public final class ExternalServiceCommand {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);

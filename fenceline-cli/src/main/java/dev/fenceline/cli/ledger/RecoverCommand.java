@@ -1,7 +1,5 @@
 package dev.fenceline.cli.ledger;
 
-import dev.fenceline.cli.DirectoryOption;
-import dev.fenceline.cli.ProcessFile;
 import dev.fenceline.client.delivery.EffectConsumer;
 import dev.fenceline.ledger.LedgerDirectory;
 import dev.fenceline.protocol.Names;
@@ -32,22 +30,7 @@ final class RecoverCommand implements Callable<Integer> {
   private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(30);
 
   @Spec CommandSpec spec;
-  @Mixin DirectoryOption directoryOption;
-
-  @Option(
-      names = "--index",
-      required = true,
-      paramLabel = "I",
-      description = "The shard's consumer index.")
-  int index;
-
-  @Option(
-      names = "--group",
-      required = true,
-      split = ",",
-      paramLabel = "G",
-      description = "The groups to recover.")
-  List<Integer> groups = List.of();
+  @Mixin StoppedShardOptions options;
 
   @Option(
       names = "--commands",
@@ -71,14 +54,11 @@ final class RecoverCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterDirectory directory = directoryOption.open();
-    Principal shard = Principal.ofConsumer(index);
-    checkOptions(directory.getConfig().getMember(shard).consumedGroups());
-    if (ProcessFile.findProcess(directory, shard).isPresent()) {
-      throw new IOException(shard + " is running; stop it first");
-    }
+    checkOptions();
+    ClusterDirectory directory = options.openDirectory();
+    Principal shard = options.getShard();
     try (EffectConsumer consumer = EffectConsumer.open(directory.getRoot(), shard)) {
-      for (int group : groups) {
+      for (int group : options.groups) {
         LedgerRecovery recovery =
             LedgerRecovery.newBuilder()
                 .setSkipsCommands(commandPolicy.equals("skip"))
@@ -107,14 +87,12 @@ final class RecoverCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void checkOptions(List<Integer> consumedGroups) {
+  private void checkOptions() {
     String problem = null;
     if (!List.of("skip", "execute").contains(commandPolicy)) {
       problem = "--commands is " + Names.quote(commandPolicy) + "; expected skip or execute";
-    } else if (!consumedGroups.containsAll(groups)) {
-      problem = "--group is " + groups + ", but the shard consumes " + consumedGroups;
     } else if (throughSequence != null
-        && (throughSequence < 0 || (throughSequence > 0 && groups.size() > 1))) {
+        && (throughSequence < 0 || (throughSequence > 0 && options.groups.size() > 1))) {
       problem = "--through-sequence must be 0, or positive with a single --group";
     }
     if (problem != null) {

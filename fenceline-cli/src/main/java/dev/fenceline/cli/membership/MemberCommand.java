@@ -51,13 +51,13 @@ public final class MemberCommand {
           secrets);
       ClusterDirectory directory = session.getDirectory();
       ClusterDirectory bundle = writeBundle(directory);
-      if (session.getConfig().listLedgerShards().contains(principal)) {
-        new LedgerDirectory(
-                Files.isDirectory(ClusterDirectory.getBundleRoot(directory.getRoot()))
-                    ? bundle
-                    : directory,
-                principal)
-            .format();
+      ClusterDirectory shardDirectory =
+          Files.isDirectory(ClusterDirectory.getBundleRoot(directory.getRoot()))
+              ? bundle
+              : directory;
+      if (session.getConfig().listLedgerShards().contains(principal)
+          && !Files.exists(shardDirectory.getDataDirectory(principal))) {
+        new LedgerDirectory(shardDirectory, principal).format();
       }
     }
   }

@@ -1,28 +1,23 @@
 package dev.fenceline.cli.verify;
 
+import dev.fenceline.client.delivery.Delivery;
 import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.EffectConsumer;
 import dev.fenceline.client.delivery.Position;
-import dev.fenceline.client.delivery.Subscription;
 import dev.fenceline.client.internal.NettyClients;
+import dev.fenceline.client.stream.BoundedStream;
 import dev.fenceline.client.stream.VerifiedBlock;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CompletionException;
 
 /** Extends a {@link ReceiptFile} from the group's verified stream. */
 public final class ReceiptDownload {
   private final ReceiptFile file;
   private final EffectConsumer consumer;
   private final Duration timeout;
-  private final AtomicLong savedSequence = new AtomicLong();
-  private String gapDescription = "";
 
   private ReceiptDownload(ReceiptFile file, EffectConsumer consumer, Duration timeout) {
     this.file = file;
@@ -36,69 +31,40 @@ public final class ReceiptDownload {
    */
   public static String saveReceipts(
       ClusterDirectory directory, Principal principal, int group, Duration timeout)
-      throws IOException, InterruptedException {
+      throws IOException {
     var file = new ReceiptFile(directory, group);
     try (EffectConsumer consumer = NettyClients.openConsumer(directory, principal, _ -> {})) {
-      long headSequence = consumer.readHead(group, timeout).join().getSequence();
-      var download = new ReceiptDownload(file, consumer, timeout);
-      download.saveThrough(file.prepareAppending(), headSequence);
-      return "%s has the receipts through sequence=%d.%s"
-          .formatted(file.getPath(), headSequence, download.gapDescription);
+      Position head = consumer.readHead(group, timeout).join();
+      return new ReceiptDownload(file, consumer, timeout)
+          .saveThrough(file.prepareAppending(), head);
     }
   }
 
-  private void saveThrough(Position start, long headSequence)
-      throws IOException, InterruptedException {
-    if (start.getSequence() == headSequence) {
-      return;
-    }
+  private String saveThrough(Position start, Position head) throws IOException {
     try {
-      streamReceipts(start, headSequence);
-    } catch (ExecutionException exception) {
+      Position end =
+          BoundedStream.deliverThrough(consumer, start, head, timeout, this::saveDelivery);
+      return "%s has the receipts through sequence=%d."
+          .formatted(file.getPath(), end.getSequence());
+    } catch (CompletionException exception) {
       if (!(exception.getCause() instanceof DeliveryException failure)
           || failure.getResumePosition().isEmpty()) {
-        throw new IOException(exception.getCause());
+        throw exception;
       }
       Position resumed = failure.getResumePosition().orElseThrow();
       if (failure.getCode() == DeliveryException.Code.COMMITS_LOST) {
         file.truncateAfter(resumed.getSequence());
-      } else {
-        gapDescription +=
-            " It lacks the pruned sequences %d to %d."
-                .formatted(start.getSequence() + 1, resumed.getSequence());
+        return saveThrough(resumed, head);
       }
-      saveThrough(resumed, headSequence);
+      return saveThrough(resumed, head)
+          + " It has a gap of pruned blocks, through sequence=%d.".formatted(resumed.getSequence());
     }
   }
 
-  private void streamReceipts(Position start, long headSequence)
-      throws IOException, InterruptedException, ExecutionException {
-    CompletableFuture<Void> completion = new CompletableFuture<>();
-    Subscription subscription =
-        consumer.subscribe(
-            start,
-            delivery -> {
-              file.appendReceipts(
-                  delivery.blocks().stream()
-                      .map(block -> ((VerifiedBlock) block).block().receiptBytes())
-                      .toList());
-              savedSequence.set(delivery.position().getSequence());
-              if (savedSequence.get() >= headSequence) {
-                completion.complete(null);
-              }
-            });
-    CompletableFuture<?> end = CompletableFuture.anyOf(completion, subscription.getTermination());
-    for (long sequence = savedSequence.get(); ; sequence = savedSequence.get()) {
-      try {
-        end.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
-        return;
-      } catch (TimeoutException exception) {
-        if (savedSequence.get() == sequence) {
-          throw new IOException(
-              "group=%d sent no block for %d ms".formatted(start.getGroup(), timeout.toMillis()),
-              exception);
-        }
-      }
-    }
+  private void saveDelivery(Delivery delivery) throws IOException {
+    file.appendReceipts(
+        delivery.blocks().stream()
+            .map(block -> ((VerifiedBlock) block).block().receiptBytes())
+            .toList());
   }
 }

@@ -63,7 +63,7 @@ final class GroupSubscription implements Subscription, StreamListener {
     this.scheduler = environment.scheduler();
     this.streams = streams;
     this.mode = mode;
-    this.repeatFilter = new RepeatFilter(environment.config(), environment.keyring(), position);
+    this.repeatFilter = new RepeatFilter(environment.membership(), environment.keyring(), position);
     this.executor = executor;
     this.position = position;
     this.offeredPosition = position;

@@ -2,7 +2,7 @@ package dev.fenceline.client.stream;
 
 import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.Position;
-import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.restore.Rebase;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Marks the results of a restored group that a subscription had before the restore. */
 final class RepeatFilter {
-  private final ClusterConfig config;
+  private final Membership membership;
   private final Keyring keyring;
 
   /** The position after the blocks so far. It stays in the lost history during a rebase. */
@@ -20,15 +20,16 @@ final class RepeatFilter {
 
   private @Nullable Rebase rebase;
 
-  RepeatFilter(ClusterConfig config, Keyring keyring, Position position) {
-    this.config = config;
+  RepeatFilter(Membership membership, Keyring keyring, Position position) {
+    this.membership = membership;
     this.keyring = keyring;
     this.position = position;
   }
 
   /** Declares that the next block follows the last one that a restore has kept. */
   void startRebase() {
-    rebase = new Rebase(config, keyring, position.getEpoch(), position.getSequence());
+    rebase =
+        new Rebase(membership.getConfig(), keyring, position.getEpoch(), position.getSequence());
   }
 
   /**

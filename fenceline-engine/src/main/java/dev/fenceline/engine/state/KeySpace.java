@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -81,6 +82,16 @@ public enum KeySpace {
   /** Returns the number in a key of {@link #createKey(byte[], long)}. */
   public static long getSignedNumber(byte[] key) {
     return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES) ^ Long.MIN_VALUE;
+  }
+
+  /** Returns the name in a key of {@link #createKey(byte[], long)}. */
+  public static byte[] getName(byte[] key) {
+    return Arrays.copyOfRange(key, 2, key.length - Long.BYTES);
+  }
+
+  /** Returns a key above that of every resource name. */
+  public byte[] createEndKey() {
+    return startKey(-1, 0).array();
   }
 
   /** Returns a buffer that holds the key for {@code number}, with room for a suffix. */

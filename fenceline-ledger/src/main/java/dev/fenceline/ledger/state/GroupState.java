@@ -2,6 +2,7 @@ package dev.fenceline.ledger.state;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.delivery.StateCopy;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.effect.EffectCursor;
@@ -12,6 +13,7 @@ import dev.fenceline.protocol.wire.CommandQuery;
 import dev.fenceline.protocol.wire.CommandRefusal;
 import dev.fenceline.protocol.wire.CommandState;
 import dev.fenceline.protocol.wire.LedgerEntry;
+import dev.fenceline.protocol.wire.LedgerRecovery;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.LedgerStatusOrBuilder;
 import dev.fenceline.protocol.wire.Outage;
@@ -50,6 +52,21 @@ public final class GroupState {
 
   private GroupState(ResourceTable resources) {
     this.resources = resources;
+  }
+
+  /** Starts at {@code copy}. The state of each command that it may include is unknown. */
+  public static GroupState fromCopy(StateCopy copy) {
+    GroupState state = new GroupState();
+    copy.resources().forEach(state.resources::addCopiedResource);
+    state.status.setSequence(copy.position().getSequence()).setPosition(copy.position().toString());
+    state.recoveries.addRecovery(
+        LedgerRecovery.newBuilder()
+            .setThroughSequence(copy.position().getSequence())
+            .setSkipsCommands(true)
+            .setIsComplete(true)
+            .setMaxSkippedTimestamp(copy.maxCommitTimestamp())
+            .build());
+    return state;
   }
 
   /** Applies an entry, and returns it with its branch id prefixes and refusals filled in. */
@@ -152,13 +169,14 @@ public final class GroupState {
     CommandState state;
     if (!matches.isEmpty()) {
       state = CommandState.COMMAND_REFUSED;
+    } else if (recoveries.isInSkippedRange(commit.timestamp())) {
+      state = CommandState.COMMAND_UNKNOWN;
     } else if (resources.getResource(query.getResource()).getLastCommit().compareTo(commit) < 0) {
       state =
           recoveries.isSkippingCommands()
               ? CommandState.COMMAND_UNKNOWN
               : CommandState.COMMAND_PENDING;
-    } else if (recoveries.isInSkippedRange(commit.timestamp())) {
-      state = CommandState.COMMAND_UNKNOWN;
+
     } else if (commit.timestamp() <= evictedRefusalTimestamp) {
       state = CommandState.COMMAND_EXPIRED;
     } else {

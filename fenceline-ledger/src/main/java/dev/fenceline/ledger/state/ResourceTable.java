@@ -1,5 +1,6 @@
 package dev.fenceline.ledger.state;
 
+import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.stream.AppliedCursor;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.effect.EffectCursor;
@@ -7,6 +8,7 @@ import dev.fenceline.protocol.wire.Applied;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +81,20 @@ public final class ResourceTable {
       }
     }
     return effectCount;
+  }
+
+  void addCopiedResource(ResourceState state) {
+    LedgerResource resource = resources.computeIfAbsent(state.resource(), this::createResource);
+    resource.version = state.version();
+    resource.balance = state.balance();
+    for (ResourceState.Lease lease : state.leases()) {
+      byte[] holder = lease.holder().getBytes(StandardCharsets.UTF_8);
+      if (!resource.calendar.addLease(lease.start(), lease.end(), holder, 0, holder.length)) {
+        throw new IllegalArgumentException(
+            "the copy of %s has a double booking at start=%d"
+                .formatted(Names.quote(state.resource()), lease.start()));
+      }
+    }
   }
 
   /** Returns a copy that another thread may read while this table changes. */

@@ -1,5 +1,6 @@
 package dev.fenceline.ledger.storage;
 
+import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import java.io.Closeable;
 import java.io.IOException;
@@ -53,9 +54,15 @@ public final class Journal implements Closeable {
 
   /** Creates an empty journal in a new {@code directory}. */
   public static void format(Path directory) throws IOException {
+    formatAfter(directory, new GroupState());
+  }
+
+  /** Creates an empty journal that continues {@code state}. */
+  public static void formatAfter(Path directory, GroupState state) throws IOException {
+    long key = Segments.getNextKey(state);
     Files.createDirectory(directory);
-    Files.createFile(Segments.getFile(directory, 1));
-    new SyncMarker(1, 0).createFile(directory);
+    Files.createFile(Segments.getFile(directory, key));
+    new SyncMarker(key, 0).createFile(directory);
   }
 
   /** Returns whether {@code directory} holds a journal without any entry. */

@@ -1,0 +1,44 @@
+package dev.fenceline.cli.ledger;
+
+import dev.fenceline.client.delivery.StateCopy;
+import dev.fenceline.ledger.LedgerDirectory;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.json.Json;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** Lets a shard start although the blocks that it lacks are pruned. */
+@Command(
+    name = "copy-state",
+    description =
+        "Replace a stopped shard's data by a verified copy of the groups' current state. It runs no earlier command. Run it on the shard's host, as the shard's user.")
+final class CopyStateCommand implements Callable<Integer> {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
+
+  @Spec CommandSpec spec;
+  @Mixin StoppedShardOptions options;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterDirectory directory = options.openDirectory();
+    for (int group : options.groups) {
+      StateCopy copy =
+          StateCopy.readState(directory.getRoot(), options.getShard(), group, REQUEST_TIMEOUT);
+      new LedgerDirectory(directory, options.getShard()).installCopy(copy);
+      spec.commandLine()
+          .getOut()
+          .println(
+              Json.MAPPER
+                  .createObjectNode()
+                  .put("group", group)
+                  .put("sequence", copy.position().getSequence())
+                  .put("resource_count", copy.resources().size()));
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,37 @@
+package dev.fenceline.client.delivery;
+
+import dev.fenceline.client.ClientOptions;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.ResourceState;
+import dev.fenceline.client.stream.StateCopier;
+import dev.fenceline.protocol.Principal;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * A group's whole state at one block, from which a consumer starts if earlier blocks are pruned.
+ *
+ * @param position the block, after which a subscription continues
+ * @param resources every resource that has a version, with all of its leases, in name order
+ * @param maxCommitTimestamp at least the commit timestamp of every effect that the copy includes
+ */
+public record StateCopy(Position position, List<ResourceState> resources, long maxCommitTimestamp) {
+  /**
+   * Reads the state of {@code group} into memory while the group keeps committing. It trusts no
+   * single replica.
+   *
+   * @param principal a consumer of the group, or the operator
+   * @param timeout for each request
+   * @throws java.util.concurrent.CompletionException if a read or the stream fails
+   */
+  public static StateCopy readState(
+      Path directory, Principal principal, int group, Duration timeout) {
+    try (FencelineClient client =
+            FencelineClient.open(
+                directory, principal, ClientOptions.DEFAULTS.withTimeout(timeout));
+        EffectConsumer consumer = EffectConsumer.open(directory, principal)) {
+      return new StateCopier(consumer, client.getOperations(), group, timeout).copyState();
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package dev.fenceline.client.stream;
+
+import dev.fenceline.client.ClusterOperations;
+import dev.fenceline.client.ResourceState;
+import dev.fenceline.client.delivery.DeliveredBranch;
+import dev.fenceline.client.delivery.DeliveredEffect;
+import dev.fenceline.client.delivery.Delivery;
+import dev.fenceline.client.delivery.DeliveryException;
+import dev.fenceline.client.delivery.EffectConsumer;
+import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.delivery.StateCopy;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.GroupTimeAnswer;
+import dev.fenceline.protocol.wire.GroupTimeQuery;
+import dev.fenceline.protocol.wire.LeaseRecord;
+import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.ResourceAnswer;
+import dev.fenceline.protocol.wire.ResourceListQuery;
+import dev.fenceline.protocol.wire.ResourceQuery;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/**
+ * Reads each resource at a different time, and then replays the blocks that committed meanwhile,
+ * which gives the exact state at the last of them.
+ */
+public final class StateCopier {
+  private static final int CONCURRENT_READ_COUNT = 16;
+
+  private static final class CopiedResource {
+    final NavigableMap<Long, ResourceState.Lease> leasesByStart = new TreeMap<>();
+
+    /** The version at which {@code balance} was read. */
+    long readVersion;
+
+    long version;
+    long balance;
+
+    /** Lease effects are idempotent, so they apply whichever version each page was read at. */
+    void replayEffect(DeliveredEffect delivered) {
+      version = Math.max(version, delivered.version());
+      if (delivered.effect() instanceof Effect.AcquireLease lease) {
+        leasesByStart.put(
+            lease.start(), new ResourceState.Lease(lease.start(), lease.end(), lease.holder()));
+      } else if (delivered.effect() instanceof Effect.ReleaseLease release) {
+        leasesByStart.remove(release.start());
+      } else if (delivered.effect() instanceof Effect.PostLedgerLine line
+          && delivered.version() > readVersion) {
+        balance += line.amount();
+      }
+    }
+  }
+
+  private final EffectConsumer consumer;
+  private final ClusterOperations operations;
+  private final int group;
+  private final Duration timeout;
+  private final Map<String, CopiedResource> resources = new TreeMap<>();
+
+  public StateCopier(
+      EffectConsumer consumer, ClusterOperations operations, int group, Duration timeout) {
+    this.consumer = consumer;
+    this.operations = operations;
+    this.group = group;
+    this.timeout = timeout;
+  }
+
+  public StateCopy copyState() {
+    long restartEpoch = readTime().getRestartEpoch();
+    Position start = consumer.readHead(group, timeout).join();
+    for (List<String> names = listResources("");
+        !names.isEmpty();
+        names = listResources(names.get(names.size() - 1))) {
+      for (int index = 0; index < names.size(); index += CONCURRENT_READ_COUNT) {
+        names.stream()
+            .skip(index)
+            .limit(CONCURRENT_READ_COUNT)
+            .map(name -> readResource(name, getResource(name), Long.MIN_VALUE))
+            .toList()
+            .forEach(CompletableFuture::join);
+      }
+    }
+    Position end =
+        BoundedStream.deliverThrough(
+            consumer,
+            start,
+            consumer.readHead(group, timeout).join(),
+            timeout,
+            this::replayDelivery);
+    GroupTimeAnswer time = readTime();
+    if (time.getRestartEpoch() != restartEpoch) {
+      throw new CompletionException(
+          new DeliveryException(
+              DeliveryException.Code.UNAVAILABLE, group, "the group was restored during the copy"));
+    }
+    List<ResourceState> states = new ArrayList<>();
+    resources.forEach(
+        (name, resource) ->
+            states.add(
+                new ResourceState(
+                    name,
+                    resource.version,
+                    resource.balance,
+                    List.copyOf(resource.leasesByStart.values()),
+                    false,
+                    Optional.empty())));
+    return new StateCopy(end, List.copyOf(states), time.getTimestamp());
+  }
+
+  private CompletableFuture<Void> readResource(String name, CopiedResource resource, long from) {
+    var query =
+        ResourceQuery.newBuilder()
+            .setResource(name)
+            .setFrom(from)
+            .setTo(Long.MAX_VALUE)
+            .setLeaseLimit(Limits.MAX_PAGE_SIZE);
+    return runQuery(Query.newBuilder().setResource(query))
+        .thenCompose(
+            answer -> {
+              ResourceAnswer page = answer.getResource();
+              resource.readVersion = page.getVersion();
+              resource.version = page.getVersion();
+              resource.balance = page.getBalance();
+              for (LeaseRecord lease : page.getLeasesList()) {
+                resource.leasesByStart.put(
+                    lease.getStart(),
+                    new ResourceState.Lease(lease.getStart(), lease.getEnd(), lease.getHolder()));
+              }
+              return page.getHasMoreLeases()
+                  ? readResource(name, resource, page.getLeases(page.getLeasesCount() - 1).getEnd())
+                  : CompletableFuture.completedFuture(null);
+            });
+  }
+
+  private void replayDelivery(Delivery delivery) {
+    for (DeliveredBranch branch : delivery.listBranches()) {
+      branch
+          .effects()
+          .forEach(effect -> getResource(effect.effect().resource()).replayEffect(effect));
+    }
+  }
+
+  private CopiedResource getResource(String name) {
+    return resources.computeIfAbsent(name, unused -> new CopiedResource());
+  }
+
+  private List<String> listResources(String afterName) {
+    return runQuery(
+            Query.newBuilder()
+                .setResourceList(ResourceListQuery.newBuilder().setAfterResource(afterName)))
+        .join()
+        .getResourceList()
+        .getResourcesList();
+  }
+
+  private GroupTimeAnswer readTime() {
+    return runQuery(Query.newBuilder().setGroupTime(GroupTimeQuery.getDefaultInstance()))
+        .join()
+        .getGroupTime();
+  }
+
+  private CompletableFuture<Answer> runQuery(Query.Builder query) {
+    return operations
+        .runQuery(group, query.build())
+        .thenApply(ClusterOperations.QueryResult::answer);
+  }
+}
