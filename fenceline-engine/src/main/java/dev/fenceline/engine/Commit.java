@@ -54,6 +54,9 @@ final class Commit implements ResidentRows.Source {
   /** Not empty while its next result repeats one of a lost block. */
   List<ResultOrigin> origins = List.of();
 
+  /** Kept from the first result, so that the later ones need not read every effect. */
+  private @Nullable LongArrayList originOffsets;
+
   Commit(
       ByteString serializedDecision,
       RowKey decisionId,
@@ -131,30 +134,21 @@ final class Commit implements ResidentRows.Source {
     return KeySpace.parseRow(DecisionKey.parser(), serializedDecision.toByteArray());
   }
 
-  /** Returns the serialized {@link Applied} result of the current block, and ends that block. */
-  byte[] takeResult(MessageWriter writer) {
-    long[] effectVersions = Objects.requireNonNull(versions);
-    versions = null;
-    long[] releasedEnds = new long[effectVersions.length];
-    int releaseCount = 0;
-    long[] originOffsets = new long[effectVersions.length];
-    int originCount = 0;
-    for (ResolvedEffect effect : part.effects) {
-      if (hasLeaseOrigins && effect.isLeaseEffect()) {
-        originOffsets[originCount++] = timestamp - effect.leaseOrigin;
-      }
-      if (effect.isRelease() && effectVersions[effect.index] != 0) {
-        releasedEnds[releaseCount++] = CodedOutputStream.encodeZigZag64(effect.releasedLeaseEnd);
-      }
+  /** Returns the serialized {@link Applied} result of the current block. */
+  byte[] encodeResult(MessageWriter writer) {
+    if (originOffsets == null) {
+      originOffsets = computeOriginOffsets();
     }
     writer
         .putBytes(Applied.DECISION_FIELD_NUMBER, serializedDecision)
         .putBytes(Applied.BRANCH_ID_FIELD_NUMBER, branchId)
         .putNumber(Applied.COMMIT_TIMESTAMP_FIELD_NUMBER, timestamp)
-        .putBytes(Applied.PART_FIELD_NUMBER, part.bytes)
-        .putNumbers(Applied.VERSIONS_FIELD_NUMBER, effectVersions, effectVersions.length)
-        .putNumbers(Applied.RELEASED_LEASE_ENDS_FIELD_NUMBER, releasedEnds, releaseCount)
-        .putNumbers(Applied.LEASE_ORIGIN_OFFSETS_FIELD_NUMBER, originOffsets, originCount);
+        .putBytes(Applied.PART_FIELD_NUMBER, part.bytes);
+    putVersions(writer)
+        .putNumbers(
+            Applied.LEASE_ORIGIN_OFFSETS_FIELD_NUMBER,
+            originOffsets.elements(),
+            originOffsets.size());
     for (int index = 0; index < origins.size(); index++) {
       writer.putBytes(Applied.ORIGINS_FIELD_NUMBER, origins.get(index).toByteArray());
     }
@@ -162,7 +156,31 @@ final class Commit implements ResidentRows.Source {
     return writer.takeAsField(Result.APPLIED_FIELD_NUMBER);
   }
 
-  List<Long> listLeaseOrigins() {
+  /** Writes the fields of {@link Applied} that differ between the results of one commit. */
+  MessageWriter putVersions(MessageWriter writer) {
+    long[] effectVersions = Objects.requireNonNull(versions);
+    long[] releasedEnds = new long[effectVersions.length];
+    int releaseCount = 0;
+    for (int index = 0; index < effectVersions.length; index++) {
+      if (effectVersions[index] != 0 && part.effects.get(index).isRelease()) {
+        releasedEnds[releaseCount++] =
+            CodedOutputStream.encodeZigZag64(part.effects.get(index).releasedLeaseEnd);
+      }
+    }
+    return writer
+        .putNumbers(Applied.VERSIONS_FIELD_NUMBER, effectVersions, effectVersions.length)
+        .putNumbers(Applied.RELEASED_LEASE_ENDS_FIELD_NUMBER, releasedEnds, releaseCount);
+  }
+
+  private LongArrayList computeOriginOffsets() {
+    LongArrayList offsets = listLeaseOrigins();
+    for (int index = 0; index < offsets.size(); index++) {
+      offsets.set(index, timestamp - offsets.getLong(index));
+    }
+    return offsets;
+  }
+
+  LongArrayList listLeaseOrigins() {
     LongArrayList leaseOrigins = new LongArrayList(part.effects.size());
     for (ResolvedEffect effect : part.effects) {
       if (hasLeaseOrigins && effect.isLeaseEffect()) {

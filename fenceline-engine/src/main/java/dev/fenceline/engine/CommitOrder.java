@@ -212,9 +212,10 @@ final class CommitOrder {
 
     visibleCommits.sort(BY_TIMESTAMP);
     for (Commit commit : visibleCommits) {
-      byte[] result = commit.takeResult(writer);
+      byte[] result = commit.encodeResult(writer);
       commit.lastLocation = Outbox.createLocation(sequence, results.addApplied(result));
       decisions.copyAppliedIfNeeded(commit, result);
+      commit.versions = null;
       commit.appliedLocations.add(commit.lastLocation);
 
       if (commit.backlogKey != null) {

@@ -139,14 +139,9 @@ final class DecisionIndex {
       return;
     }
     if (commit.appliedLocations.size() >= MAX_BLOCKS_PER_READ && !retention.isPruned(date)) {
-      Applied applied = KeySpace.parseRow(Result.parser(), result).getApplied();
-      Applied.Builder copy =
-          Applied.newBuilder()
-              .addAllVersions(applied.getVersionsList())
-              .addAllReleasedLeaseEnds(applied.getReleasedLeaseEndsList());
       rows.putRow(
           createCopyKey(date, commit.lastLocation),
-          Result.newBuilder().setApplied(copy).build().toByteArray());
+          commit.putVersions(writer).takeAsField(Result.APPLIED_FIELD_NUMBER));
     } else if (retention.isFutureDate(date)) {
       rows.putRow(createCopyKey(date, commit.lastLocation), result);
     }
