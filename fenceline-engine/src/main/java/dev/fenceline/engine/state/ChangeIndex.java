@@ -1,7 +1,9 @@
 package dev.fenceline.engine.state;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Records which keys each interval of blocks has changed, so that a peer can send a replica only
@@ -20,37 +22,57 @@ public final class ChangeIndex {
 
   private ChangeIndex() {}
 
-  /** Returns a writer that also indexes its changes in the interval up to {@code lastSequence}. */
-  static Checkpoint.Writer createIndexingWriter(Checkpoint.Writer writer, long lastSequence) {
-    return new Checkpoint.Writer() {
-      @Override
-      public void put(byte[] key, byte[] value) {
-        writer.put(key, value);
-        if (key[0] != StateReader.OUTBOX_SPACE) {
-          indexKey(key);
-        }
-      }
+  /** A writer that also indexes its changes in the interval up to {@code lastSequence}. */
+  static final class IndexingWriter implements Checkpoint.Writer {
+    /** RocksDB inserts a key fastest next to the last one, so index rows are written in runs. */
+    private static final int RUN_LENGTH = 1024;
 
-      @Override
-      public void delete(byte[] key) {
-        writer.delete(key);
+    private final Checkpoint.Writer writer;
+    private final long lastSequence;
+    private final List<byte[]> unwrittenKeys = new ArrayList<>();
+
+    IndexingWriter(Checkpoint.Writer writer, long lastSequence) {
+      this.writer = writer;
+      this.lastSequence = lastSequence;
+    }
+
+    /** Must follow the last change. */
+    void flushIndexRows() {
+      unwrittenKeys.sort(Arrays::compareUnsigned);
+      unwrittenKeys.forEach(key -> writer.put(key, EMPTY_VALUE));
+      unwrittenKeys.clear();
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+      writer.put(key, value);
+      if (key[0] != StateReader.OUTBOX_SPACE) {
         indexKey(key);
       }
+    }
 
-      @Override
-      public void deleteRange(byte[] fromKey, byte[] toKey) {
-        writer.deleteRange(fromKey, toKey);
-        writer.put(startKey(1 + fromKey.length).put(RANGE_MARKER).put(fromKey).array(), toKey);
-      }
+    @Override
+    public void delete(byte[] key) {
+      writer.delete(key);
+      indexKey(key);
+    }
 
-      private void indexKey(byte[] key) {
-        writer.put(startKey(key.length).put(key).array(), EMPTY_VALUE);
-      }
+    @Override
+    public void deleteRange(byte[] fromKey, byte[] toKey) {
+      writer.deleteRange(fromKey, toKey);
+      writer.put(startKey(1 + fromKey.length).put(RANGE_MARKER).put(fromKey).array(), toKey);
+    }
 
-      private ByteBuffer startKey(int suffixLength) {
-        return KeySpace.CHANGE_INDEX.startKey(lastSequence, suffixLength);
+    private void indexKey(byte[] key) {
+      unwrittenKeys.add(startKey(key.length).put(key).array());
+      if (unwrittenKeys.size() == RUN_LENGTH) {
+        flushIndexRows();
       }
-    };
+    }
+
+    private ByteBuffer startKey(int suffixLength) {
+      return KeySpace.CHANGE_INDEX.startKey(lastSequence, suffixLength);
+    }
   }
 
   /** Returns the change that brings the keys of one index row to their state in {@code view}. */

@@ -65,9 +65,11 @@ public final class Checkpoint {
   }
 
   public void writeTo(Writer writer) {
-    Writer indexingWriter = ChangeIndex.createIndexingWriter(writer, indexedSequence);
+    ChangeIndex.IndexingWriter indexingWriter =
+        new ChangeIndex.IndexingWriter(writer, indexedSequence);
     for (int index = 0; index < changes.size(); index++) {
       changes.get(index).accept(index < indexedChangeCount ? indexingWriter : writer);
     }
+    indexingWriter.flushIndexRows();
   }
 }
