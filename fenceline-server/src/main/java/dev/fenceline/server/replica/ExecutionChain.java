@@ -85,6 +85,7 @@ final class ExecutionChain {
   private long storedSequence;
   private long committedDecisionCount;
   private long staleEpochCount;
+  private boolean isHistoryComplete;
 
   ExecutionChain(
       Environment environment,
@@ -183,9 +184,8 @@ final class ExecutionChain {
       boolean lacksResults =
           switch (parsed.getKind()) {
             case READ ->
-                !StoredHistory.isComplete(store)
-                    && getEngine().lacksResults(parsed.request().getRead().getQuery());
-            case RESTORE -> !StoredHistory.isComplete(store);
+                lacksHistory() && getEngine().lacksResults(parsed.request().getRead().getQuery());
+            case RESTORE -> lacksHistory();
             default -> false;
           };
       if (lacksResults) {
@@ -193,6 +193,12 @@ final class ExecutionChain {
       }
     }
     return true;
+  }
+
+  /** Only a snapshot makes a complete history incomplete, so the store is rarely read. */
+  private boolean lacksHistory() {
+    isHistoryComplete = isHistoryComplete || StoredHistory.isComplete(store);
+    return !isHistoryComplete;
   }
 
   long countMissingHistoryBlocks() {
@@ -325,6 +331,7 @@ final class ExecutionChain {
     committedSinceCheckpoint.clear();
     recentBlocks.clear();
     recentBatches.clear();
+    isHistoryComplete = false;
     authenticSequence = 0;
     engine = createEngine();
     committedSequence = engine.getLastReceipt().getSequence();
