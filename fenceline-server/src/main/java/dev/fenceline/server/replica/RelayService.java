@@ -57,6 +57,7 @@ final class RelayService {
     int urgentReplyMask;
 
     boolean areReadsUrgent;
+    boolean areLaunchesUrgent;
     long replySequence;
     int replyByteCount;
 
@@ -67,7 +68,7 @@ final class RelayService {
       this.authenticator = new RelayAuthenticator(key, false);
     }
 
-    /** Sends a read's first 5 replies in one packet. The others are seldom needed. */
+    /** Sends an urgent request's first 5 replies in one packet. The others are seldom needed. */
     boolean sendToClient(RelayReply reply) {
       boolean isQueued = client.sendDeferred(Frame.newBuilder().setRelayReply(reply).build());
       urgentReplyMask |= reply.getIsUrgent() ? 1 << reply.getReplicaIndex() : 0;
@@ -211,6 +212,8 @@ final class RelayService {
       }
       if (frame.hasRead()) {
         session.areReadsUrgent = request.getIsUrgent();
+      } else {
+        session.areLaunchesUrgent = request.getIsUrgent();
       }
       Connection source = connection;
       // A timer runs after the tasks of this iteration, and so after the vote.
@@ -261,7 +264,8 @@ final class RelayService {
               .setReplicaIndex(self.index())
               .setSequence(sequence)
               .setFrame(bytes)
-              .setIsUrgent(frame.hasReadReply() && session.areReadsUrgent)
+              .setIsUrgent(
+                  frame.hasReadReply() ? session.areReadsUrgent : session.areLaunchesUrgent)
               .setTag(
                   session.authenticator.createTag(
                       sequence, RelayAuthenticator.computeFrameDigest(bytes)));

@@ -139,6 +139,20 @@ final class RelayScenarioTest {
     assertThat(frames).isEmpty();
   }
 
+  @Test
+  void relaysTheLaunchesOfAFastPlannerWithoutDeferringThem() {
+    scenario =
+        new Scenario(
+            ClusterPlan.createDefault(1).withSetting(Setting.RELAY_THRESHOLD_DECISIONS, 10));
+    for (int index = 0; index < 20; index++) {
+      scenario.awaitResult(launchDecision("earlier-" + index).commit());
+    }
+    recordFrames(Frame::hasLaunch);
+    assertThat(measureCall(() -> launchDecision("next").awaitSpeculations()))
+        .isLessThan(Duration.ofMillis(10));
+    assertThat(frames).isEmpty();
+  }
+
   /** Each launch has about 1 kB. */
   private List<Decision> launchDecisions(String prefix, int count) {
     FencelineClient client = scenario.cluster.getCoordinator(0).getClient();

@@ -16,6 +16,13 @@ import java.util.List;
 
 /** Sends one group's launches and withdrawals, and chooses their route and who computes hints. */
 final class LaunchSender {
+  /** How a frame travels while the relay is available, from the cheapest to the fastest. */
+  enum Priority {
+    DEFERRED,
+    URGENT,
+    DIRECT
+  }
+
   private record Withdrawal(ByteString branchId, long dueNanos) {}
 
   // A leader sends 6 copies of what it relays, so launches above this rate go directly. The burst
@@ -57,21 +64,19 @@ final class LaunchSender {
     // Withdrawals normally share a frame with launches. They get their own after a second delay.
     if (!withdrawals.isEmpty()
         && nowNanos - withdrawals.element().dueNanos() > Timing.WITHDRAWAL_DELAY_NANOS) {
-      sendLaunches(List.of(), nowNanos, true);
+      sendLaunches(List.of(), nowNanos, Priority.DEFERRED);
     }
     return !withdrawals.isEmpty();
   }
 
   void flushWithdrawals() {
-    sendLaunches(List.of(), ticker.getNowNanos() + Timing.WITHDRAWAL_DELAY_NANOS, false);
+    List<ByteString> ids = pollWithdrawals(ticker.getNowNanos() + Timing.WITHDRAWAL_DELAY_NANOS);
+    LaunchFrames.packFrames(List.of(), ids, 0).forEach(session.router::broadcastFrame);
   }
 
   /** Sends launches to all 7 replicas, with the withdrawals that are due at {@code nowNanos}. */
-  void sendLaunches(List<PartLaunch> launches, long nowNanos, boolean mayRelay) {
-    List<ByteString> withdrawnIds = new ArrayList<>();
-    while (!withdrawals.isEmpty() && nowNanos - withdrawals.element().dueNanos() >= 0) {
-      withdrawnIds.add(withdrawals.remove().branchId());
-    }
+  void sendLaunches(List<PartLaunch> launches, long nowNanos, Priority priority) {
+    List<ByteString> withdrawnIds = pollWithdrawals(nowNanos);
     Router router = session.router;
     int hintMask =
         launches.size() < assignedHintLaunchCount
@@ -83,7 +88,9 @@ final class LaunchSender {
     frames.forEach(frame -> relayBytes.takeTokens(frame.getSerializedSize()));
     boolean isRelayed = false;
     for (Frame frame : frames) {
-      if (mayRelay && canRelay() && router.relayFrame(Router.ALL_REPLICAS, frame)) {
+      if (priority != Priority.DIRECT
+          && canRelay()
+          && router.relayFrame(Router.ALL_REPLICAS, frame, priority == Priority.URGENT)) {
         isRelayed = true;
       } else {
         router.broadcastFrame(frame);
@@ -95,5 +102,13 @@ final class LaunchSender {
       session.requests.addRequest(
           /* id= */ request, request, isRelayed ? Route.RELAY : Route.DIRECT);
     }
+  }
+
+  private List<ByteString> pollWithdrawals(long nowNanos) {
+    List<ByteString> branchIds = new ArrayList<>();
+    while (!withdrawals.isEmpty() && nowNanos - withdrawals.element().dueNanos() >= 0) {
+      branchIds.add(withdrawals.remove().branchId());
+    }
+    return branchIds;
   }
 }

@@ -43,6 +43,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
   private final LaunchSender sender;
   private final RerunQueue reruns = new RerunQueue();
   private final long maxLingerNanos;
+  private final long relayThresholdCount;
   private final long renewalAgeNanos;
 
   /** The launches that were sent and have not ended, by the id and in the order of their runs. */
@@ -68,6 +69,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
         new LaunchSender(
             scheduler, ticker, session, config.getSetting(Setting.ASSIGNED_HINT_LAUNCHES));
     this.maxLingerNanos = Timing.toNanos(config.getSetting(Setting.LAUNCH_LINGER_MS));
+    this.relayThresholdCount = config.getSetting(Setting.RELAY_THRESHOLD_DECISIONS);
     this.renewalAgeNanos = Timing.toNanos(config.getSetting(Setting.PROVISIONAL_TTL_MS)) / 10 * 9;
     this.lastFlushNanos = ticker.getNowNanos() - maxLingerNanos;
     session.setLaunchHandler(this);
@@ -140,15 +142,18 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
 
   @Override
   public void flushMessages() {
-    if (!urgent.isEmpty() && (!sender.canRelay() || session.router.tryBypassRelay(urgent.size()))) {
+    if (!urgent.isEmpty() && (!sender.canRelay() || tryBypassNewLeader())) {
       flushUrgentLaunches();
     }
     long nowNanos = scheduler.getMonotonicNanos();
     boolean isDue = computeLingerNanos(nowNanos) <= 0;
+    // With few live decisions, no think time hides the latency.
+    boolean isUrgent = !urgent.isEmpty() || liveDecisionCount.getAsInt() < relayThresholdCount;
     urgent.clear();
     if (!queued.isEmpty() && isDue) {
       lastFlushNanos = nowNanos;
-      sendLaunches(queued, true);
+      sendLaunches(
+          queued, isUrgent ? LaunchSender.Priority.URGENT : LaunchSender.Priority.DEFERRED);
     } else if (!queued.isEmpty()) {
       batcher.requestFlush(this);
     }
@@ -214,16 +219,23 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
     }
   }
 
+  /** A follower that has not entered the new epoch yet would drop what its leader relays. */
+  private boolean tryBypassNewLeader() {
+    return urgent.stream()
+            .anyMatch(launch -> launch.rerunCause == DecisionListener.RerunCause.EPOCH_CHANGED)
+        && session.router.tryBypassRelay(urgent.size());
+  }
+
   private void flushUrgentLaunches() {
-    if (!sender.canRelay() && queued.size() <= urgent.size() + MAX_EXPEDITED_LAUNCHES) {
+    if (queued.size() <= urgent.size() + MAX_EXPEDITED_LAUNCHES) {
       urgent.addAll(queued);
       queued.clear();
     }
-    sendLaunches(urgent, false);
+    sendLaunches(urgent, LaunchSender.Priority.DIRECT);
   }
 
   /** Empties {@code source}, and sends those of its launches that still wait for a frame. */
-  private void sendLaunches(Collection<PartLaunch> source, boolean mayRelay) {
+  private void sendLaunches(Collection<PartLaunch> source, LaunchSender.Priority priority) {
     long nowNanos = scheduler.getMonotonicNanos();
     FencelineException distrust = session.health.findDistrust();
     List<PartLaunch> candidates = List.copyOf(source);
@@ -242,7 +254,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
       launches.add(launch);
     }
     if (!launches.isEmpty()) {
-      sender.sendLaunches(launches, nowNanos, mayRelay);
+      sender.sendLaunches(launches, nowNanos, priority);
     }
   }
 }

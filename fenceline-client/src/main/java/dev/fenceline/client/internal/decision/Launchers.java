@@ -5,6 +5,7 @@ import dev.fenceline.client.internal.group.GroupSessions;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.TokenBucket;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,12 +14,19 @@ import java.util.Set;
 
 /** The launcher of each group, and the live decisions, whose count measures the client's load. */
 final class Launchers {
+  private static final int RELAY_THRESHOLD_SECONDS = 5;
+
   private final Environment environment;
   private final Ticker ticker;
   private final GroupSessions sessions;
   private final Map<Integer, Launcher> launchersByGroup = new LinkedHashMap<>();
   private final Set<LiveDecision> decisions = new LinkedHashSet<>();
   private final long relayThresholdCount;
+
+  /**
+   * It has a deficit once decisions start too often for direct launches, however short they are.
+   */
+  private final TokenBucket directDecisions;
 
   Launchers(Environment environment, Ticker ticker, GroupSessions sessions) {
     this.environment = environment;
@@ -28,6 +36,11 @@ final class Launchers {
         environment.keyring().getPrincipal().role() == Principal.Role.COORDINATOR
             ? environment.config().getSetting(Setting.RELAY_THRESHOLD_DECISIONS)
             : Long.MAX_VALUE;
+    this.directDecisions =
+        new TokenBucket(
+            environment.scheduler(),
+            (double) relayThresholdCount / RELAY_THRESHOLD_SECONDS,
+            (double) relayThresholdCount);
     updateRelayUse();
   }
 
@@ -43,6 +56,7 @@ final class Launchers {
 
   void addDecision(LiveDecision decision) {
     decisions.add(decision);
+    directDecisions.takeTokens(1);
     updateRelayUse();
   }
 
@@ -56,8 +70,9 @@ final class Launchers {
     launchersByGroup.values().forEach(Launcher::flushWithdrawals);
   }
 
-  /** Only a client with many live decisions gains: its think time hides the relay's latency. */
+  /** A direct launch is faster, but costs the client 14 packets in each group. */
   private void updateRelayUse() {
-    sessions.setRelayEnabled(decisions.size() >= relayThresholdCount);
+    sessions.setRelayEnabled(
+        decisions.size() >= relayThresholdCount || !directDecisions.hasTokens(0));
   }
 }

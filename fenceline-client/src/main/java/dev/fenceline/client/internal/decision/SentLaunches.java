@@ -103,7 +103,8 @@ final class SentLaunches extends PendingRequest {
       recipientMask |= launch.getMissingHintMask();
     }
     for (Frame frame : LaunchFrames.packFrames(repeated, List.of(), 0)) {
-      if (getRoute() != Route.RELAY || !session.router.relayFrame(recipientMask, frame)) {
+      if (getRoute() != Route.RELAY
+          || !session.router.relayFrame(recipientMask, frame, /* isUrgent= */ false)) {
         session.router.multicastFrame(recipientMask, frame);
       }
     }

@@ -27,6 +27,10 @@ final class RelayPolicy {
 
   /** With TCP's acknowledgements, a bypass costs up to 28 packets. */
   boolean tryBypass(int requestCount) {
-    return !batcher.isSaturated() && bypasses.tryTakeTokens(requestCount);
+    return !isSaturated() && bypasses.tryTakeTokens(requestCount);
+  }
+
+  boolean isSaturated() {
+    return batcher.isSaturated();
   }
 }

@@ -61,34 +61,18 @@ public final class Router {
   }
 
   /**
-   * Sends {@code frame} through the leader, in the packets that carry commits and votes anyway.
-   * Returns false if the caller must send it to {@code recipientMask} directly.
+   * Sends {@code frame} through the leader, in the packets that carry commits and votes anyway. An
+   * urgent one waits for no such packet, unless the client is saturated. Returns false if the
+   * caller must send it to {@code recipientMask} directly.
    */
-  public boolean relayFrame(int recipientMask, Frame frame) {
-    return queueForRelay(recipientMask, frame, /* isUrgent= */ false);
-  }
-
-  /**
-   * Like {@link #relayFrame}, with {@code request} for {@code recipientMask} and {@code
-   * otherRequest} for the other replicas. An urgent read waits for no other packet.
-   */
-  public boolean relayRead(int recipientMask, Frame request, Frame otherRequest, boolean isUrgent) {
-    boolean isQueued =
-        queueForRelay(recipientMask, request, isUrgent)
-            && queueForRelay(~recipientMask, otherRequest, isUrgent);
-    if (isQueued && isUrgent) {
-      connections.get(view.getLeaderIndex()).flush();
+  public boolean relayFrame(int recipientMask, Frame frame, boolean isUrgent) {
+    if (!isRelayAvailable() || frame.getSerializedSize() > MAX_RELAYED_BYTES || sendMissingKeys()) {
+      return false;
     }
-    return isQueued;
-  }
-
-  private boolean queueForRelay(int recipientMask, Frame frame, boolean isUrgent) {
-    return isRelayAvailable()
-        && frame.getSerializedSize() <= MAX_RELAYED_BYTES
-        && !sendMissingKeys()
-        && connections
-            .get(view.getLeaderIndex())
-            .sendDeferred(relay.wrapRequest(recipientMask, frame, isUrgent));
+    Connection leader = connections.get(view.getLeaderIndex());
+    return isUrgent && !policy.isSaturated()
+        ? leader.send(relay.wrapRequest(recipientMask, frame, /* isUrgent= */ true))
+        : leader.sendDeferred(relay.wrapRequest(recipientMask, frame, /* isUrgent= */ false));
   }
 
   /** Returns the mask of the next 3 followers in rotation for {@code duty}, or of all replicas. */

@@ -119,11 +119,8 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
     if (Integer.bitCount(fullAnswerMask) < FULL_ANSWER_COUNT) {
       fullAnswerMask = -1;
     }
-    if (session.router.relayRead(
-        fullAnswerMask,
-        createRequest(false),
-        createRequest(true),
-        !sessions.batcher.isSaturated())) {
+    if (session.router.relayFrame(fullAnswerMask, createRequest(false), /* isUrgent= */ true)
+        && session.router.relayFrame(~fullAnswerMask, createRequest(true), /* isUrgent= */ true)) {
       session.requests.addRequest(id, new ReadExchange(), Route.RELAY);
     } else {
       session.requests.sendRequest(id, new ReadExchange());
