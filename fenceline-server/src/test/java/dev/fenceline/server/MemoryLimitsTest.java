@@ -69,7 +69,7 @@ class MemoryLimitsTest {
         heapBytes / getConstant("server.storage.rocks.RocksStateStore.HEAP_PER_PENDING_BYTE"));
     limits.put(
         "the block under execution",
-        parsedBytesPerByte * getConstant("server.replica.BlockValidator.MAX_BATCH_BYTES_PER_BLOCK")
+        parsedBytesPerByte * getConstant("server.replica.BlockSize.MAX_BATCH_BYTES")
             + (unsettledBytes
                     + Limits.MAX_BLOCK_BYTES
                     + getConstant("engine.CommitOrder.BACKLOG_BYTES_PER_BLOCK"))

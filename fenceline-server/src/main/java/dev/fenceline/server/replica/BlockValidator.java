@@ -2,7 +2,6 @@ package dev.fenceline.server.replica;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.consensus.Application;
-import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.batch.RequiredParts;
@@ -18,11 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks that a block holds only signed, well-formed batches, and gathers their parts. */
 final class BlockValidator {
-  /** Bounds the time that one block takes to execute, and the size of its results. */
-  static final int MAX_REQUESTS_PER_BLOCK = 1024;
-
-  /** Unlike parts, batches take many times their size once they are parsed. */
-  static final int MAX_BATCH_BYTES_PER_BLOCK = 1 << 20;
 
   private final InputParser parser;
 
@@ -104,17 +98,14 @@ final class BlockValidator {
 
   private @Nullable List<byte[]> findLocalParts(Block block, List<ParsedBatch> batches) {
     List<byte[]> parts = new ArrayList<>();
-    long byteCount = 0;
+    BlockSize size = new BlockSize();
     for (ParsedBatch batch : batches) {
       for (byte[] part : pool.findParts(batch, block.getEpoch())) {
         if (part == null) {
           return null;
         }
-        byteCount += part.length;
-        if (byteCount > Limits.MAX_BLOCK_BYTES) {
-          throw new IllegalArgumentException(
-              "the block's parts exceed " + Limits.MAX_BLOCK_BYTES + " bytes");
-        }
+        size.addBytes(part.length);
+        size.checkLimits();
         parts.add(part);
       }
     }
@@ -146,13 +137,9 @@ final class BlockValidator {
   }
 
   private static void checkSize(Block block, List<byte[]> parts) {
-    long byteCount = block.getPayload().size();
-    for (byte[] part : parts) {
-      byteCount += part.length;
-    }
-
-    if (byteCount > Limits.MAX_BLOCK_BYTES) {
-      throw new IllegalArgumentException("the block is too large: bytes=" + byteCount);
-    }
+    BlockSize size = new BlockSize();
+    size.addBytes(block.getPayload().size());
+    parts.forEach(part -> size.addBytes(part.length));
+    size.checkLimits();
   }
 }

@@ -6,6 +6,7 @@ import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.wire.CertifiedResults;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Request;
+import java.util.function.Predicate;
 
 /**
  * Checks the proofs of {@link CertifiedResults} when a frame, a batch or a proposed block arrives.
@@ -23,25 +24,26 @@ final class ForeignProofs {
     return verifier.verifyProof(results.getProof());
   }
 
-  /** Throws {@link IllegalArgumentException} if a request of the batch has an invalid proof. */
-  void checkProofs(ParsedBatch batch) {
-    for (ParsedBatch.ParsedRequest parsed : batch.requests()) {
-      if (parsed.getKind() == Request.KindCase.CERTIFIED_RESULTS) {
-        try {
-          verifyProof(parsed.request().getCertifiedResults());
-        } catch (InvalidCertificateException exception) {
-          throw new IllegalArgumentException(
-              "certified_results has an invalid proof: " + exception.getMessage(), exception);
-        }
-      }
-    }
+  boolean hasValidProofs(ParsedBatch batch) {
+    return testResults(batch, this::hasValidProof);
   }
 
-  boolean hasValidProofs(ParsedBatch batch) {
+  /** Returns whether all {@link CertifiedResults} of the batch satisfy {@code condition}. */
+  static boolean testResults(ParsedBatch batch, Predicate<CertifiedResults> condition) {
+    for (ParsedBatch.ParsedRequest parsed : batch.requests()) {
+      if (parsed.getKind() == Request.KindCase.CERTIFIED_RESULTS
+          && !condition.test(parsed.request().getCertifiedResults())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean hasValidProof(CertifiedResults results) {
     try {
-      checkProofs(batch);
+      verifyProof(results);
       return true;
-    } catch (IllegalArgumentException exception) {
+    } catch (InvalidCertificateException _) {
       return false;
     }
   }

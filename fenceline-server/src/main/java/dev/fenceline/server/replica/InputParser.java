@@ -96,21 +96,12 @@ final class InputParser {
       PAYLOAD_LIMITS.checkMessage(bytes.newCodedInput());
       BlockPayload message = BlockContent.parsePayload(bytes);
       List<ParsedBatch> batches = new ArrayList<>(message.getBatchesCount());
-      int requestCount = 0;
-      int batchByteCount = 0;
+      BlockSize size = new BlockSize();
       for (SignedBatch signed : message.getBatchesList()) {
-        batchByteCount += signed.getSerializedSize();
-        if (batchByteCount > BlockValidator.MAX_BATCH_BYTES_PER_BLOCK) {
-          throw new IllegalArgumentException(
-              "the block's batches exceed " + BlockValidator.MAX_BATCH_BYTES_PER_BLOCK + " bytes");
-        }
         ParsedBatch batch = parseBatch(signed);
         batch.checkRequestKinds(group);
-        requestCount += batch.requests().size();
-        if (requestCount > BlockValidator.MAX_REQUESTS_PER_BLOCK) {
-          throw new IllegalArgumentException(
-              "the block has more than " + BlockValidator.MAX_REQUESTS_PER_BLOCK + " requests");
-        }
+        size.addBatch(batch);
+        size.checkLimits();
         batches.add(batch);
       }
       return new ParsedPayload(bytes, message, batches);

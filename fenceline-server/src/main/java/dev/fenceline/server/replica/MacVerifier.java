@@ -8,9 +8,7 @@ import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.crypto.MacKey;
 import dev.fenceline.protocol.crypto.SignedStatement;
-import dev.fenceline.protocol.wire.CertifiedResults;
 import dev.fenceline.protocol.wire.CommitProof;
-import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.SignedBatch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -55,13 +53,9 @@ final class MacVerifier {
         && !configService.isSignedWithRetiringKey(batch)) {
       throw new IllegalArgumentException("a batch lacks a valid signature of " + batch.sender());
     }
-    for (ParsedBatch.ParsedRequest parsed : batch.requests()) {
-      if (parsed.getKind() == Request.KindCase.CERTIFIED_RESULTS) {
-        CertifiedResults results = parsed.request().getCertifiedResults();
-        if (!isAuthentic(results.getProof(), results.getAuthenticatorsList())) {
-          throw new IllegalArgumentException("certified_results has an invalid proof");
-        }
-      }
+    if (!ForeignProofs.testResults(
+        batch, results -> isAuthentic(results.getProof(), results.getAuthenticatorsList()))) {
+      throw new IllegalArgumentException("certified_results has an invalid proof");
     }
   }
 

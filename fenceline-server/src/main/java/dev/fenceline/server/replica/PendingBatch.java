@@ -8,6 +8,7 @@ import dev.fenceline.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A verified batch that this replica has not yet seen committed. */
 final class PendingBatch {
@@ -43,13 +44,7 @@ final class PendingBatch {
   long nextFlushDelayNanos;
 
   boolean isUrgent;
-  boolean isForwarded;
-
-  /** Whether so little was forwarded before it that its latency shows the leader's own delay. */
-  boolean isLatencySample;
-
-  long firstForwardNanos;
-  long lastForwardNanos;
+  RequestForwarder.@Nullable Forwarding forwarding;
 
   PendingBatch(
       ParsedBatch batch,

@@ -20,7 +20,22 @@ final class RequestForwarder {
   static final int MAX_FORWARDED_BYTES = 2 << 20;
 
   private static final int MAX_SAMPLED_BYTES = 64 << 10;
-  private static final int MAX_FORWARDED_REQUESTS = BlockValidator.MAX_REQUESTS_PER_BLOCK;
+  private static final int MAX_FORWARDED_REQUESTS = BlockSize.MAX_REQUEST_COUNT;
+
+  /** The timers of a batch that is forwarded to the current leader. */
+  static final class Forwarding {
+    /** Whether so little was forwarded before it that its latency shows the leader's own delay. */
+    private final boolean isLatencySample;
+
+    private long firstNanos;
+    private long lastNanos;
+
+    private Forwarding(boolean isLatencySample, long nowNanos) {
+      this.isLatencySample = isLatencySample;
+      firstNanos = nowNanos;
+      lastNanos = nowNanos;
+    }
+  }
 
   private final Environment environment;
   private final Consensus consensus;
@@ -51,51 +66,50 @@ final class RequestForwarder {
     long memoryByteCount = 0;
     int requestCount = 0;
     for (PendingBatch pending : oldest) {
-      if (pending.isForwarded) {
+      Forwarding forwarding = pending.forwarding;
+      if (forwarding != null) {
         byteCount += pending.blockByteCount;
         memoryByteCount += pending.byteCount;
         requestCount += pending.batch.requests().size();
         if (wasPaused) {
-          pending.firstForwardNanos = now;
+          forwarding.firstNanos = now;
         }
-        checkTimeout(pending, now);
+        checkTimeout(pending, forwarding, now);
       }
     }
     for (PendingBatch pending : oldest) {
-      if (!pending.isForwarded
+      if (pending.forwarding == null
           && memoryByteCount < MAX_FORWARDED_BYTES
           && requestCount < MAX_FORWARDED_REQUESTS) {
         byteCount += pending.blockByteCount;
         memoryByteCount += pending.byteCount;
         requestCount += pending.batch.requests().size();
-        pending.isForwarded = true;
-        pending.isLatencySample = byteCount <= MAX_SAMPLED_BYTES;
-        pending.firstForwardNanos = now;
-        sendToLeader(pending, now);
+        pending.forwarding = new Forwarding(byteCount <= MAX_SAMPLED_BYTES, now);
+        sendToLeader(pending);
       }
     }
   }
 
   void onBatchCommitted(PendingBatch pending) {
-    if (pending.isForwarded && pending.isLatencySample) {
+    if (pending.forwarding != null && pending.forwarding.isLatencySample) {
       consensus.recordRequestLatency(
-          environment.scheduler().getMonotonicNanos() - pending.firstForwardNanos);
+          environment.scheduler().getMonotonicNanos() - pending.forwarding.firstNanos);
     }
   }
 
-  private void checkTimeout(PendingBatch pending, long now) {
+  private void checkTimeout(PendingBatch pending, Forwarding forwarding, long now) {
     long timeoutNanos = consensus.getRequestTimeoutNanos();
-    if (now - pending.lastForwardNanos > timeoutNanos / 2) {
-      sendToLeader(pending, now);
+    if (now - forwarding.lastNanos > timeoutNanos / 2) {
+      forwarding.lastNanos = now;
+      sendToLeader(pending);
     }
-    if (now - pending.firstForwardNanos > timeoutNanos) {
+    if (now - forwarding.firstNanos > timeoutNanos) {
       consensus.suspectLeader(
           "a forwarded batch of " + pending.batch.sender() + " is not committed");
     }
   }
 
-  private void sendToLeader(PendingBatch pending, long now) {
-    pending.lastForwardNanos = now;
+  private void sendToLeader(PendingBatch pending) {
     Submit.Builder submit =
         Submit.newBuilder()
             .setBatch(pending.batch.signed())

@@ -156,7 +156,7 @@ final class RequestPool {
     clear();
     for (PendingBatch pending : retained) {
       try {
-        pending.isForwarded = false;
+        pending.forwarding = null;
         attachParts(pending);
         addBatch(pending);
       } catch (RefusalException exception) {
@@ -199,17 +199,13 @@ final class RequestPool {
     }
     List<ParsedBatch> batches = new ArrayList<>();
     List<byte[]> parts = new ArrayList<>();
-    int byteCount = payload.build().getSerializedSize();
-    int requestCount = 0;
-    int batchByteCount = 0;
+    BlockSize size = new BlockSize();
+    size.addBytes(payload.build().getSerializedSize());
     while (!queues.isEmpty()) {
       PendingBatch pending = queues.getNextBatch();
-      byteCount += pending.blockByteCount;
-      batchByteCount += pending.batch.signed().getSerializedSize();
-      requestCount += pending.batch.requests().size();
-      if (byteCount > Limits.MAX_BLOCK_BYTES
-          || batchByteCount > BlockValidator.MAX_BATCH_BYTES_PER_BLOCK
-          || requestCount > BlockValidator.MAX_REQUESTS_PER_BLOCK) {
+      size.addBatch(pending.batch);
+      size.addBytes(pending.blockByteCount);
+      if (size.findExcess() != null) {
         break;
       }
       queues.removeNextBatch();

@@ -263,10 +263,9 @@ final class SubmitService {
       throw new RefusalException(
           ErrorCode.PERMISSION_DENIED, "the batch lacks a valid signature of " + batch.sender());
     }
-    try {
-      foreignProofs.checkProofs(batch);
-    } catch (IllegalArgumentException exception) {
-      throw new RefusalException(exception);
+    if (!foreignProofs.hasValidProofs(batch)) {
+      throw new RefusalException(
+          ErrorCode.INVALID_ARGUMENT, "certified_results has an invalid proof");
     }
     pending.nextFlushDelayNanos = Integer.toUnsignedLong(submit.getNextFlushUs()) * 1000;
     pending.isUrgent = submit.getIsUrgent() || pending.nextFlushDelayNanos > 0;
