@@ -45,8 +45,11 @@ final class CommitQueue {
 
   private PriorityQueue<QueuedChain> chains = NO_CHAINS;
 
-  /** Only claims need it, so it is null until {@link #findOldestAdmission} finds a commit. */
+  /** Only claims need it, so it exists only while {@link #findOldestAdmission} is being called. */
   private @Nullable NavigableSet<Long> admittedTimestamps;
+
+  /** The chains added since then. They pay for creating {@code admittedTimestamps} again. */
+  private int unqueriedChainCount;
 
   private long balanceChange;
   private int effectCount;
@@ -101,6 +104,9 @@ final class CommitQueue {
     QueuedChain queued = QueuedChain.summarizeChain(commit, chain);
     chains.add(queued);
     addToSums(queued, 1);
+    if (admittedTimestamps != null && ++unqueriedChainCount > chains.size()) {
+      admittedTimestamps = null;
+    }
     if (admittedTimestamps != null) {
       admittedTimestamps.add(commit.admittedTimestamp);
     }
@@ -143,6 +149,7 @@ final class CommitQueue {
         admittedTimestamps.add(queued.commit().admittedTimestamp);
       }
     }
+    unqueriedChainCount = 0;
     return admittedTimestamps.first();
   }
 
