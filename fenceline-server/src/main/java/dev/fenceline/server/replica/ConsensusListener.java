@@ -2,7 +2,6 @@ package dev.fenceline.server.replica;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.consensus.Application;
-import dev.fenceline.engine.StoredHistory;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.evidence.EvidenceVerifier;
 import dev.fenceline.protocol.wire.Block;
@@ -59,7 +58,7 @@ final class ConsensusListener implements Application {
   /** The changes up to a later checkpoint take the place of a block that cannot be executed. */
   @Override
   public boolean canExecute(Content content) {
-    if (StoredHistory.isComplete(services.store)
+    if (!services.chain.lacksHistory()
         || ((BlockContent) content)
             .batches().listBatches().stream().allMatch(services.chain::canExecute)) {
       return true;

@@ -196,7 +196,7 @@ final class ExecutionChain {
   }
 
   /** Only a snapshot makes a complete history incomplete, so the store is rarely read. */
-  private boolean lacksHistory() {
+  boolean lacksHistory() {
     isHistoryComplete = isHistoryComplete || StoredHistory.isComplete(store);
     return !isHistoryComplete;
   }
