@@ -1,5 +1,6 @@
 package dev.fenceline.gateway.status;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.client.BranchId;
@@ -11,11 +12,11 @@ import dev.fenceline.client.Infeasibility;
 import dev.fenceline.client.Speculation;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.json.Json;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeMap;
 
 /** The epochs in which the branches of this gateway's recent launches ran. It is thread-safe. */
 public final class BranchLog implements DecisionListener {
@@ -23,7 +24,8 @@ public final class BranchLog implements DecisionListener {
   private static final int MAX_RUNS_PER_DECISION = 16;
   private static final int RECENT_DECISION_COUNT = 8;
 
-  private record Run(long timeMs, String cause, List<Speculation> speculations) {}
+  /** As text, the branches are one object for a collection to copy, instead of about 40. */
+  private record Run(long timeMs, String cause, String branchesJson) {}
 
   private record Entry(List<Run> runs, List<BranchId> withdrawnIds) {
     Entry() {
@@ -90,26 +92,32 @@ public final class BranchLog implements DecisionListener {
     Entry entry = entries.getOrDefault(id, new Entry());
     ArrayNode json = Json.MAPPER.createArrayNode();
     for (Run run : entry.runs()) {
-      ArrayNode branches =
-          json.addObject()
-              .put("time_ms", run.timeMs())
-              .put("cause", run.cause())
-              .putArray("branches");
-      for (Speculation speculation : run.speculations()) {
-        ObjectNode epochs =
-            branches
-                .addObject()
-                .put("branch_id", speculation.branchId().toString())
-                .put("state", getState(speculation.branchId(), entry, liveIds))
-                .put("feasibility", speculation.feasibility().name())
-                .put(
-                    "failure", speculation.failure().map(Infeasibility::formatMessage).orElse(null))
-                .putObject("epochs");
-        new TreeMap<>(speculation.epochs())
-            .forEach((group, epoch) -> epochs.put(group.toString(), epoch));
+      JsonNode branches = Json.parseValue(run.branchesJson().getBytes(StandardCharsets.UTF_8));
+      for (JsonNode branch : branches) {
+        BranchId branchId = BranchId.parseHex(branch.get("branch_id").textValue());
+        ((ObjectNode) branch).put("state", getState(branchId, entry, liveIds));
       }
+      json.addObject()
+          .put("time_ms", run.timeMs())
+          .put("cause", run.cause())
+          .set("branches", branches);
     }
     return json;
+  }
+
+  private static String formatBranches(List<Speculation> speculations) {
+    ArrayNode branches = Json.MAPPER.createArrayNode();
+    for (Speculation speculation : speculations) {
+      ObjectNode epochs =
+          branches
+              .addObject()
+              .put("branch_id", speculation.branchId().toString())
+              .put("feasibility", speculation.feasibility().name())
+              .put("failure", speculation.failure().map(Infeasibility::formatMessage).orElse(null))
+              .putObject("epochs");
+      speculation.epochs().forEach((group, epoch) -> epochs.put(group.toString(), epoch));
+    }
+    return Json.formatLine(branches);
   }
 
   private static String getState(BranchId branchId, Entry entry, List<BranchId> liveIds) {
@@ -124,7 +132,7 @@ public final class BranchLog implements DecisionListener {
     if (entry.runs().size() == MAX_RUNS_PER_DECISION) {
       entry.runs().remove(1);
     }
-    entry.runs().add(new Run(System.currentTimeMillis(), cause, speculations));
+    entry.runs().add(new Run(System.currentTimeMillis(), cause, formatBranches(speculations)));
     entries.putLast(id, entry);
     if (entries.size() > MAX_DECISIONS) {
       entries.pollFirstEntry();

@@ -24,6 +24,16 @@ public final class Json {
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .build();
 
+  /**
+   * It finds a duplicate key in the tree, which saves the parser a set of names for each object.
+   */
+  private static final ObjectMapper TREE_MAPPER =
+      JsonMapper.builder()
+          .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .build();
+
   private static final ObjectWriter EXACT_WRITER =
       new JsonMapper(
               JsonFactory.builder()
@@ -49,7 +59,7 @@ public final class Json {
   /** Throws {@link IllegalArgumentException} if {@code content} is not one JSON value. */
   public static JsonNode parseValue(byte[] content) {
     try {
-      JsonNode value = MAPPER.readTree(content);
+      JsonNode value = TREE_MAPPER.readTree(content);
       ExactIntegers.mergeExactForms(value);
       return value;
     } catch (JsonProcessingException exception) {
