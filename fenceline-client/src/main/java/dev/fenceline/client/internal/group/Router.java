@@ -70,7 +70,7 @@ public final class Router {
       return false;
     }
     Connection leader = connections.get(view.getLeaderIndex());
-    return isUrgent && !policy.isSaturated()
+    return (isUrgent && !policy.isSaturated())
         ? leader.send(relay.wrapRequest(recipientMask, frame, /* isUrgent= */ true))
         : leader.sendDeferred(relay.wrapRequest(recipientMask, frame, /* isUrgent= */ false));
   }
