@@ -153,6 +153,17 @@ final class RelayScenarioTest {
     assertThat(frames).isEmpty();
   }
 
+  @Test
+  void keepsADeferredLaunchAheadOfAnUrgentRead() {
+    startCluster(Map.of());
+    recordFrames(Frame::hasLaunch);
+    CompletableFuture<?> launch = launchDecision("deferred").awaitSpeculations();
+    scenario.cluster.runFor(Duration.ofMillis(2));
+    assertThat(scenario.readHolders(0, 0)).containsExactly("a");
+    scenario.awaitResult(launch);
+    assertThat(frames).isEmpty();
+  }
+
   /** Each launch has about 1 kB. */
   private List<Decision> launchDecisions(String prefix, int count) {
     FencelineClient client = scenario.cluster.getCoordinator(0).getClient();

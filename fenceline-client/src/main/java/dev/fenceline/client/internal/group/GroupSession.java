@@ -57,7 +57,8 @@ public final class GroupSession {
     this.view = new GroupView(ticker);
     this.health = new ReplicaHealth(ticker, connections);
     this.relay = new Relay(environment.random());
-    this.router = new Router(connections, view, health, relay, relayPolicy);
+    this.router =
+        new Router(environment.scheduler(), connections, view, health, relay, relayPolicy);
     this.requests = new RequestTable(ticker, view, health, router, admission);
     var sender = new BatchSender(group, environment, authenticator, view, health, router, requests);
     this.submitter = new Submitter(group, environment.scheduler(), batcher, authenticator, sender);

@@ -4,6 +4,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Frame;
 import java.util.List;
 
@@ -14,6 +15,7 @@ public final class Router {
   /** A larger frame fills its own packets, and would only cost the leader bandwidth. */
   public static final int MAX_RELAYED_BYTES = 60 << 10;
 
+  private final Scheduler scheduler;
   private final List<Connection> connections;
   private final GroupView view;
   private final ReplicaHealth health;
@@ -22,11 +24,13 @@ public final class Router {
   private int lastFollowerIndex;
 
   Router(
+      Scheduler scheduler,
       List<Connection> connections,
       GroupView view,
       ReplicaHealth health,
       Relay relay,
       RelayPolicy policy) {
+    this.scheduler = scheduler;
     this.connections = connections;
     this.view = view;
     this.health = health;
@@ -70,9 +74,12 @@ public final class Router {
       return false;
     }
     Connection leader = connections.get(view.getLeaderIndex());
-    return (isUrgent && !policy.isSaturated())
-        ? leader.send(relay.wrapRequest(recipientMask, frame, /* isUrgent= */ true))
-        : leader.sendDeferred(relay.wrapRequest(recipientMask, frame, /* isUrgent= */ false));
+    boolean isFlushed = isUrgent && !policy.isSaturated();
+    if (isFlushed) {
+      scheduler.execute(leader::flush);
+    }
+    // With send, it would overtake the deferred requests, whose sequences would then be too low.
+    return leader.sendDeferred(relay.wrapRequest(recipientMask, frame, isFlushed));
   }
 
   /** Returns the mask of the next 3 followers in rotation for {@code duty}, or of all replicas. */
