@@ -83,6 +83,12 @@ final class InitCommand implements Callable<Integer> {
           "A host list, with lines `HOST [replica|coordinator|ledger]... [site=NAME]`. Each host gets a bundle in D/hosts with only its own private keys. Default: everything on loopback.")
   @Nullable Path hostFile;
 
+  @Option(
+      names = "--whole-terminals",
+      description =
+          "Put each terminal in one group, so that only decisions across terminals span groups.")
+  boolean hasWholeTerminals;
+
   @Mixin SettingsOption settingsOption;
 
   @Option(
@@ -137,7 +143,8 @@ final class InitCommand implements Callable<Integer> {
             groupCount,
             terminalCount,
             coordinatorCount,
-            Objects.requireNonNullElse(consumerCount, Math.max(1, ledgerHostCount)));
+            Objects.requireNonNullElse(consumerCount, Math.max(1, ledgerHostCount)),
+            hasWholeTerminals);
     int firstPort =
         basePort == 0 && hosts == null ? FreePorts.findRange(size.getLocalPortCount()) : basePort;
     Map<Integer, List<String>> grantedTerminals = new LinkedHashMap<>();

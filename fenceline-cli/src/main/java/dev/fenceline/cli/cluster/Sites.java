@@ -35,8 +35,7 @@ final class Sites {
       IntFunction<String> getCoordinatorSite) {
     Map<Integer, List<String>> candidates = new HashMap<>();
     int terminalIndex = 0;
-    for (var terminal :
-        ClusterLayout.assignTerminals(size.groupCount(), size.terminalCount()).entrySet()) {
+    for (var terminal : ClusterLayout.assignTerminals(size).entrySet()) {
       List<Integer> coordinators =
           grants.entrySet().stream()
               .filter(grant -> grant.getValue().contains(terminal.getKey()))

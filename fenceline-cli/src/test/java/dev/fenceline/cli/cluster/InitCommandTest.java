@@ -188,6 +188,16 @@ class InitCommandTest {
   }
 
   @Test
+  void putsEachWholeTerminalInOneGroup() {
+    initialize("--whole-terminals").getOutput();
+    assertThat(ClusterDirectory.open(root).getConfig().terminals().values())
+        .map(ClusterConfig.Terminal::groups)
+        .containsExactlyInAnyOrder(List.of(0), List.of(1));
+    assertThatThrownBy(() -> new ClusterLayout.Size(3, 2, 1, 1, true))
+        .hasMessageContaining("groups=3 exceeds terminals=2");
+  }
+
+  @Test
   void neverOverwritesACluster() {
     initialize("--grant=1=T02").getOutput();
     ClusterConfig config = ClusterDirectory.open(root).getConfig();

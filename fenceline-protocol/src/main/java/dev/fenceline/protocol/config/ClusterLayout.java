@@ -28,13 +28,34 @@ public record ClusterLayout(
   public static final String LOOPBACK_HOST = "127.0.0.1";
   private static final int MAX_APPLICATION_CONSUMERS = 16;
 
-  /** The size of a new cluster. */
-  public record Size(int groupCount, int terminalCount, int coordinatorCount, int consumerCount) {
+  /**
+   * The size of a new cluster.
+   *
+   * @param hasWholeTerminals whether each terminal is in a single group
+   */
+  public record Size(
+      int groupCount,
+      int terminalCount,
+      int coordinatorCount,
+      int consumerCount,
+      boolean hasWholeTerminals) {
     public Size {
       checkRange("groups", groupCount, 1, ClusterFileReader.MAX_INDEX + 1);
       checkRange("terminals", terminalCount, 1, 9_999);
       checkRange("coordinators", coordinatorCount, 1, ClusterFileReader.MAX_INDEX + 1);
       checkRange("consumers", consumerCount, 0, groupCount);
+      if (hasWholeTerminals && groupCount > terminalCount) {
+        throw new IllegalArgumentException(
+            "groups="
+                + groupCount
+                + " exceeds terminals="
+                + terminalCount
+                + ", so a group would have no terminal");
+      }
+    }
+
+    public Size(int groupCount, int terminalCount, int coordinatorCount, int consumerCount) {
+      this(groupCount, terminalCount, coordinatorCount, consumerCount, false);
     }
 
     /** Returns the number of ports that the cluster needs on a single host. */
@@ -58,7 +79,7 @@ public record ClusterLayout(
    */
   public static ClusterLayout create(Size size, int basePort, Function<Principal, String> getHost) {
     checkRange("base port", basePort, 1, ClusterFileReader.MAX_PORT);
-    Map<String, Terminal> terminals = assignTerminals(size.groupCount(), size.terminalCount());
+    Map<String, Terminal> terminals = assignTerminals(size);
     Map<Principal, Member> members = new LinkedHashMap<>();
     var ports = new PortAllocator(basePort);
     for (int group = 0; group < size.groupCount(); group++) {
@@ -126,16 +147,26 @@ public record ClusterLayout(
     return new ClusterLayout(groupCount, newMembers, terminals);
   }
 
-  /** Gives terminals disjoint ranges of groups, or pairs if there are too few groups for that. */
-  public static Map<String, Terminal> assignTerminals(int groupCount, int terminalCount) {
+  /**
+   * Gives terminals single groups, disjoint ranges of groups, or pairs if there are too few for
+   * ranges.
+   */
+  public static Map<String, Terminal> assignTerminals(Size size) {
+    int groupCount = size.groupCount();
+    int terminalCount = size.terminalCount();
     Map<String, Terminal> terminals = new LinkedHashMap<>();
     for (int index = 0; index < terminalCount; index++) {
       int firstGroup =
           groupCount <= terminalCount ? index % groupCount : index * groupCount / terminalCount;
       List<Integer> groups =
-          groupCount >= 2 * terminalCount
-              ? getShare(index, terminalCount, groupCount)
-              : IntStream.of(firstGroup, (firstGroup + 1) % groupCount).distinct().boxed().toList();
+          size.hasWholeTerminals()
+              ? List.of(index * groupCount / terminalCount)
+              : groupCount >= 2 * terminalCount
+                  ? getShare(index, terminalCount, groupCount)
+                  : IntStream.of(firstGroup, (firstGroup + 1) % groupCount)
+                      .distinct()
+                      .boxed()
+                      .toList();
       terminals.put(String.format(Locale.ROOT, "T%02d", index + 1), new Terminal(groups, Map.of()));
     }
     return terminals;
