@@ -37,7 +37,7 @@ final class Candidacy {
   /** Returns why this replica should not lead, or null if it is available. */
   @Nullable String findDeclineReason() {
     long nowNanos = context.timeouts.getActiveNanos();
-    if (!context.isActive) {
+    if (!context.isActive || (context.isLeader() && context.isResumingEpoch())) {
       return "the leader is recovering";
     }
     if (nowNanos < declineEndNanos) {

@@ -45,7 +45,10 @@ final class NodeContext {
   /** The epochs entered since the last one with a commit. It is stale once the current has one. */
   long uncommittedEpochCount;
 
-  /** After a restart, the epoch and the committed sequence that the log held. */
+  /**
+   * After a restart, the epoch and the committed sequence that the log held. It is cleared if the
+   * leader has kept running.
+   */
   @Nullable Rank restartRank;
 
   private final Runnable step;

@@ -63,6 +63,9 @@ final class StatusExchange {
     boolean isCaughtUp =
         claimedSequence >= context.chain.getCommitted().getSequence() - BlockServer.MAX_PAGE_BLOCKS;
     context.ranking.setAvailable(peer.index, status.getOffersToLead() && isCaughtUp);
+    if (peer.index == context.getLeaderIndex() && status.getOffersToLead()) {
+      context.restartRank = null;
+    }
     SignedPrepareVote vote = status.getLastVote();
     if (vote.getSerializedSize() <= MAX_VOTE_BYTES
         && Rank.fromBlockId(vote.getBlock()).isAbove(Rank.fromBlockId(link.lastVote.getBlock()))) {

@@ -65,6 +65,36 @@ final class LeaderChoiceTests {
   }
 
   @Test
+  void handsOverToAnotherMemberAfterFollowersRestartInIdleGroup() {
+    for (TestReplica follower : group.replicas.subList(1, 7)) {
+      follower.restartOn(follower.disk);
+      group.runFor(2 * SECOND);
+    }
+    group.getReplica(0).node.startHandover();
+    group.runFor(SECOND);
+    assertThat(group.getHighestEpoch()).isEqualTo(1);
+  }
+
+  @Test
+  void deposesSlowLeaderWhoseAccompliceRequestsRenewals() {
+    group.extraDelayNanos[0] = 40 * MILLISECOND;
+    group.filter =
+        (senderIndex, _, message) -> {
+          ConsensusMessage.Builder forged = message.toBuilder();
+          if (message.hasStatus()) {
+            // The leader ignores its slow link.
+            forged
+                .getStatusBuilder()
+                .setRequestsHandover(senderIndex == 6)
+                .setQuorumRoundTripNanos(SECOND);
+          }
+          return forged.build();
+        };
+    group.scheduleLoad(15 * SECOND, 20 * MILLISECOND, 1);
+    assertThat(waitUntilLeaderIs(1, 15 * SECOND)).isGreaterThan(5 * SECOND);
+  }
+
+  @Test
   void keepsFirstLeaderWhoseFollowersStartLate() {
     group = new TestGroup(1, Map.of());
     group.getReplica(0).start();
