@@ -20,12 +20,27 @@ def is_in_history(record: RunRecord, delivery: Json) -> bool:
     )
 
 
+def may_be_recorded_after_cut(record: RunRecord, key: str) -> bool:
+    """A voted outcome names the block of the home's vote, and a later block records it."""
+    restore = record.loss.restore
+    calls = [c for c in record.calls if "decision" in c and get_decision_key(c["decision"]) == key]
+    certificates = [call["response"].get("certificate") or {} for call in calls]
+    sequences = [c["receipt"]["sequence"] for c in certificates if c.get("format_version") == 1]
+    sequences += [row["sequence"] for row in restore["deliveries"] if get_decision_key(row) == key]
+    return any(call.get("certificate_format") == 2 for call in calls) and all(
+        sequence > restore["kept_sequence"] for sequence in sequences
+    )
+
+
 def compare_outcomes(record: RunRecord, command: str) -> Iterator[str]:
     restore = record.loss.restore
     rows = [row for row in restore[command]["rows"] if row["type"] == "outcome"]
     reported_keys = set(map(get_decision_key, rows))
     for key, sequence in restore["certified_sequences"].items():
-        if (sequence > restore["kept_sequence"]) != (key in reported_keys):
+        is_lost = sequence > restore["kept_sequence"] or (
+            key in reported_keys and may_be_recorded_after_cut(record, key)
+        )
+        if is_lost != (key in reported_keys):
             yield f"`{command}` misreports whether decision={key} at {sequence=} was lost"
     for row in rows:
         outcome = record.outcomes.get(get_decision_key(row), {})
