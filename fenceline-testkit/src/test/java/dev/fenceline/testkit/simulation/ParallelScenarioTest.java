@@ -112,6 +112,10 @@ final class ParallelScenarioTest {
     cluster.runFor(PROMPT_DURATION.multipliedBy(2));
     assertThat(next.getNow(null)).isInstanceOf(Outcome.Committed.class);
     assertThat(stalled).isNotDone();
+    Outcome abort =
+        scenario.awaitResult(
+            cluster.getCoordinator(1).getClient().abort(Scenario.createId("stalled")));
+    assertThat(((Outcome.Unknown) abort).reason()).contains("participants' votes");
   }
 
   @ParameterizedTest

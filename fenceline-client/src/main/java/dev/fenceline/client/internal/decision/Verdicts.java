@@ -39,6 +39,7 @@ final class Verdicts {
     /** Set while the call waits to repeat an abort that found the decision bound to an attempt. */
     private boolean isRetryDue;
 
+    private boolean isDecisionBound;
     private long retryAtNanos = scheduler.getMonotonicNanos();
 
     VerdictCall(DecisionId id, Request.Builder request) {
@@ -65,6 +66,7 @@ final class Verdicts {
       Verdict verdict = result.getVerdict();
       if (verdict.getRelease().getReason() == ReleaseReason.RIVAL_ATTEMPT) {
         isRetryDue = true;
+        isDecisionBound = true;
         return;
       }
       if (verdict.hasRelease()) {
@@ -80,6 +82,13 @@ final class Verdicts {
             sessions, membership.getConfig().getGroup(id.home()), verdict, certificate);
       }
       complete(Outcomes.createOutcome(id, verdict.getOutcome(), certificate, List.of(), 0));
+    }
+
+    @Override
+    protected String describeWait() {
+      return isDecisionBound
+          ? "the participants' votes on an attempt of this decision"
+          : super.describeWait();
     }
 
     @Override

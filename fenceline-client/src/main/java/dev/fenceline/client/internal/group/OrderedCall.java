@@ -51,7 +51,7 @@ public abstract class OrderedCall<T> extends PendingCall<T> {
   }
 
   @Override
-  protected final String describeWait() {
+  protected String describeWait() {
     return "a certificate from group=" + group;
   }
 
