@@ -278,13 +278,34 @@ final class ParallelAttemptTest {
     forwardVote(resolveVote(COORDINATOR, attempt));
     Certificate aborted = cluster.abortDecision(attempt.getDecision()).certificate();
 
+    ForkDetector detector = compareOutcomes(committed, aborted);
+    assertThat(detector.listUnattributedForks()).hasSize(1);
+    assertThat(detector.listForks()).isEmpty();
+  }
+
+  @Test
+  void findsNoForkIfARestoreKeptTheVoteAndLostTheOutcome() {
+    Attempt attempt = createAttempt(List.of(FIRST_LEASE));
+    long keptSequence = cluster.commitAttempt(attempt).getVote().getSequence();
+    Reply lost = forwardVote(cluster.reserveAttempt(1, attempt)).getFirst();
+    TestRestore restore = new TestRestore(cluster, 0, keptSequence);
+    restore.acceptRestore();
+    Reply reconstructed =
+        restore.importOutcome(
+            attempt.getDecision(),
+            lost.getOutcome().toBuilder().clearAttemptId().clearSequence().clearIsVoted().build());
+
+    assertThat(compareOutcomes(lost.certificate(), reconstructed.certificate()).listForks())
+        .isEmpty();
+  }
+
+  private ForkDetector compareOutcomes(Certificate first, Certificate second) {
     ForkDetector detector = new ForkDetector(createVerifier(), _ -> {});
-    for (Certificate certificate : List.of(committed, aborted)) {
+    for (Certificate certificate : List.of(first, second)) {
       detector.observeOutcome(
           certificate, VoteCertificates.parseAnyFormat(certificate).result().getVerdict());
     }
-    assertThat(detector.listUnattributedForks()).hasSize(1);
-    assertThat(detector.listForks()).isEmpty();
+    return detector;
   }
 
   private CertificateVerifier createVerifier() {

@@ -6,12 +6,15 @@ import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.CertificateVerifier.CertifiedResult;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.ConflictingOutcomes;
 import dev.fenceline.protocol.wire.ConflictingReceipts;
 import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ReplicaSignature;
@@ -155,9 +158,13 @@ public final class EvidenceVerifier {
       throw new InvalidCertificateException("the two certificates hold the same outcome");
     }
     if (exemption.isSeparated(
-            secondCertified.receipt(), certified.receipt(), first.getOutcome().getSequence())
+            secondCertified.receipt(),
+            certified.receipt(),
+            getRecordingBound(outcomes.getFirst(), certified))
         || exemption.isSeparated(
-            certified.receipt(), secondCertified.receipt(), second.getOutcome().getSequence())) {
+            certified.receipt(),
+            secondCertified.receipt(),
+            getRecordingBound(outcomes.getSecond(), secondCertified))) {
       throw new InvalidCertificateException(
           "an accepted restore discarded the block that recorded one of the two outcomes");
     }
@@ -170,6 +177,19 @@ public final class EvidenceVerifier {
                 Names.quote(decision.getName())),
         findDoubleSigners(outcomes.getFirst().getProof(), outcomes.getSecond().getProof()),
         evidence);
+  }
+
+  /**
+   * Returns the last block that can have recorded an outcome. A voted one names an earlier block.
+   */
+  private static long getRecordingBound(Certificate certificate, CertifiedResult certified) {
+    if (certificate.getFormatVersion() == VoteCertificates.FORMAT_VERSION) {
+      return Long.MAX_VALUE;
+    }
+    DecisionOutcome outcome = certified.result().getVerdict().getOutcome();
+    return outcome.getIsVoted()
+        ? Math.max(outcome.getSequence(), certified.receipt().getSequence())
+        : outcome.getSequence();
   }
 
   /**
