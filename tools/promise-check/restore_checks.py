@@ -24,12 +24,12 @@ def may_be_recorded_after_cut(record: RunRecord, key: str) -> bool:
     """A voted outcome names the block of the home's vote, and a later block records it."""
     restore = record.loss.restore
     calls = [c for c in record.calls if "decision" in c and get_decision_key(c["decision"]) == key]
+    if not any(call.get("certificate_format") == 2 for call in calls):
+        return False
     certificates = [call["response"].get("certificate") or {} for call in calls]
     sequences = [c["receipt"]["sequence"] for c in certificates if c.get("format_version") == 1]
     sequences += [row["sequence"] for row in restore["deliveries"] if get_decision_key(row) == key]
-    return any(call.get("certificate_format") == 2 for call in calls) and all(
-        sequence > restore["kept_sequence"] for sequence in sequences
-    )
+    return all(sequence > restore["kept_sequence"] for sequence in sequences)
 
 
 def compare_outcomes(record: RunRecord, command: str) -> Iterator[str]:
