@@ -37,6 +37,16 @@ final class LeaderRanking {
   /** The leader waits this much longer before a return, so that its followers agree. */
   private static final long RETURN_MARGIN_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /**
+   * Returns are staggered by group, since each makes the same coordinators rerun their branches.
+   */
+  private static final int RETURN_SLOT_COUNT = 7;
+
+  private static final long RETURN_SLOT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** On one core, a replica's optimizing compiler is busy for about this time after a start. */
+  private static final long COMPILATION_NANOS = TimeUnit.SECONDS.toNanos(120);
+
   /** A backoff is {@code WARM_UP_NANOS * 4^(level - 1)}, so at most 128 minutes. */
   private static final int MAX_BACKOFF_LEVEL = 5;
 
@@ -137,11 +147,17 @@ final class LeaderRanking {
       return false;
     }
     Member preferred = members[selectPreferred()];
-    Fitness fitness =
-        getFitness(preferred, context.timeouts.getActiveNanos() - RETURN_MARGIN_NANOS);
-    return leader.isAvailable
-        ? fitness == Fitness.WARM && preferred.index < leader.index
-        : fitness.compareTo(Fitness.UNFIT) < 0;
+    long nowNanos = context.timeouts.getActiveNanos();
+    if (!leader.isAvailable) {
+      return getFitness(preferred, nowNanos - RETURN_MARGIN_NANOS).compareTo(Fitness.UNFIT) < 0;
+    }
+    long atNanos =
+        nowNanos - RETURN_MARGIN_NANOS - context.group % RETURN_SLOT_COUNT * RETURN_SLOT_NANOS;
+    long availableNanos = atNanos - (preferred.warmAtNanos - WARM_UP_NANOS);
+    // A leader that has itself just started is no faster than the preferred member.
+    return preferred.index < leader.index
+        && getFitness(preferred, atNanos) == Fitness.WARM
+        && availableNanos >= Math.min(COMPILATION_NANOS, nowNanos / 2);
   }
 
   /** Ignores {@code preference} among unfit members, so that the rotation reaches each of them. */

@@ -29,6 +29,13 @@ final class LeaderChoiceTests {
   }
 
   @Test
+  void waitsForCompilationBeforeReturnFromLongRunningLeader() {
+    group.runFor(300 * SECOND);
+    restartReplica(0);
+    assertThat(waitUntilLeaderIs(0, 130 * SECOND)).isGreaterThan(120 * SECOND);
+  }
+
+  @Test
   void delaysEachFurtherReturnToLeaderThatCrashes() {
     List<Long> returnSeconds = new ArrayList<>();
     for (int count = 0; count < 3; count++) {
@@ -51,7 +58,7 @@ final class LeaderChoiceTests {
   void keepsRequestedHandoverForTenMinutes() {
     group.getReplica(0).node.startHandover();
     waitUntilLeaderIs(1, SECOND);
-    assertThat(waitUntilLeaderIs(0, 700 * SECOND)).isGreaterThan(600 * SECOND);
+    assertThat(waitUntilLeaderIs(0, 730 * SECOND)).isGreaterThan(600 * SECOND);
   }
 
   @Test
@@ -162,7 +169,7 @@ final class LeaderChoiceTests {
     group.runFor(120 * SECOND);
     assertThat(group.getHighestEpoch()).isEqualTo(1);
     group.healNetwork();
-    waitUntilLeaderIs(0, 40 * SECOND);
+    waitUntilLeaderIs(0, 130 * SECOND);
   }
 
   @Test

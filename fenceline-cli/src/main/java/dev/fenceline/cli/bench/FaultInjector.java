@@ -14,6 +14,7 @@ import dev.fenceline.testkit.bench.Report;
 import dev.fenceline.testkit.bench.Summary;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,8 @@ import picocli.CommandLine.Option;
 
 /** The fault options of a benchmark, and their execution. Faults take the groups in turn. */
 final class FaultInjector {
+  private static final Duration HANDOVER_INTERVAL = Duration.ofSeconds(3);
+
   enum Fault {
     KILL,
     PAUSE,
@@ -102,8 +105,7 @@ final class FaultInjector {
     return switch (fault) {
       case ROLLING_RESTART ->
           config.getPrincipals(Principal.Role.REPLICA).stream()
-              .filter(
-                  replica -> replica.index() == Math.floorMod(-1 - faultIndex, Quorums.GROUP_SIZE))
+              .filter(replica -> replica.index() == Math.floorMod(-faultIndex, Quorums.GROUP_SIZE))
               .toList();
       case KILL_ALL -> config.getPrincipals(Principal.Role.REPLICA);
       case KILL_LEDGER -> config.listLedgerShards();
@@ -113,6 +115,16 @@ final class FaultInjector {
                   .findLeader(group)
                   .orElseThrow(() -> new IOException("group " + group + " has no active leader")));
     };
+  }
+
+  /** Pauses after each leader, as the documented procedure does. */
+  private static void stopInTurn(LocalCluster cluster, List<Principal> replicas)
+      throws InterruptedException {
+    for (Principal replica : replicas) {
+      boolean isLeader = cluster.findLeader(replica.group()).filter(replica::equals).isPresent();
+      cluster.stopMember(replica);
+      Thread.sleep(isLeader ? HANDOVER_INTERVAL : Duration.ZERO);
+    }
   }
 
   private static void applyFault(
@@ -132,7 +144,7 @@ final class FaultInjector {
       }
       case KILL, KILL_ALL, KILL_LEDGER, ROLLING_RESTART -> {
         if (fault == Fault.ROLLING_RESTART) {
-          target.cluster().stop(victims);
+          stopInTurn(target.cluster(), victims);
         } else {
           target.cluster().kill(victims);
         }

@@ -51,9 +51,11 @@ final class FailoverScenarioTest {
       runLoad(30);
     }
     assertThat(takeWorstLatency()).isLessThan(MAX_FAILOVER_LATENCY);
-    scenario.cluster.runFor(Duration.ofSeconds(40));
-    assertThat(List.of(scenario.cluster.getEpoch(0), scenario.cluster.getEpoch(1)))
-        .containsOnly(7L);
+    scenario.cluster.runFor(Duration.ofMillis(33_500));
+    assertThat(scenario.cluster.getEpoch(0)).isEqualTo(7);
+    assertThat(scenario.cluster.getEpoch(1)).as("returns are staggered").isEqualTo(1);
+    scenario.cluster.runFor(Duration.ofSeconds(2));
+    assertThat(scenario.cluster.getEpoch(1)).isEqualTo(7);
   }
 
   @ParameterizedTest
