@@ -14,6 +14,9 @@ final class StarvationMonitor {
   /** On a less busy host, stolen time builds no queue. Leading about doubles a follower's load. */
   private static final int MIN_LEADER_BUSY_PERCENT = 50;
 
+  /** Above this share without stolen time, the load itself may exhaust the host's CPU quota. */
+  private static final int MAX_RUNNING_PERCENT = 60;
+
   /** Longer than the interval between two samples. */
   private static final long DECLINE_NANOS = TimeUnit.SECONDS.toNanos(15);
 
@@ -35,9 +38,11 @@ final class StarvationMonitor {
   void recordLoad(HostLoad sample) {
     load = sample;
     boolean isLeader = consensus.isLeader();
+    int runningPercent = load.getBusyPercent() * (100 - load.getStealPercent()) / 100;
     boolean isStarved =
         load.getBusyPercent() >= MIN_LEADER_BUSY_PERCENT / (isLeader ? 1 : 2)
-            && load.getStealPercent() > stealLimitPercent;
+            && load.getStealPercent() > stealLimitPercent
+            && (!isLeader || runningPercent <= MAX_RUNNING_PERCENT);
     if (isStarved && (wasStarved || !isLeader)) {
       consensus.declineLeadership(
           DECLINE_NANOS, "the leader's host has steal_percent=" + load.getStealPercent());

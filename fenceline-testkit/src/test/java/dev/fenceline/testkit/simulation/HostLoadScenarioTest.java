@@ -47,6 +47,7 @@ final class HostLoadScenarioTest {
   @ParameterizedTest(name = "{0}")
   @CsvSource({
     "the leader is busy but not starved, 100, 0, 30, 0",
+    "the leader is overloaded, 100, 20, 65, 2",
     "the leader is nearly idle, 20, 25, 5, 0",
     "every follower is starved too, 80, 25, 35, 20"
   })
