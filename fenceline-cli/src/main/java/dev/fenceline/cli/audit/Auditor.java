@@ -143,7 +143,8 @@ final class Auditor {
   }
 
   void addCertificate(String source, Certificate certificate) {
-    if (skipExpiredProof(certificate.getProof())) {
+    if (VoteCertificates.splitCertificate(certificate).stream()
+        .anyMatch(part -> skipExpiredProof(part.getProof()))) {
       return;
     }
     try {

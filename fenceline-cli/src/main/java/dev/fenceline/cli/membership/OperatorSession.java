@@ -1,5 +1,6 @@
 package dev.fenceline.cli.membership;
 
+import dev.fenceline.cli.cluster.GroupStatuses;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.internal.NettyClients;
@@ -24,16 +25,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Signs membership changes in the operator's directory, and passes them to the running cluster. */
 final class OperatorSession implements AutoCloseable {
-  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
-
   private final Duration timeout;
   private final FileChannel lockChannel;
   private ClusterDirectory directory;
@@ -134,10 +131,7 @@ final class OperatorSession implements AutoCloseable {
               .values()
               .removeIf(
                   statuses ->
-                      statuses.join().values().stream()
-                              .filter(status -> status.getConfigGeneration() >= generation)
-                              .count()
-                          >= Quorums.QUORUM);
+                      GroupStatuses.countApplied(statuses.join(), generation) >= Quorums.QUORUM);
           pendingGroups.replaceAll((group, _) -> readStatuses(group));
           return Optional.of(pendingGroups).filter(Map::isEmpty);
         },
@@ -148,18 +142,7 @@ final class OperatorSession implements AutoCloseable {
 
   /** Completes with the status of each replica of {@code group} that answers, by index. */
   CompletableFuture<Map<Integer, ReplicaStatus>> readStatuses(int group) {
-    Map<Integer, ReplicaStatus> statuses = new ConcurrentHashMap<>();
-    return CompletableFuture.allOf(
-            IntStream.range(0, Quorums.GROUP_SIZE)
-                .filter(index -> !Principal.ofReplica(group, index).equals(ignoredReplica))
-                .mapToObj(
-                    index ->
-                        client
-                            .getOperations()
-                            .readStatus(group, index, false, STATUS_TIMEOUT)
-                            .thenAccept(status -> statuses.put(index, status)))
-                .toArray(CompletableFuture<?>[]::new))
-        .handle((_, _) -> statuses);
+    return GroupStatuses.readStatuses(client, group, replica -> !replica.equals(ignoredReplica));
   }
 
   /**
@@ -177,7 +160,7 @@ final class OperatorSession implements AutoCloseable {
       if (System.nanoTime() - deadlineNanos > 0) {
         throw new IOException(describeTimeout.get());
       }
-      Thread.sleep(POLL_INTERVAL);
+      Thread.sleep(GroupStatuses.POLL_INTERVAL);
       result = findResult.get();
     }
     return result.get();

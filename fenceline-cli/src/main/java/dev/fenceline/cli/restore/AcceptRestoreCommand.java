@@ -83,6 +83,7 @@ public final class AcceptRestoreCommand implements Callable<Integer> {
           new LossSurvey(session, restored, report).collectLoss(files, /* voidsLostBlocks= */ true);
       boolean mayResume = report.isComplete() || ignoresUnreachable;
       if (mayResume) {
+        session.awaitMembership(group);
         signRestores(session, restored);
         spec.commandLine().getErr().println("Importing the lost decisions...");
         new LossImport(session, restored).runImport(lost, report);

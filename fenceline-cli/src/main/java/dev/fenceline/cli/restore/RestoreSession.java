@@ -1,10 +1,12 @@
 package dev.fenceline.cli.restore;
 
+import dev.fenceline.cli.cluster.GroupStatuses;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -25,6 +27,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
 /** The operator's connections to the groups and to the external service. */
@@ -45,10 +48,12 @@ final class RestoreSession implements AutoCloseable {
   final LedgerHistory ledgerHistory;
   final GroupScanner scanner;
   private final FencelineClient client;
+  private final Duration timeout;
 
   /** {@code timeout} applies to each request. */
   RestoreSession(ClusterDirectory directory, Duration timeout) {
     config = directory.getConfig();
+    this.timeout = timeout;
     var node = new NettyNode(directory, Principal.OPERATOR);
     verifier = node.getEnvironment().createVerifier();
     client =
@@ -57,6 +62,25 @@ final class RestoreSession implements AutoCloseable {
     ledgerHistory =
         new LedgerHistory(new LedgerClient(directory, Principal.OPERATOR, timeout), verifier);
     scanner = new GroupScanner(directory, timeout);
+  }
+
+  /**
+   * Waits until 5 replicas have applied every known change, so that no revoked key or grant
+   * returns.
+   */
+  void awaitMembership(int group) throws IOException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (GroupStatuses.countApplied(
+            GroupStatuses.readStatuses(client, group, _ -> true).join(),
+            client.getConfig().getGeneration())
+        < Quorums.QUORUM) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IOException(
+            "group=%d has not applied generation=%d of the membership yet; run this command again"
+                .formatted(group, client.getConfig().getGeneration()));
+      }
+      LockSupport.parkNanos(GroupStatuses.POLL_INTERVAL.toNanos());
+    }
   }
 
   /** Waits for {@code future}, and converts its failure. */

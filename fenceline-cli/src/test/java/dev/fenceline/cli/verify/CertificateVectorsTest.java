@@ -12,6 +12,7 @@ import dev.fenceline.testkit.fixture.Forgery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,6 +97,24 @@ final class CertificateVectorsTest {
                       .exitCode())
           .containsExactly(codeWithoutReceipts, codeWithReceipts);
     }
+  }
+
+  @Test
+  void auditFindsNoForkAmongTheCertificatesOfRetiredKeys() throws IOException {
+    Path directory = VECTOR_DIRECTORY.resolve("replaced-keys");
+    Files.copy(directory.resolve("cluster.json"), root.resolve("cluster.json"));
+    List<Object> arguments = new ArrayList<>(List.of("audit", "--offline", "--directory", root));
+    for (JsonNode section :
+        Json.parseValue(Files.readAllBytes(directory.resolve("vectors.json")))) {
+      for (Map.Entry<String, JsonNode> vector : section.properties()) {
+        arguments.add("--certificate");
+        arguments.add(
+            Files.writeString(
+                root.resolve(vector.getKey() + ".json"), vector.getValue().toString()));
+      }
+    }
+
+    assertThat(CommandResult.runCommand(arguments.toArray()).getOutput()).startsWith("No conflict");
   }
 
   @Test

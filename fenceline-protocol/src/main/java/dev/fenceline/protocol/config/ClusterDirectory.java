@@ -136,8 +136,13 @@ public final class ClusterDirectory {
     return getKeyDirectory().resolve(coordinator + ".token");
   }
 
+  /** Returns false for the retired keys that a replaced member has left on its old host too. */
   public boolean hasKeys(Principal principal) {
-    return Files.exists(getSigningKeyFile(principal));
+    if (!Files.exists(getSigningKeyFile(principal))) {
+      return false;
+    }
+    return !config.log().collectKeysRetiredAfter(0).containsKey(principal)
+        || hasCurrentKey(readKeyring(principal, new Membership(config)));
   }
 
   /** Throws {@link ConfigException} if the private key is missing or is not the member's. */
@@ -149,17 +154,24 @@ public final class ClusterDirectory {
   public Keyring loadKeyring(Principal principal, Membership membership) {
     config.getMember(principal);
     Path file = getSigningKeyFile(principal);
-    Keyring keyring =
-        parseKeyFile(
-            file,
-            text ->
-                new Ed25519Keyring(membership, principal, Pem.parsePrivateKey(text, "Ed25519")));
-    ByteString signature = keyring.sign(Keyring.Domain.BATCH, ByteString.EMPTY);
-    if (!keyring.verify(principal, Keyring.Domain.BATCH, ByteString.EMPTY, signature)) {
+    Keyring keyring = readKeyring(principal, membership);
+    if (!hasCurrentKey(keyring)) {
       throw new ConfigException(
           file + " does not match the public_key of " + principal + " in " + getClusterFile());
     }
     return keyring;
+  }
+
+  private Keyring readKeyring(Principal principal, Membership membership) {
+    return parseKeyFile(
+        getSigningKeyFile(principal),
+        text -> new Ed25519Keyring(membership, principal, Pem.parsePrivateKey(text, "Ed25519")));
+  }
+
+  private static boolean hasCurrentKey(Keyring keyring) {
+    ByteString signature = keyring.sign(Keyring.Domain.BATCH, ByteString.EMPTY);
+    return keyring.verify(
+        keyring.getPrincipal(), Keyring.Domain.BATCH, ByteString.EMPTY, signature);
   }
 
   /** Applies {@code parser} to the text of {@code file}, and names the file in any error. */

@@ -68,6 +68,15 @@ class MembershipTest {
   }
 
   @Test
+  void ignoresTheKeyFileThatAReplacedMemberLeavesOnItsHost() {
+    replaceKey(0, 100);
+
+    ClusterDirectory host = directory.withConfig(membership.getConfig());
+    assertThat(host.hasKeys(Principal.ofReplica(0, 0))).isFalse();
+    assertThat(host.hasKeys(Principal.ofReplica(0, 1))).isTrue();
+  }
+
+  @Test
   void refusesASecondChangeOfOneGeneration() {
     changeMember(COORDINATOR, null);
     SignedChange rival =

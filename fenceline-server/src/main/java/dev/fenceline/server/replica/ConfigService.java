@@ -146,15 +146,13 @@ final class ConfigService {
   }
 
   private void reportEditedFile() {
-    if (appliedConfig != null
-        && !isChangePending()
-        && !createFileConfig()
-            .equals(
-                appliedConfig.toBuilder()
-                    .clearChanges()
-                    .clearReplacementSequence()
-                    .clearPin()
-                    .build())) {
+    if (appliedConfig == null || isChangePending()) {
+      return;
+    }
+    GroupConfig file = createFileConfig();
+    if (!file.getTerminalsList().equals(appliedConfig.getTerminalsList())
+        || !file.getGrantsList().equals(appliedConfig.getGrantsList())
+        || !file.getConsumersList().equals(appliedConfig.getConsumersList())) {
       LOGGER.error(
           "The group ignores the edited grants, consumers or terminals of the cluster file. Undo the edit, and use `fenceline member` or `fenceline terminal`.");
     }

@@ -35,7 +35,7 @@ final class GroupLinks {
   private record QueuedFrame(Connection connection, Frame frame, long queuedAtNanos) {}
 
   private final Environment environment;
-  private final BitSet neighborGroups;
+  private BitSet neighborGroups;
   private final Map<Principal, Link> links = new LinkedHashMap<>();
   private final List<QueuedFrame> queuedFrames = new ArrayList<>();
   private int queuedByteCount;
@@ -44,6 +44,9 @@ final class GroupLinks {
     this.environment = environment;
     Principal self = environment.keyring().getPrincipal();
     this.neighborGroups = environment.config().findNeighborGroups(self.group());
+    environment
+        .membership()
+        .addListener(config -> neighborGroups = config.findNeighborGroups(self.group()));
   }
 
   boolean isConnected(Principal replica) {
