@@ -1,5 +1,6 @@
 package dev.fenceline.client.internal.group;
 
+import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.batch.Batches;
@@ -66,15 +67,18 @@ public final class Router {
 
   /**
    * Sends {@code frame} through the leader, in the packets that carry commits and votes anyway. An
-   * urgent one waits for no such packet, unless the client is saturated. Returns false if the
-   * caller must send it to {@code recipientMask} directly.
+   * urgent one waits for no such packet, unless the client or the group is short of CPU time.
+   * Returns false if the caller must send it to {@code recipientMask} directly.
    */
   public boolean relayFrame(int recipientMask, Frame frame, boolean isUrgent) {
     if (!isRelayAvailable() || frame.getSerializedSize() > MAX_RELAYED_BYTES || sendMissingKeys()) {
       return false;
     }
     Connection leader = connections.get(view.getLeaderIndex());
-    boolean isFlushed = isUrgent && !policy.isSaturated();
+    boolean isFlushed =
+        isUrgent
+            && !policy.isSaturated()
+            && health.getLatencyNanos() < Timing.MAX_FLUSH_INTERVAL_NANOS;
     if (isFlushed) {
       scheduler.execute(leader::flush);
     }
