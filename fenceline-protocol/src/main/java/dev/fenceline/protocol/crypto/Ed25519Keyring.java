@@ -51,7 +51,6 @@ public final class Ed25519Keyring implements Keyring {
   /** Initialized instances, so that each key is converted to its native form once. */
   private final Map<ByteString, Signature> verifiers = new ConcurrentHashMap<>();
 
-  private final Ed25519Tables tables = new Ed25519Tables();
   private final SignatureCache validSignatures = new SignatureCache();
 
   /** A null {@code privateKey} gives a keyring that only verifies. */
@@ -153,12 +152,6 @@ public final class Ed25519Keyring implements Keyring {
     if (validSignatures.containsSignature(publicKey, content, signatureBytes)) {
       return true;
     }
-    // A table only accepts. The provider decides every rejection.
-    Ed25519Table table = tables.findTable(publicKey);
-    if (table != null && table.verifySignature(content, signatureBytes)) {
-      validSignatures.addSignature(publicKey, content, signatureBytes);
-      return true;
-    }
     try {
       synchronized (verifier) {
         verifier.update(content);
@@ -166,7 +159,6 @@ public final class Ed25519Keyring implements Keyring {
           return false;
         }
       }
-      tables.recordSignature(publicKey);
       validSignatures.addSignature(publicKey, content, signatureBytes);
       return true;
     } catch (SignatureException exception) {
