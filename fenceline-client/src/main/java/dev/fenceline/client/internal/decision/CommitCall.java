@@ -256,6 +256,7 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
                   "the attempt is invalid: " + Names.quote(release.getMessage())));
           return;
         }
+        decision.getLaunches().forEach(launch -> launch.launcher.session.view.resetClock());
         renewLaunches(ended);
       }
       default -> {}

@@ -23,6 +23,9 @@ public final class GroupView {
   private long epoch = UNKNOWN_EPOCH;
   private long clockOffsetMs;
 
+  /** The replicas whose next clock report counts in full, even if it is relayed. */
+  private int resetClockMask;
+
   GroupView(Ticker ticker) {
     this.ticker = ticker;
     Arrays.fill(reportedEpochs, UNKNOWN_EPOCH);
@@ -60,14 +63,21 @@ public final class GroupView {
     clockOffsetMs = offsets[count / 2];
   }
 
+  /** Lets each replica's next report lower the clock, after the group has found it to be ahead. */
+  public void resetClock() {
+    resetClockMask = Router.ALL_REPLICAS;
+  }
+
   public int getLeaderIndex() {
     return epoch == UNKNOWN_EPOCH ? NO_REPLICA : Quorums.getLeaderIndex(epoch);
   }
 
   /** The relay may have delayed a relayed report, which therefore cannot lower the clock. */
   void recordClock(int replicaIndex, long clockMs, boolean isRelayed) {
+    boolean isBounded = isRelayed && (resetClockMask & 1 << replicaIndex) == 0;
+    resetClockMask &= ~(1 << replicaIndex);
     long minOffsetMs =
-        isRelayed
+        isBounded
             ? reportedClockOffsetsMs[replicaIndex] - Timing.MAX_CLOCK_DRIFT_MS
             : Long.MIN_VALUE;
     reportedClockOffsetsMs[replicaIndex] = Math.max(clockMs - getLocalClockMs(), minOffsetMs);
