@@ -39,7 +39,7 @@ public final class ServerJvm {
   }
 
   /** The JVM's own option would also delay the first compiler, whose work is urgent. */
-  private static void lowerOptimizerPriority() throws IOException {
+  static void lowerOptimizerPriority() throws IOException {
     for (Path thread : DurableFiles.listFiles(Path.of("/proc/self/task"))) {
       try {
         if (Files.readString(thread.resolve("comm")).startsWith("C2 Compiler")) {
