@@ -53,7 +53,7 @@ public enum Setting {
   /** The most blocks without a prepare certificate that a saturated leader has in flight. */
   PIPELINE_DEPTH(2, 1, 6),
   /** The size of the blocks before the last checkpoint that stay in the log for lagging peers. */
-  RETAINED_LOG_BYTES(128 << 20, 0, 1L << 36),
+  RETAINED_LOG_BYTES(32 << 20, 0, 1L << 36),
   /**
    * 1 sends votes to all replicas, which saves a message delay per phase. It is off because a
    * follower then handles 6 times as many messages. Turn it on where cores are plentiful and round
@@ -63,7 +63,7 @@ public enum Setting {
 
   // Storage.
   ROCKSDB_CACHE_BYTES(48 << 20, 1 << 20, 1L << 40),
-  STATE_FLUSH_INTERVAL_MS(30_000, 0, 3_600_000),
+  STATE_FLUSH_INTERVAL_MS(10_000, 0, 3_600_000),
   /** Checkpoints, flushes and compactions yield the core to the event loop by this nice value. */
   STATE_THREAD_NICE(8, 0, 19),
   MIN_FREE_DISK_BYTES(1 << 30, 0, 1L << 50),
