@@ -56,6 +56,13 @@ class GatewayIT {
   }
 
   @Test
+  void tracesACommitThatLaunchesItsOwnBranches() throws Exception {
+    long earlierCount = countTracedCommits();
+    commitBranch("traced", createLease("T01/quay-1/berth-traced", 100, 200));
+    assertThat(countTracedCommits()).isEqualTo(earlierCount + 1);
+  }
+
+  @Test
   void commitsTheFirstFeasibleBranchAndRepeatsTheOutcome() throws Exception {
     commitBranch("earlier", createLease("T01/quay-1/berth-a", 100, 200));
     ObjectNode launch = createDecision("rivals");
@@ -444,6 +451,16 @@ class GatewayIT {
                 .get("outcome")
                 .asText())
         .isEqualTo("COMMITTED");
+  }
+
+  private long countTracedCommits() throws Exception {
+    String prefix = "fenceline_gateway_commit_stage_seconds_count{stage=\"commit_phase\"} ";
+    return gateway
+        .getText("/metrics")
+        .lines()
+        .filter(line -> line.startsWith(prefix))
+        .mapToLong(line -> Long.parseLong(line.substring(prefix.length())))
+        .sum();
   }
 
   private ObjectNode createDecision(String name) {

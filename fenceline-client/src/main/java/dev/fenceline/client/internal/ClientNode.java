@@ -107,13 +107,13 @@ public final class ClientNode implements ClientEndpoint {
 
   @Override
   public CompletableFuture<Outcome> commit(DecisionId id, List<Branch> branches, Duration timeout) {
-    return commit(id, branches, timeout, options.certificateFormat());
+    return commit(id, branches, timeout, options.certificateFormat(), DecisionListener.NONE);
   }
 
   @Override
   public CompletableFuture<Outcome> commit(
-      DecisionId id, List<Branch> branches, Duration timeout, CertificateFormat format) {
-    return coordinator.commitDecision(id, branches, timeout, format);
+      DecisionId id, List<Branch> branches, Duration timeout, CertificateFormat format, DecisionListener listener) {
+    return coordinator.commitDecision(id, branches, timeout, format, listener);
   }
 
   @Override

@@ -121,7 +121,7 @@ public final class DecisionRoutes {
     }
     CompletableFuture<? extends Outcome> outcome =
         body.hasField("branches")
-            ? client.commit(id, RequestJson.parseBranches(body), timeout, format)
+            ? client.commit(id, RequestJson.parseBranches(body), timeout, format, branchLog)
             : commitLaunch(
                 id, body.getList("branch_ids", RequestJson::parseBranchId), timeout, format);
     return outcome.thenApply(result -> finishDecision(id, result));

@@ -70,8 +70,8 @@ public final class Coordinator {
   }
 
   public CompletableFuture<Outcome> commitDecision(
-      DecisionId id, List<Branch> branches, Duration timeout, CertificateFormat format) {
-    LiveDecision decision = createDecision(id, DecisionListener.NONE);
+      DecisionId id, List<Branch> branches, Duration timeout, CertificateFormat format, DecisionListener listener) {
+    LiveDecision decision = createDecision(id, listener);
     return startCommit(decision, encodeBranches(decision, branches), timeout, format);
   }
 
