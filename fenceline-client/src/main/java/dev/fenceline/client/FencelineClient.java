@@ -58,7 +58,11 @@ public interface FencelineClient extends AutoCloseable {
   CompletableFuture<Outcome> commit(DecisionId id, List<Branch> branches, Duration timeout);
 
   CompletableFuture<Outcome> commit(
-      DecisionId id, List<Branch> branches, Duration timeout, CertificateFormat format, DecisionListener listener);
+      DecisionId id,
+      List<Branch> branches,
+      Duration timeout,
+      CertificateFormat format,
+      DecisionListener listener);
 
   /** Records {@link Outcome.Aborted}, or returns the earlier outcome. */
   CompletableFuture<Outcome> abort(DecisionId id);

@@ -112,7 +112,11 @@ public final class ClientNode implements ClientEndpoint {
 
   @Override
   public CompletableFuture<Outcome> commit(
-      DecisionId id, List<Branch> branches, Duration timeout, CertificateFormat format, DecisionListener listener) {
+      DecisionId id,
+      List<Branch> branches,
+      Duration timeout,
+      CertificateFormat format,
+      DecisionListener listener) {
     return coordinator.commitDecision(id, branches, timeout, format, listener);
   }
 

@@ -36,9 +36,9 @@ public final class StreamConsumer implements Endpoint {
 
   // A page costs 5 signature checks and 2 messages however many blocks it covers, so the interval
   // between a group's polls grows with the number of groups; see journal/external-service.md.
-  private static final long MIN_POLL_INTERVAL_MS = 20;
+  private static final long MIN_POLL_INTERVAL_MS = 10;
   private static final long MAX_POLL_INTERVAL_MS = 100;
-  private static final long POLL_INTERVAL_PER_GROUP_MS = 5;
+  private static final long POLL_INTERVAL_PER_GROUP_MS = 2;
 
   /** Exceeds the results between two checkpoints, which an honest source may send unproven. */
   private static final long DEFAULT_MAX_UNPROVEN_BYTES = 256L << 20;

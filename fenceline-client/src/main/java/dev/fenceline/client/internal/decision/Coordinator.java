@@ -70,7 +70,11 @@ public final class Coordinator {
   }
 
   public CompletableFuture<Outcome> commitDecision(
-      DecisionId id, List<Branch> branches, Duration timeout, CertificateFormat format, DecisionListener listener) {
+      DecisionId id,
+      List<Branch> branches,
+      Duration timeout,
+      CertificateFormat format,
+      DecisionListener listener) {
     LiveDecision decision = createDecision(id, listener);
     return startCommit(decision, encodeBranches(decision, branches), timeout, format);
   }
