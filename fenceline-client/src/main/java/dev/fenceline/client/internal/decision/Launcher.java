@@ -129,6 +129,11 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
 
   /** A relayed frame needs no packet of its own, so it lingers less. */
   @Override
+  public int getGroup() {
+    return session.group;
+  }
+
+  @Override
   public long computeLingerNanos(long nowNanos) {
     if (!urgent.isEmpty() || queued.size() >= MAX_LINGERING_LAUNCHES) {
       return 0;

@@ -138,6 +138,10 @@ final class BatchSender {
     }
   }
 
+  void flushToLeader() {
+    router.flushToLeader();
+  }
+
   long getLatencyNanos() {
     return health.getLatencyNanos();
   }

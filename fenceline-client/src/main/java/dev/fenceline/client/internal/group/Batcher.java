@@ -3,6 +3,7 @@ package dev.fenceline.client.internal.group;
 import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.protocol.runtime.Scheduler;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class Batcher {
   /** Messages for one group that wait for a flush. */
   public interface Queue {
+    int getGroup();
+
     /** Returns the time for which the messages must still wait, or at most 0 if they are due. */
     default long computeLingerNanos(long nowNanos) {
       return 0;
@@ -37,6 +40,10 @@ public final class Batcher {
   }
 
   private static final int LAG_MULTIPLE = 2;
+
+  /** A group's requests follow its launches, and send their packet before the next group's turn. */
+  private static final Comparator<Queue> FLUSH_ORDER =
+      Comparator.comparingInt(Queue::getGroup).thenComparingInt(Queue::getRequestCount);
 
   private final Scheduler scheduler;
   private final LongSupplier lagNanos;
@@ -96,6 +103,7 @@ public final class Batcher {
     long nowNanos = scheduler.getMonotonicNanos();
     List<Queue> dueQueues = new ArrayList<>(queues);
     dueQueues.removeIf(queue -> queue.computeLingerNanos(nowNanos) > 0);
+    dueQueues.sort(FLUSH_ORDER);
     long creditNanos = Math.min(nowNanos - nextFlushNanos, Timing.MIN_FLUSH_INTERVAL_NANOS);
     nextFlushNanos = nowNanos - creditNanos + computeCostNanos(dueQueues);
     for (Queue queue : dueQueues) {

@@ -102,6 +102,13 @@ public final class Router {
     return ALL_REPLICAS;
   }
 
+  /** Writes the leader's queued and deferred frames now. */
+  void flushToLeader() {
+    if (view.getLeaderIndex() != GroupView.NO_REPLICA) {
+      connections.get(view.getLeaderIndex()).flush();
+    }
+  }
+
   Batches.Signed authenticateBatch(Principal sender, int group, Batches.Signed signed) {
     if (sender.role() != Principal.Role.COORDINATOR) {
       return signed;

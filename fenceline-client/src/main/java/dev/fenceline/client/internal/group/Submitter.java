@@ -68,6 +68,11 @@ public final class Submitter implements Batcher.Queue {
   }
 
   @Override
+  public int getGroup() {
+    return group;
+  }
+
+  @Override
   public int getRequestCount() {
     return queuedSubmissions.size();
   }
@@ -94,6 +99,7 @@ public final class Submitter implements Batcher.Queue {
       Batches.Signed signed = authenticator.signBatch(group, submissions, timestampProof);
       sender.sendBatch(signed, submissions, pacing);
     }
+    sender.flushToLeader();
   }
 
   void onReply(int replicaIndex, SubmitReply reply) {

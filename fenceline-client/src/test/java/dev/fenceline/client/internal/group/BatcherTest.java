@@ -16,16 +16,23 @@ final class BatcherTest {
   private long lagNanos;
   private final Batcher batcher = new Batcher(scheduler, () -> lagNanos);
   private long latencyNanos;
+  private final List<RecordingQueue> flushedQueues = new ArrayList<>();
 
   private final class RecordingQueue implements Batcher.Queue {
     final List<Long> flushTimesNanos = new ArrayList<>();
     final List<Long> announcedDelaysNanos = new ArrayList<>();
+    int group;
     int requestCount;
     long dueNanos = scheduler.getMonotonicNanos();
 
     @Override
     public long computeLingerNanos(long nowNanos) {
       return dueNanos - nowNanos;
+    }
+
+    @Override
+    public int getGroup() {
+      return group;
     }
 
     @Override
@@ -41,6 +48,7 @@ final class BatcherTest {
     @Override
     public void flushMessages() {
       requestCount = 0;
+      flushedQueues.add(this);
       flushTimesNanos.add(scheduler.getMonotonicNanos());
       announcedDelaysNanos.add(batcher.getNextFlushDelayNanos());
     }
@@ -104,6 +112,18 @@ final class BatcherTest {
     assertThat(due.flushTimesNanos).containsExactly(due.dueNanos);
     assertThat(lingering.flushTimesNanos).containsExactly(lingering.dueNanos);
     assertThat(scheduler.isIdle()).isTrue();
+  }
+
+  @Test
+  void flushesOneGroupAfterAnotherWithItsRequestsLast() {
+    List<RecordingQueue> queues = Stream.generate(RecordingQueue::new).limit(4).toList();
+    for (int index : List.of(3, 1, 2, 0)) {
+      queues.get(index).group = index / 2;
+      queues.get(index).requestCount = index % 2;
+      batcher.requestFlush(queues.get(index));
+    }
+    scheduler.advance(0);
+    assertThat(flushedQueues).isEqualTo(queues);
   }
 
   private List<RecordingQueue> runBusySecond(int groupCount) {
