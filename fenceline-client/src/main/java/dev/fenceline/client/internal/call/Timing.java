@@ -12,14 +12,17 @@ public final class Timing {
   /** A client whose ticks are later than this on average is saturated. */
   public static final long SATURATED_LAG_NANOS = 2_500_000;
 
-  /** A flush delays the next by this time for each request, up to the flush interval. */
-  public static final long FLUSH_NANOS_PER_REQUEST = toNanos(2);
+  /** A client whose requests are on average closer than this is busy. */
+  public static final long BUSY_REQUEST_INTERVAL_NANOS = 1_600_000;
 
-  /** The least flush interval, and the credit that an idle client accumulates. */
-  public static final long MIN_FLUSH_INTERVAL_NANOS = toNanos(8);
+  /** It is busy once it is this far ahead of that rate. */
+  public static final long BUSY_BURST_NANOS = toNanos(64);
 
-  /** The round trip at which the flush interval is shortest. */
-  private static final long NOMINAL_LATENCY_NANOS = toNanos(12);
+  /** A busy client's shortest interval between flushes. */
+  private static final long MIN_FLUSH_INTERVAL_NANOS = toNanos(8);
+
+  /** About this much of a round trip is outside the two voting phases. */
+  private static final long CLIENT_HOP_NANOS = toNanos(4);
 
   /** The first pause between attempts. */
   public static final long MIN_BACKOFF_NANOS = 2_500_000;
@@ -97,14 +100,13 @@ public final class Timing {
   }
 
   /**
-   * Returns a busy client's flush interval for a mean round trip of {@code latencyNanos}. Groups
-   * that are faster than {@link #NOMINAL_LATENCY_NANOS} spend the difference on larger, cheaper
-   * blocks. Slower ones are short of CPU time, and need larger blocks.
+   * Returns a busy client's flush interval for a mean round trip of {@code latencyNanos}. A batch
+   * then arrives about when the previous block has committed, so slower groups get larger blocks.
    */
   public static long computeFlushIntervalNanos(long latencyNanos) {
-    return Math.min(
-        MIN_FLUSH_INTERVAL_NANOS + Math.abs(latencyNanos - NOMINAL_LATENCY_NANOS),
-        MAX_FLUSH_INTERVAL_NANOS);
+    return Math.max(
+        MIN_FLUSH_INTERVAL_NANOS,
+        Math.min(latencyNanos - CLIENT_HOP_NANOS, MAX_FLUSH_INTERVAL_NANOS));
   }
 
   public static long toNanos(long millis) {

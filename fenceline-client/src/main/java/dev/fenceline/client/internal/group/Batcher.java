@@ -11,10 +11,9 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Flushes the queues of all groups together, in one wake-up. A token bucket spaces the flushes:
- * each request costs {@link Timing#FLUSH_NANOS_PER_REQUEST}, up to one flush interval. Below that
- * rate nothing waits. Above it, each flush starts its groups' blocks, so a request waits only here.
- * See journal/one-batching-wait.md.
+ * Flushes the queues of all groups together, in one wake-up. A request waits at one place. A client
+ * that is busy spaces its flushes, and each starts its groups' blocks. Any other client flushes at
+ * once, and leaves the batching to the leaders. See journal/one-batching-wait.md.
  */
 public final class Batcher {
   /** Messages for one group that wait for a flush. */
@@ -51,13 +50,18 @@ public final class Batcher {
   private Scheduler.@Nullable Timer timer;
   private long timerDueNanos;
   private long nextFlushNanos;
+
+  /** When the leaky bucket of the flushed requests is empty. */
+  private long drainNanos;
+
   private boolean isFlushPending;
 
   /** {@code lagNanos} grows as the client's thread saturates, and lengthens the interval. */
   Batcher(Scheduler scheduler, LongSupplier lagNanos) {
     this.lagNanos = lagNanos;
     this.scheduler = scheduler;
-    this.nextFlushNanos = scheduler.getMonotonicNanos() - Timing.MIN_FLUSH_INTERVAL_NANOS;
+    this.nextFlushNanos = scheduler.getMonotonicNanos();
+    this.drainNanos = nextFlushNanos;
   }
 
   /**
@@ -73,9 +77,7 @@ public final class Batcher {
     return lagNanos.getAsLong() > Timing.SATURATED_LAG_NANOS;
   }
 
-  /**
-   * Returns the time before which no further flush starts, or 0 if the client is below its rate.
-   */
+  /** Returns the time before which no further flush starts, or 0 unless the client is busy. */
   long getNextFlushDelayNanos() {
     return Math.max(0, nextFlushNanos - scheduler.getMonotonicNanos());
   }
@@ -104,8 +106,7 @@ public final class Batcher {
     List<Queue> dueQueues = new ArrayList<>(queues);
     dueQueues.removeIf(queue -> queue.computeLingerNanos(nowNanos) > 0);
     dueQueues.sort(FLUSH_ORDER);
-    long creditNanos = Math.min(nowNanos - nextFlushNanos, Timing.MIN_FLUSH_INTERVAL_NANOS);
-    nextFlushNanos = nowNanos - creditNanos + computeCostNanos(dueQueues);
+    nextFlushNanos = nowNanos + recordFlush(dueQueues, nowNanos);
     for (Queue queue : dueQueues) {
       queues.remove(queue);
       queue.flushMessages();
@@ -114,7 +115,8 @@ public final class Batcher {
     queues.forEach(queue -> scheduleFlush(queue, nowNanos));
   }
 
-  private long computeCostNanos(List<Queue> dueQueues) {
+  /** Returns the interval until the next flush. */
+  private long recordFlush(List<Queue> dueQueues, long nowNanos) {
     int requestCount = 0;
     long latencySumNanos = 0;
     for (Queue queue : dueQueues) {
@@ -124,8 +126,11 @@ public final class Batcher {
     if (requestCount == 0) {
       return 0;
     }
-    long intervalNanos = Timing.computeFlushIntervalNanos(latencySumNanos / requestCount);
-    return Math.min(requestCount * Timing.FLUSH_NANOS_PER_REQUEST, intervalNanos)
+    long levelNanos =
+        Math.max(0, drainNanos - nowNanos) + requestCount * Timing.BUSY_REQUEST_INTERVAL_NANOS;
+    drainNanos = nowNanos + Math.min(levelNanos, 2 * Timing.BUSY_BURST_NANOS);
+    boolean isBusy = levelNanos > Timing.BUSY_BURST_NANOS;
+    return (isBusy ? Timing.computeFlushIntervalNanos(latencySumNanos / requestCount) : 0)
         + (isSaturated() ? LAG_MULTIPLE * lagNanos.getAsLong() : 0);
   }
 }

@@ -307,7 +307,7 @@ final class CommitTest extends ScriptedTestBase {
         assertThat(client.abort(new DecisionId("T01/g0", 0, batchIndex + "-" + index))).isNotDone();
       }
       home.announceEpoch(0, QUORUM);
-      cluster.scheduler.advance(batchIndex == 0 ? 12 : 3);
+      cluster.scheduler.advance(8);
       batches.add(home.takeBatches(0).get(0));
     }
     home.takeBatches(3);

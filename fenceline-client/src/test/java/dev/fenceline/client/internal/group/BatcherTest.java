@@ -76,8 +76,8 @@ final class BatcherTest {
     List<RecordingQueue> queues = runBusySecond(4);
     List<Long> times = queues.get(0).flushTimesNanos;
     assertThat(queues).allMatch(queue -> queue.flushTimesNanos.equals(times));
-    assertThat(times).hasSizeGreaterThan(10);
-    for (int index = 2; index < times.size(); index++) {
+    assertThat(times).hasSizeBetween(125, 140);
+    for (int index = 15; index < times.size(); index++) {
       assertThat(times.get(index) - times.get(index - 1))
           .isEqualTo(queues.get(0).announcedDelaysNanos.get(index - 1));
     }
@@ -87,7 +87,7 @@ final class BatcherTest {
   @CsvSource({
     "1, 12, 0, 8",
     "50, 12, 0, 8",
-    "4, 4, 0, 16",
+    "4, 4, 0, 8",
     "4, 20, 0, 16",
     "4, 500, 0, 24",
     "2, 12, 10, 28"
