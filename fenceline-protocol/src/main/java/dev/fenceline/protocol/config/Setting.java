@@ -20,12 +20,12 @@ public enum Setting {
   EXCLUSIVE_RESERVATIONS(0, 0, 1),
 
   // Speculation and admission.
-  ENGINE_CACHE_BYTES(144 << 20, 0, 1L << 40),
+  ENGINE_CACHE_BYTES(scaleMemory(144 << 20), 0, 1L << 40),
   REQUEST_POOL_BYTES(24 << 20, 1 << 20, 1L << 40),
   LAUNCH_RATE_FLOOR(1_500, 1, 10_000_000),
   PROVISIONAL_TTL_MS(15_000, 100, 3_600_000),
-  PROVISIONAL_QUOTA_BYTES(64 << 20, 64 << 10, 1L << 40),
-  PROVISIONAL_TOTAL_BYTES(160 << 20, 64 << 10, 1L << 40),
+  PROVISIONAL_QUOTA_BYTES(scaleMemory(64 << 20), 64 << 10, 1L << 40),
+  PROVISIONAL_TOTAL_BYTES(scaleMemory(160 << 20), 64 << 10, 1L << 40),
 
   // Agreement.
   /** The silence after which a leader is suspected. Slow hosts and networks extend it. */
@@ -101,6 +101,11 @@ public enum Setting {
       }
     }
     throw new IllegalArgumentException("unknown setting " + Names.quote(key));
+  }
+
+  /** bin/jvm/multicore.options sets the factor, together with the larger heap. */
+  private static long scaleMemory(long byteCount) {
+    return byteCount * Math.max(1, Integer.getInteger("fenceline.memoryFactor", 1));
   }
 
   public String getKey() {
