@@ -3,6 +3,7 @@ package dev.fenceline.client.internal.decision;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.internal.call.Timing;
+import dev.fenceline.client.internal.group.CommitWindow;
 import dev.fenceline.client.internal.group.GroupSession;
 import dev.fenceline.client.internal.group.GroupSessions;
 import dev.fenceline.protocol.config.Setting;
@@ -28,8 +29,6 @@ final class Attempts {
       boolean isHomeOptional,
       @Nullable Certificate ageProof) {}
 
-  final AttemptLimiter limiter;
-
   private final Environment environment;
   private final GroupSessions sessions;
   private final ClientOptions.FallbackPolicy fallbackPolicy;
@@ -42,7 +41,7 @@ final class Attempts {
       ClientOptions.FallbackPolicy fallbackPolicy) {
     this.environment = environment;
     this.sessions = sessions;
-    this.limiter = new AttemptLimiter(environment.scheduler());
+
     this.fallbackPolicy = fallbackPolicy;
     this.recentLeases =
         new RecentLeases(
@@ -53,6 +52,10 @@ final class Attempts {
 
   long getNowNanos() {
     return environment.scheduler().getMonotonicNanos();
+  }
+
+  CommitWindow getCommitWindow(int group) {
+    return sessions.getSession(group).commitWindow;
   }
 
   long createCallId() {

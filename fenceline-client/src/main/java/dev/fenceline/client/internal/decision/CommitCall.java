@@ -8,6 +8,7 @@ import dev.fenceline.client.Infeasibility;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.client.internal.call.PendingCall;
 import dev.fenceline.client.internal.call.Timing;
+import dev.fenceline.client.internal.group.CommitWindow;
 import dev.fenceline.client.internal.group.Submission;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.runtime.Scheduler;
@@ -19,12 +20,14 @@ import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Release;
 import dev.fenceline.protocol.wire.Verdict;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Makes attempts, one at a time, until the decision has an outcome or the call times out. */
-final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner {
+final class CommitCall extends PendingCall<Outcome>
+    implements AttemptRun.Owner, CommitWindow.Waiter {
 
   private static final int MAX_INVALID_ATTEMPTS = 3;
 
@@ -51,8 +54,10 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
   private @Nullable Release lastRelease;
   private Scheduler.@Nullable Timer backoffTimer;
 
-  /** For a first attempt with several groups. It covers retries, up to a rival or a fallback. */
-  private AttemptLimiter.@Nullable Permit permit;
+  /** The window in which the first attempt waits. It passes its groups in ascending order. */
+  private @Nullable CommitWindow awaitedWindow;
+
+  private int lastWindowGroup = -1;
 
   /** Set once the home group has named another date for the implicit one. No attempt follows. */
   private @Nullable DecisionKey decidedKey;
@@ -116,14 +121,16 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
     if (attempt != null) {
       attempt.detach();
     }
-    releasePermit();
+    if (awaitedWindow != null) {
+      awaitedWindow.removeWaiter(this);
+    }
     decision.removeCommit(this);
   }
 
   @Override
   protected String describeWait() {
-    if (isAwaitingPermit()) {
-      return "this client's earlier attempts in the same groups";
+    if (awaitedWindow != null) {
+      return "group=" + lastWindowGroup + " to answer this client's earlier commits";
     }
     String wait =
         attempt != null
@@ -141,7 +148,7 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
         || attempt != null
         || backoffTimer != null
         || decidedKey != null
-        || isAwaitingPermit()) {
+        || awaitedWindow != null) {
       return;
     }
     CandidateSelector selection =
@@ -153,7 +160,7 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
       awaitLaunch(selection.getMissingLaunch());
     } else if (probeStalledGroups(selection)) {
       startAttemptIfReady();
-    } else if (tryAcquirePermit(selection)) {
+    } else if (attemptCount > 0 || passWindows(selection.getGroups())) {
       areStalledGroupsProbed = false;
       int lastIndex = firstOpenIndex + selection.getCandidates().size() - 1;
       boolean isReleaseCheck = needsReleaseCheck(lastIndex);
@@ -213,7 +220,6 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
     }
     switch (release.getReason()) {
       case CANDIDATES_EXHAUSTED -> {
-        releasePermit();
         backoffNanos = 0;
       }
       case TIMESTAMP_WINDOW_EXCEEDED -> decision.exceededWindowCount++;
@@ -225,7 +231,6 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
         return;
       }
       case CONTENDED -> {
-        releasePermit();
         ageProof = ageProof == null ? certificate : ageProof;
         isBlockedAtHome |= ended.isBlockedOnlyAtHome();
       }
@@ -332,22 +337,19 @@ final class CommitCall extends PendingCall<Outcome> implements AttemptRun.Owner 
     return false;
   }
 
-  private boolean tryAcquirePermit(CandidateSelector selection) {
-    if (permit == null && attemptCount == 0 && selection.getGroups().cardinality() > 1) {
-      permit = attempts.limiter.requestPermit(selection, this::startAttemptIfReady);
+  private boolean passWindows(BitSet groups) {
+    while (awaitedWindow == null && groups.length() > lastWindowGroup + 1) {
+      lastWindowGroup = groups.nextSetBit(lastWindowGroup + 1);
+      CommitWindow window = attempts.getCommitWindow(lastWindowGroup);
+      awaitedWindow = window.passOrWait(this) ? null : window;
     }
-    return !isAwaitingPermit();
+    return awaitedWindow == null;
   }
 
-  private boolean isAwaitingPermit() {
-    return permit != null && !permit.isGranted();
-  }
-
-  private void releasePermit() {
-    if (permit != null) {
-      permit.releaseShare();
-      permit = null;
-    }
+  @Override
+  public void onWindowOpen() {
+    awaitedWindow = null;
+    startAttemptIfReady();
   }
 
   private AttemptRun takeAttempt() {

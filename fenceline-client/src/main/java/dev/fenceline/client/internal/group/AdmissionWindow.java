@@ -11,15 +11,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class AdmissionWindow {
   private static final int UNLIMITED = Integer.MAX_VALUE;
 
-  /**
-   * With half of {@code recentAnswerCount}, it absorbs a burst, a leader change or a cold start.
-   */
+  /** A burst may queue this many requests beyond those that a stall of the group explains. */
   private static final int BURST_REQUEST_COUNT = 1024;
 
   /** This many requests may wait for a slow or stopped group without starting a window. */
   private static final int STALLED_REQUEST_COUNT = 64;
 
   private static final int BASE_WINDOW = 16;
+  private static final int AGE_SMOOTHING_TICKS = 8;
 
   /** A window is concave in the answer rate, so the clients' shares of a group converge. */
   private static final int SQUARE_ROOT_WEIGHT = 8;
@@ -39,11 +38,18 @@ public final class AdmissionWindow {
    */
   private static final int EXCESS_DEMAND_MULTIPLE = 4;
 
+  /**
+   * Rarer refusals, of under a fifth of the decisions, come from short stalls and renew no window.
+   */
+  private static final int ANSWERS_PER_TOLERATED_REFUSAL = 10;
+
   /** The calls that may start before the next tick. It is negative once one has been refused. */
   private final AtomicInteger allowance = new AtomicInteger(UNLIMITED);
 
   /** A count that decays with the time constant {@link Timing#STALL_NANOS}. */
   private double recentAnswerCount;
+
+  private double recentRefusalCount;
 
   /**
    * The recent maximum of {@code recentAnswerCount}, toward which the calls return after a stall.
@@ -51,7 +57,11 @@ public final class AdmissionWindow {
   private double peakAnswerCount;
 
   private long remainingCongestionNanos;
+
+  /** For how long the group has been late with a queue that does not drain. */
   private long lateDurationNanos;
+
+  private long smoothedAgeNanos;
   private long lastTickNanos;
 
   /** Counts a new decision or read against the window, if it has room. Any thread may call this. */
@@ -77,7 +87,10 @@ public final class AdmissionWindow {
   boolean updateWindow(long nowNanos, int unansweredCount, long oldestAgeNanos) {
     long elapsedNanos = Math.max(0, nowNanos - lastTickNanos);
     lastTickNanos = nowNanos;
-    recentAnswerCount *= Math.max(0, 1 - (double) elapsedNanos / Timing.STALL_NANOS);
+    double decayFactor = Math.max(0, 1 - (double) elapsedNanos / Timing.STALL_NANOS);
+    int refusedCount = Math.max(0, -allowance.get());
+    recentAnswerCount *= decayFactor;
+    recentRefusalCount = recentRefusalCount * decayFactor + refusedCount;
 
     peakAnswerCount =
         Math.max(
@@ -86,18 +99,24 @@ public final class AdmissionWindow {
                 * (1 - (double) elapsedNanos / Timing.STANDING_QUEUE_NANOS / PEAK_MEMORY_MULTIPLE));
 
     boolean isLate = oldestAgeNanos > Timing.TARGET_DELAY_NANOS * 2 / 3;
-    boolean hasRefusedCall = allowance.get() < 0;
-    lateDurationNanos = isLate ? lateDurationNanos + Timing.TICK_NANOS : 0;
+    boolean hasExcessDemand =
+        refusedCount > 0 && recentRefusalCount * ANSWERS_PER_TOLERATED_REFUSAL > recentAnswerCount;
+    smoothedAgeNanos += (oldestAgeNanos - smoothedAgeNanos) / AGE_SMOOTHING_TICKS;
+    boolean isDraining = oldestAgeNanos < smoothedAgeNanos;
+    lateDurationNanos = isLate ? lateDurationNanos + (isDraining ? 0 : Timing.TICK_NANOS) : 0;
+    // While the calls keep their usual rate, the queue is that rate times its age.
+    double explainedCount =
+        peakAnswerCount * (oldestAgeNanos + Timing.TARGET_DELAY_NANOS) / Timing.STALL_NANOS;
     boolean isQueueing =
         lateDurationNanos > Timing.STALL_NANOS && oldestAgeNanos > 2 * Timing.TARGET_DELAY_NANOS;
     boolean isSlow =
         oldestAgeNanos > Timing.STALL_NANOS || lateDurationNanos > Timing.STANDING_QUEUE_NANOS;
     boolean isCongested =
-        unansweredCount > BURST_REQUEST_COUNT + recentAnswerCount / 2
+        unansweredCount > BURST_REQUEST_COUNT + explainedCount
             || (isQueueing && unansweredCount > BURST_REQUEST_COUNT)
             || (isSlow && unansweredCount > STALLED_REQUEST_COUNT)
-            || (isLate && hasRefusedCall);
-    long recoveryNanos = Timing.TICK_NANOS / (hasRefusedCall ? EXCESS_DEMAND_MULTIPLE : 1);
+            || (isLate && hasExcessDemand);
+    long recoveryNanos = Timing.TICK_NANOS / (hasExcessDemand ? EXCESS_DEMAND_MULTIPLE : 1);
     remainingCongestionNanos =
         isCongested
             ? Timing.CONGESTION_NANOS

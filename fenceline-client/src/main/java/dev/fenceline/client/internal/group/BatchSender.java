@@ -201,8 +201,9 @@ final class BatchSender {
     }
   }
 
+  /** Includes the commits that wait for these requests, since they show the load too. */
   private int countSentRequests() {
-    int requestCount = 0;
+    int requestCount = requests.countWaitingCommits();
     for (PendingRequest request : requests.listRequests()) {
       requestCount += request instanceof SentBatch batch ? batch.submissions.size() : 0;
     }

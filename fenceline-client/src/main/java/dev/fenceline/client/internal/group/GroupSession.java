@@ -32,6 +32,7 @@ public final class GroupSession {
   public final Router router;
   public final RequestTable requests;
   public final AdmissionWindow admission;
+  public final CommitWindow commitWindow;
   public final Submitter submitter;
 
   private final Relay relay;
@@ -57,11 +58,16 @@ public final class GroupSession {
     this.view = new GroupView(ticker);
     this.health = new ReplicaHealth(ticker, connections);
     this.relay = new Relay(environment.random());
+
     this.router =
         new Router(environment.scheduler(), connections, view, health, relay, relayPolicy);
-    this.requests = new RequestTable(ticker, view, health, router, admission);
+
+    this.commitWindow = new CommitWindow(environment.scheduler(), ticker);
+    this.requests = new RequestTable(ticker, view, health, router, admission, commitWindow);
+
     var sender = new BatchSender(group, environment, authenticator, view, health, router, requests);
-    this.submitter = new Submitter(group, environment.scheduler(), batcher, authenticator, sender);
+    this.submitter =
+        new Submitter(group, environment.scheduler(), batcher, authenticator, sender, commitWindow);
     view.addEpochListener(requests::onEpochChanged);
     view.addEpochListener(sender::onEpochChanged);
     ticker.addListener(requests::onTick);

@@ -20,6 +20,7 @@ public final class RequestTable {
   private final ReplicaHealth health;
   private final Router router;
   private final AdmissionWindow admission;
+  private final CommitWindow commitWindow;
   private final Map<Object, PendingRequest> requestsById = new LinkedHashMap<>();
   private int deferredResendMask;
   private @Nullable Long leaderBypassNanos;
@@ -29,12 +30,14 @@ public final class RequestTable {
       GroupView view,
       ReplicaHealth health,
       Router router,
-      AdmissionWindow admission) {
+      AdmissionWindow admission,
+      CommitWindow commitWindow) {
     this.ticker = ticker;
     this.view = view;
     this.health = health;
     this.router = router;
     this.admission = admission;
+    this.commitWindow = commitWindow;
   }
 
   /** Sends a request for the replicas' own answers directly, and tracks it. */
@@ -76,6 +79,10 @@ public final class RequestTable {
   public void recordAnswers(int count, long nowNanos) {
     admission.recordAnswers(count);
     health.recordProgress(nowNanos);
+  }
+
+  int countWaitingCommits() {
+    return commitWindow.getWaiterCount();
   }
 
   @Nullable PendingRequest findRequest(Object id) {
@@ -152,7 +159,7 @@ public final class RequestTable {
       bypassRoute(Route.RELAY);
       bypassRoute(Route.LEADER);
     }
-    int unansweredCount = 0;
+    int unansweredCount = countWaitingCommits();
     long oldestAgeNanos = 0;
     long responsiveNanos = ticker.getResponsiveNanos();
     for (PendingRequest request : listRequests()) {
@@ -178,7 +185,11 @@ public final class RequestTable {
       }
     }
     health.checkProgress(nowNanos, unansweredCount, oldestAgeNanos);
-    boolean hasWindow = admission.updateWindow(nowNanos, unansweredCount, oldestAgeNanos);
+    boolean hasWindow =
+        admission.updateWindow(
+            nowNanos,
+            unansweredCount,
+            Math.max(oldestAgeNanos, commitWindow.getLongestWaitNanos()));
     return hasWindow || leaderBypassNanos != null || !requestsById.isEmpty();
   }
 

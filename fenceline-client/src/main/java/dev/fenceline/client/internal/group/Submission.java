@@ -45,6 +45,8 @@ public final class Submission {
   private final ResultHandler resultHandler;
   private final FailureHandler failureHandler;
   private boolean isPending = true;
+  private @Nullable CommitWindow window;
+  private int cost;
 
   /** {@code matcher} says whether a verdict, a vote or a read result names this request. */
   public Submission(
@@ -62,7 +64,7 @@ public final class Submission {
 
   /** Stops the retransmissions and the callback. The request may still execute. */
   public void cancel() {
-    isPending = false;
+    finishRequest(false);
   }
 
   public boolean isPending() {
@@ -106,16 +108,30 @@ public final class Submission {
       fail(
           RefusalTally.createFailure(group, refusal),
           refusal.getCode() != ErrorCode.RESTORE_PENDING);
-    } else if (isPending) {
-      isPending = false;
+    } else if (finishRequest(true)) {
       resultHandler.onResult(result, certificate);
     }
   }
 
   void fail(FencelineException failure, boolean isCertified) {
-    if (isPending) {
-      isPending = false;
+    if (finishRequest(false)) {
       failureHandler.onFailure(failure, isCertified);
     }
+  }
+
+  /** Counts the request in {@code groupWindow} for as long as it is pending. */
+  void enterWindow(CommitWindow groupWindow) {
+    window = groupWindow;
+    cost = groupWindow.addRequest(countPartBytes());
+  }
+
+  /** Returns whether the request was still pending. */
+  private boolean finishRequest(boolean isAnswered) {
+    boolean wasPending = isPending;
+    isPending = false;
+    if (wasPending && window != null) {
+      window.removeRequest(cost, isAnswered);
+    }
+    return wasPending;
   }
 }

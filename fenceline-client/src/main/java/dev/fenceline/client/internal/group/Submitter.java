@@ -23,6 +23,7 @@ public final class Submitter implements Batcher.Queue {
   private final Batcher batcher;
   private final BatchAuthenticator authenticator;
   private final BatchSender sender;
+  private final CommitWindow window;
   private ArrayDeque<Submission> queuedSubmissions = new ArrayDeque<>();
   private boolean hasUrgentRequest;
 
@@ -37,12 +38,14 @@ public final class Submitter implements Batcher.Queue {
       Scheduler scheduler,
       Batcher batcher,
       BatchAuthenticator authenticator,
-      BatchSender sender) {
+      BatchSender sender,
+      CommitWindow window) {
     this.group = group;
     this.scheduler = scheduler;
     this.batcher = batcher;
     this.authenticator = authenticator;
     this.sender = sender;
+    this.window = window;
   }
 
   /**
@@ -51,6 +54,7 @@ public final class Submitter implements Batcher.Queue {
    */
   public void submitRequest(Submission submission, boolean isUrgent) {
     submission.queuedNanos = scheduler.getMonotonicNanos();
+    submission.enterWindow(window);
     queuedSubmissions.add(submission);
     if (!isUrgent || batcher.isSaturated()) {
       batcher.requestFlush(this);

@@ -49,9 +49,9 @@ final class AdmissionWindowTest {
   }
 
   @Test
-  void refusesNothingInAStallOfHalfASecond() {
+  void refusesNothingInAStallOfOneSecond() {
     runTicks(200, CAPACITY, 80);
-    runTicks(TICKS_PER_SECOND / 2, 0, 80);
+    runTicks(TICKS_PER_SECOND, 0, 80);
     assertThat(first.refusedCount).isZero();
     runTicks(200, CAPACITY, 80);
     assertThat(first.refusedCount).isZero();
@@ -74,6 +74,19 @@ final class AdmissionWindowTest {
     assertThat(first.refusedCount).isLessThan(50 * TICKS_PER_SECOND / 100);
     runTicks(200, CAPACITY, 50);
     assertThat(first.refusedCount).isZero();
+  }
+
+  @Test
+  void endsAWindowThatOnlyShortStallsFill() {
+    runTicks(200, CAPACITY, 20);
+    first.window.recordRefusal();
+    int lastRefusedCount = 0;
+    for (int stallCount = 0; stallCount < 20; stallCount++) {
+      runTicks(TICKS_PER_SECOND, CAPACITY, 20);
+      runTicks(16, 0, 20);
+      lastRefusedCount = first.refusedCount;
+    }
+    assertThat(lastRefusedCount).isZero();
   }
 
   @ParameterizedTest

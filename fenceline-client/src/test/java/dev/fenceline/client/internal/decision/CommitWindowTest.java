@@ -8,55 +8,73 @@ import static dev.fenceline.client.internal.decision.ScriptedGroup.QUORUM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.internal.group.CommitWindow;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Result;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-final class AttemptLimiterTest extends ScriptedTestBase {
-  private static final int CONCURRENT_COUNT =
-      AttemptLimiter.MAX_EFFECT_COUNT / Limits.MAX_EFFECTS_PER_BRANCH;
+final class CommitWindowTest extends ScriptedTestBase {
+  private static final int LIMIT = CommitWindow.MIN_LIMIT;
 
-  @BeforeEach
-  void startBurst() {
-    int[] groups = new int[Limits.MAX_EFFECTS_PER_BRANCH];
-    Arrays.fill(groups, 1);
-    for (int index = 0; index < CONCURRENT_COUNT + 3; index++) {
-      assertThat(startCommit(new DecisionId("T01/g0", 0, "d" + index), createBranch("a", groups)))
-          .isNotDone();
-    }
-    assertThat(answerReserves()).isEqualTo(CONCURRENT_COUNT);
+  private int decisionCount;
+
+  @Test
+  void startsWaitingCommitsAsEarlierOnesAreAnswered() {
+    startCommits(LIMIT + 3, 0);
+    assertThat(answerCommits()).isEqualTo(LIMIT);
+    assertThat(answerCommits()).isEqualTo(3);
   }
 
   @Test
-  void startsWaitingCallsAfterOutcomesButNotAfterLateAttempts() {
-    answerRequests(
-        home, attempt -> createReleased(attempt, ReleaseReason.TIMESTAMP_WINDOW_EXCEEDED));
-    assertThat(answerReserves()).isEqualTo(CONCURRENT_COUNT);
-    answerRequests(home, attempt -> createCommitted(attempt, 0));
-    assertThat(answerReserves()).isEqualTo(3);
-  }
-
-  @Test
-  void startsWaitingCallsWhileOthersAreContended() {
+  void sendsRetriesBeforeWaitingCommits() {
+    startCommits(LIMIT + 3, 0);
     answerRequests(home, attempt -> createReleased(attempt, ReleaseReason.CONTENDED));
-    assertThat(answerReserves()).isEqualTo(CONCURRENT_COUNT + 3);
+    assertThat(answerCommits()).isEqualTo(LIMIT);
+    assertThat(answerCommits()).isEqualTo(3);
   }
 
   @Test
-  void delaysNoCallWithOtherGroups() {
-    ScriptedGroup other = cluster.groups.get(2);
-    assertThat(startCommit(createBranch("a", 0, 2))).isNotDone();
-    other.acknowledge(QUORUM);
-    assertThat(answerRequests(other, attempt -> createVote(attempt, CandidateStatus.RESERVED)))
-        .isEqualTo(1);
+  void growsWhileTheGroupAnswersPromptly() {
+    startCommits(2000, 0);
+    int highestCount = 0;
+    for (int count = answerCommits(); count > 0; count = answerCommits()) {
+      highestCount = Math.max(highestCount, count);
+    }
+    assertThat(highestCount).isGreaterThan(LIMIT);
+  }
+
+  @Test
+  void admitsFewerLargeCommits() {
+    startCommits(LIMIT, new int[Limits.MAX_EFFECTS_PER_BRANCH]);
+    assertThat(answerCommits()).isBetween(1, LIMIT / 2);
+  }
+
+  @Test
+  void reservesNothingElsewhereWhileOneGroupIsFullAndDelaysNoOtherCommit() {
+    startCommits(LIMIT, 0, 2);
+    startCommits(5, 0, 1, 2);
+    startCommits(1, 0, 1);
+    assertThat(answerReserves()).isEqualTo(1);
+    answerRequests(cluster.groups.get(2), attempt -> createVote(attempt, CandidateStatus.RESERVED));
+    assertThat(answerReserves()).isEqualTo(5);
+  }
+
+  private void startCommits(int count, int... groups) {
+    for (int index = 0; index < count; index++) {
+      DecisionId id = new DecisionId("T01/g0", 0, "d" + decisionCount++);
+      assertThat(startCommit(id, createBranch("a", groups))).isNotDone();
+      cluster.groups.get(2).acknowledge(QUORUM);
+    }
+  }
+
+  private int answerCommits() {
+    return answerRequests(home, attempt -> createCommitted(attempt, 0));
   }
 
   private int answerReserves() {
