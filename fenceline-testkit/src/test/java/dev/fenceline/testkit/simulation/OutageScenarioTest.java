@@ -68,8 +68,8 @@ final class OutageScenarioTest {
         new OutageStudy(
             1,
             OutageStudy.Failure.KILL_THREE,
-            Duration.ofSeconds(12),
-            Map.of(Setting.RESERVATION_QUOTA_BYTES, 512L << 10));
+            Duration.ofSeconds(5),
+            Map.of(Setting.RESERVATION_QUOTA_BYTES, 320L << 10));
 
     assertThat(study.independentCount).isPositive();
     assertThat(study.delayedIndependentCount).isZero();
