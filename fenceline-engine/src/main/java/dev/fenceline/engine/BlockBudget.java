@@ -25,8 +25,11 @@ final class BlockBudget {
   /** For the first request of each sender. */
   static final int RESERVE = 24 << 20;
 
-  /** An effect may have to read its resource and a lease page from the store. */
+  /** An effect may have to read its resource from the store. */
   static final int EFFECT_COST = 512;
+
+  /** A lease effect may also have to read a page. Changing the page costs its bytes. */
+  static final int PAGE_COST = 2048;
 
   /** A step in memory: a claimed effect or a reservation. */
   static final int STEP_COST = 8;

@@ -124,6 +124,11 @@ public final class Engine implements StateMachine {
   }
 
   @Override
+  public long getPageLoadCount() {
+    return state.cache.getPageLoadCount();
+  }
+
+  @Override
   public LaunchBarrier createLaunchBarrier(List<PartRecords> launches) {
     return new HashedLaunchBarrier(state, launches);
   }

@@ -18,6 +18,18 @@ final class ResolvedPart {
     return UnsafeByteOperations.unsafeWrap(bytes);
   }
 
+  /** Counts the lease pages that evaluating the part reads if none is cached. */
+  int countPageLookups() {
+    int count = 0;
+    for (ResolvedEffect effect : effects) {
+      ResolvedEffect previous = effect.previous;
+      boolean isRepeated =
+          previous != null && previous.isLeaseEffect() && previous.first == effect.first;
+      count += effect.isLeaseEffect() && effect.resource.calendar != null && !isRepeated ? 1 : 0;
+    }
+    return count;
+  }
+
   List<ResolvedEffect> listLeaseEffects() {
     return effects.stream().filter(ResolvedEffect::isLeaseEffect).toList();
   }

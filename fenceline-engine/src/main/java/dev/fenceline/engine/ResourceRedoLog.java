@@ -31,6 +31,8 @@ final class ResourceRedoLog {
   static final int MAX_DIRTY_RESOURCES = 16_000;
   static final int MAX_CHANGED_BYTES = 128 << 20;
 
+  private static final int MIN_SCATTERED_BYTES = 8 << 20;
+
   /** Pruning advances only at a flush, so a short retention needs frequent ones. */
   private static final int MIN_FLUSHES_PER_RETENTION = 16;
 
@@ -108,7 +110,7 @@ final class ResourceRedoLog {
             .addAllBlocks(pendingBlocks.stream().map(RedoBlock.Builder::build).toList())
             .build();
     pendingBlocks.clear();
-    if (isFull() || nowMs - flushedAtMs >= flushIntervalMs) {
+    if (isFull() || areChangesScattered() || nowMs - flushedAtMs >= flushIntervalMs) {
       resources.flushResources(checkpoint);
       for (long sequence : rowSequences) {
         checkpoint.addChange(writer -> writer.delete(KeySpace.REDO.createKey(sequence)));
@@ -124,6 +126,16 @@ final class ResourceRedoLog {
       checkpoint.addChange(writer -> writer.put(key, row.toByteArray()));
     }
     return false;
+  }
+
+  /**
+   * Returns whether the changed pages have fewer than two changes each. Waiting then saves few
+   * writes, while a large flush is spilled and staged, which triples them.
+   */
+  private boolean areChangesScattered() {
+    return rules.isAtLeast(RulesVersion.V2)
+        && cache.getChangedByteCount() >= MIN_SCATTERED_BYTES
+        && cache.getChangedLeaseCount() < 2L * cache.getChangeCount();
   }
 
   private void replayBlock(RedoBlock block, BlockResults results, long prunedSequence) {

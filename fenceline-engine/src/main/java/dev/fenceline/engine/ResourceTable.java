@@ -11,6 +11,7 @@ import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.ResourceRow;
 import java.nio.charset.StandardCharsets;
@@ -35,6 +36,7 @@ final class ResourceTable {
 
   private static final int VERSION_BYTES = 8;
 
+  private final ExecutionRules rules;
   private final Authorizer authorizer;
   private final BlockBudget budget;
   private final StateReader reader;
@@ -59,6 +61,7 @@ final class ResourceTable {
       WriteBuffer historyRows,
       RowCache cache,
       OccupancyCache occupancy) {
+    this.rules = rules;
     this.authorizer = authorizer;
     this.budget = budget;
     this.reader = reader;
@@ -81,6 +84,7 @@ final class ResourceTable {
     }
     budget.addCost(
         (long) (part.effects.size() - Limits.MAX_EFFECTS_PER_BRANCH) * BlockBudget.EFFECT_COST);
+    budget.addCost((long) part.countPageLookups() * BlockBudget.PAGE_COST);
     return part;
   }
 
@@ -157,7 +161,10 @@ final class ResourceTable {
             effect.part,
             effect.textOffset,
             effect.textLength,
-            effect.leaseOrigin);
+            effect.leaseOrigin,
+            rules.isAtLeast(RulesVersion.V2)
+                ? Calendar.computePageCapacity(effect.textLength)
+                : Calendar.MAX_PAGE_CAPACITY);
       }
       case EffectCursor.RELEASE_LEASE -> {
         Calendar calendar = resource.calendar;

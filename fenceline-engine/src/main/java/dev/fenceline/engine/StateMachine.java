@@ -122,6 +122,12 @@ public interface StateMachine {
   @Nullable EffectFailure[] speculateParts(Principal coordinator, List<byte[]> parts)
       throws RefusalException;
 
+  /**
+   * Returns the number of lease pages that this instance has read from the disk. One above 3 KiB
+   * counts as several.
+   */
+  long getPageLoadCount();
+
   /** Returns the reservations that the launches must wait for. It does not validate their parts. */
   LaunchBarrier createLaunchBarrier(List<PartRecords> launches);
 

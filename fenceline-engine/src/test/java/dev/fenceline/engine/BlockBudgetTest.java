@@ -68,6 +68,26 @@ class BlockBudgetTest {
   }
 
   @Test
+  void chargesForThePagesOfRejectedBookingsWhetherOrNotTheyAreCached() {
+    List<Effect> leases =
+        IntStream.range(0, EFFECT_COUNT)
+            .mapToObj(index -> acquireLease(ACCOUNT, index, index + 1))
+            .toList();
+    assertThat(isCommitted(cluster.commitAttempt(createLocalAttempt(0, leases)))).isTrue();
+
+    List<Reply> replies =
+        group.executeBlock(
+            List.of(
+                createCommits(
+                    Stream.generate(() -> createLocalAttempt(0, leases)).limit(60).toList())));
+
+    int cost = EFFECT_COUNT * (BlockBudget.EFFECT_COST + BlockBudget.PAGE_COST);
+    assertThat(replies)
+        .filteredOn(reply -> reply.getReleaseReason() != ReleaseReason.QUOTA_EXCEEDED)
+        .hasSize(Math.ceilDiv(BlockBudget.LIMIT / 2, cost));
+  }
+
+  @Test
   void appliesNoBudgetToABlockOfTheFirstRules() {
     group.rules = RulesVersion.V1;
     List<Attempt> attempts =

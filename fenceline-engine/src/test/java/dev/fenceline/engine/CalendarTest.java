@@ -141,7 +141,14 @@ class CalendarTest {
       String holder = Long.toString(start).repeat(Limits.MAX_NAME_BYTES).substring(0, length);
       calendar.suggestPage(random.nextBoolean() ? search.getPageIndex(0) : random.nextInt(500));
       long origin = start < 0 || start % 7 == 0 ? 0 : start * 1_000_000_007L;
-      calendar.insertLease(start, end, holder.getBytes(StandardCharsets.UTF_8), 0, length, origin);
+      calendar.insertLease(
+          start,
+          end,
+          holder.getBytes(StandardCharsets.UTF_8),
+          0,
+          length,
+          origin,
+          Calendar.MAX_PAGE_CAPACITY);
       leasesByEnd.put(end, new Lease(start, end, holder, origin));
     }
   }

@@ -98,6 +98,7 @@ class MemoryLimitsTest {
         getConstant("server.replica.ReadBarrier.MAX_WAITING_BYTES")
             + getConstant("server.replica.ReadBarrier.RESERVED_WAITING_BYTES")
             + getConstant("server.replica.SliceQueue.MAX_TOTAL_BYTES")
+            + getConstant("server.replica.PageLoadQueue.MAX_TOTAL_BYTES")
             + COORDINATOR_COUNT
                 * 4096L
                 * getConstant("server.replica.ReadService.MAX_DEFERRED_READS"));

@@ -16,6 +16,8 @@ import java.util.Arrays;
  * stale row.
  */
 public final class Calendar extends PageDirectory {
+  public static final int MAX_PAGE_CAPACITY = LeaseArrays.CAPACITY;
+
   private final byte[] resourceName;
   final StateReader reader;
   private final RowCache cache;
@@ -96,14 +98,24 @@ public final class Calendar extends PageDirectory {
     return LeaseArrays.hasHolder(contents[cursorPageIndex], cursorLeaseIndex, text, offset, length);
   }
 
-  /** Requires that no lease overlaps {@code [start, end)}. Invalidates the cursor. */
-  public void insertLease(long start, long end, byte[] text, int offset, int length, long origin) {
+  /** Returns the leases with such a holder that fill a page of about 3 KiB. */
+  public static int computePageCapacity(int holderLength) {
+    return MAX_PAGE_CAPACITY >> (holderLength <= 32 ? 0 : holderLength <= 64 ? 1 : 2);
+  }
+
+  /**
+   * Requires that no lease overlaps {@code [start, end)}. Invalidates the cursor.
+   *
+   * @param pageCapacity the lease count at which the lease's page is split first
+   */
+  public void insertLease(
+      long start, long end, byte[] text, int offset, int length, long origin, int pageCapacity) {
     int pageIndex = findPage(end);
     byte[] content = startChange(pageIndex);
     int leaseIndex = LeaseArrays.findLease(content, start);
-    if (LeaseArrays.getLeaseCount(content) == LeaseArrays.CAPACITY) {
+    if (LeaseArrays.getLeaseCount(content) >= pageCapacity) {
       splitPage(pageIndex, leaseIndex);
-      insertLease(start, end, text, offset, length, origin);
+      insertLease(start, end, text, offset, length, origin, pageCapacity);
       return;
     }
     if (!LeaseArrays.hasRoom(content, length)) {
@@ -115,6 +127,7 @@ public final class Calendar extends PageDirectory {
     }
     LeaseArrays.insertLease(content, leaseIndex, start, end, text, offset, length, origin);
     cache.addChangedBytes(LeaseArrays.sumLeaseBytes(content, leaseIndex, leaseIndex + 1));
+    cache.recordChangedLease();
     insertionCount++;
     occupancyKey = occupancy.addLease(occupancyKey, start, end);
   }
@@ -123,6 +136,7 @@ public final class Calendar extends PageDirectory {
   public void removeLease() {
     byte[] content = startChange(cursorPageIndex);
     LeaseArrays.removeLease(content, cursorLeaseIndex);
+    cache.recordChangedLease();
     if (LeaseArrays.getLeaseCount(content) == 0 && highestEnds[cursorPageIndex] != Long.MAX_VALUE) {
       LeasePage page = pages[cursorPageIndex];
       int successorIndex = findPage(page.highestEnd + 1);
@@ -148,8 +162,8 @@ public final class Calendar extends PageDirectory {
 
   private void splitPage(int pageIndex, int insertionIndex) {
     // Leases that arrive in ascending order leave nearly full pages behind.
-    int lowerCount =
-        insertionIndex == LeaseArrays.CAPACITY ? insertionIndex - 1 : LeaseArrays.CAPACITY / 2;
+    int leaseCount = LeaseArrays.getLeaseCount(contents[pageIndex]);
+    int lowerCount = insertionIndex == leaseCount ? insertionIndex - 1 : leaseCount / 2;
     tuneOccupancy(contents[pageIndex]);
     byte[] lower = LeaseArrays.splitPage(contents[pageIndex], lowerCount);
     addPage(pageIndex, LeaseArrays.getEnd(lower, lowerCount - 1), lower).startChange(cache);
@@ -157,9 +171,10 @@ public final class Calendar extends PageDirectory {
 
   /** Measures the middle half of a full page, which one distant lease does not distort. */
   private void tuneOccupancy(byte[] content) {
+    int leaseCount = LeaseArrays.getLeaseCount(content);
     long halfWidth =
-        LeaseArrays.getEnd(content, LeaseArrays.CAPACITY * 3 / 4)
-            - LeaseArrays.getEnd(content, LeaseArrays.CAPACITY / 4);
+        LeaseArrays.getEnd(content, leaseCount * 3 / 4)
+            - LeaseArrays.getEnd(content, leaseCount / 4);
     occupancyKey = occupancy.selectKey(occupancyKey, halfWidth * 2);
   }
 
@@ -182,6 +197,7 @@ public final class Calendar extends PageDirectory {
     if (!isCovering(index, end)) {
       loadPage(index, end);
     }
+    cache.addPageLoads(Math.ceilDiv(contents[index].length, LeaseArrays.FULL_PAGE_BYTES));
     return index;
   }
 

@@ -41,6 +41,7 @@ final class LeaseArrays {
   /** What a lease takes besides its holder: a slot and an origin. */
   private static final int LEASE_BYTES = SLOT_BYTES + Long.BYTES;
 
+  static final int FULL_PAGE_BYTES = 3 << 10;
   private static final int CACHE_LINE_BYTES = 64;
   private static final int PREFETCHED_LINE_COUNT = 8;
   private static final VarHandle LONGS =
@@ -213,7 +214,7 @@ final class LeaseArrays {
   static byte[] makeRoom(byte[] page, int holderLength) {
     int leaseCount = getLeaseCount(page);
     int requiredBytes = sumLeaseBytes(page, 0, leaseCount) + LEASE_BYTES + holderLength;
-    int fullBytes = requiredBytes * (CAPACITY + 2) / (leaseCount + 1);
+    int fullBytes = estimateFullBytes(requiredBytes, leaseCount + 1);
     if (HEADER_BYTES + Math.min(requiredBytes * 9 / 8, requiredBytes * CAPACITY / (leaseCount + 1))
         <= page.length) {
       copyLeases(page.clone(), 0, leaseCount, page);
@@ -225,9 +226,15 @@ final class LeaseArrays {
     return grown;
   }
 
+  /** A page of long holders is split before it has {@link #CAPACITY} leases. */
+  private static int estimateFullBytes(int byteCount, int leaseCount) {
+    return Math.min(
+        byteCount * (CAPACITY + 2) / leaseCount, Math.max(FULL_PAGE_BYTES, byteCount * 5 / 4));
+  }
+
   /** Moves the first {@code count} leases, and the range of ends that they cover, to a new page. */
   static byte[] splitPage(byte[] page, int count) {
-    int fullBytes = sumLeaseBytes(page, 0, count) * (CAPACITY + 2) / count;
+    int fullBytes = estimateFullBytes(sumLeaseBytes(page, 0, count), count);
     byte[] lower = createPage(getLowestEnd(page), fullBytes);
     copyLeases(page, 0, count, lower);
     setLowestEnd(page, getEnd(page, count - 1) + 1);

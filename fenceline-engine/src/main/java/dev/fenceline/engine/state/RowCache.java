@@ -79,6 +79,8 @@ public final class RowCache {
   private int generation = 1;
   private long byteCount;
   private long changedByteCount;
+  private long changedLeaseCount;
+  private long pageLoadCount;
 
   /** The growth since the last eviction, and since the last one between requests. */
   private long grownBytes;
@@ -112,6 +114,17 @@ public final class RowCache {
     changedByteCount += count;
   }
 
+  /**
+   * Returns the leases that were inserted or removed since the last flush, alike on all replicas.
+   */
+  public long getChangedLeaseCount() {
+    return changedLeaseCount;
+  }
+
+  public void recordChangedLease() {
+    changedLeaseCount++;
+  }
+
   public long getByteCount() {
     return byteCount;
   }
@@ -119,6 +132,15 @@ public final class RowCache {
   /** Returns a positive number that changes at each flush. */
   public int getGeneration() {
     return generation;
+  }
+
+  /** Returns the pages that were read from the store or a spill file. It affects no result. */
+  public long getPageLoadCount() {
+    return pageLoadCount;
+  }
+
+  public void addPageLoads(int count) {
+    pageLoadCount += count;
   }
 
   public int getChangeCount() {
@@ -185,6 +207,7 @@ public final class RowCache {
     generation++;
     checkpoint.addFlushedBytes(changedByteCount);
     changedByteCount = 0;
+    changedLeaseCount = 0;
     openGeneration.sequence = checkpoint.getSequence();
     unstoredGenerations.add(openGeneration);
     openGeneration = new Generation();

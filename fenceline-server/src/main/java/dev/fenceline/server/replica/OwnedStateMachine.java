@@ -85,6 +85,11 @@ final class OwnedStateMachine implements StateMachine {
   }
 
   @Override
+  public long getPageLoadCount() {
+    return getDelegate().getPageLoadCount();
+  }
+
+  @Override
   public LaunchBarrier createLaunchBarrier(List<PartRecords> launches) {
     LaunchBarrier barrier = getDelegate().createLaunchBarrier(launches);
     return new LaunchBarrier() {

@@ -75,6 +75,8 @@ final class SpeculationService {
   /** Launches that are stored and have not run. */
   private final SliceQueue queue;
 
+  private final PageLoadQueue pageLoads;
+
   /** Buffers with unsent answers. */
   private final Set<ReplyBuffer> filledBuffers = new LinkedHashSet<>();
 
@@ -103,6 +105,16 @@ final class SpeculationService {
         new LaunchThrottle(
             (int) environment.config().getSetting(Setting.LAUNCH_RATE_FLOOR),
             environment.scheduler().getMonotonicNanos());
+    this.pageLoads =
+        new PageLoadQueue(
+            environment.scheduler(),
+            turn ->
+                background.runWhenIdle(
+                    () -> {
+                      turn.run();
+                      sendReplies();
+                    }),
+            environment.config().getSetting(Setting.PAGE_LOAD_RATE));
   }
 
   void onTick(long nowNanos) {
@@ -146,6 +158,7 @@ final class SpeculationService {
     provisional.enterEpoch(epoch);
     throttle.enterEpoch();
     queue.clear();
+    pageLoads.clear();
     readBarrier.dropWaiters(WaitingLaunches.class::isInstance);
     filledBuffers.clear();
   }
@@ -297,12 +310,42 @@ final class SpeculationService {
     /** The parts run after the barrier, since their hints must see the planner's last commit. */
     @Override
     void captureAnswer(StateMachine engine) {
-      if (buffer.areHintsRequested) {
-        for (StoredLaunch launch : launches) {
-          if (launch != null) {
-            launch.runParts(engine, connection.getPeer());
+
+      int coordinator = connection.getPeer().index();
+      long startNanos = environment.scheduler().getMonotonicNanos();
+      long startLoadCount = engine.getPageLoadCount();
+      pageLoads.recordJob(coordinator, startLoadCount, startNanos);
+      if (!buffer.areHintsRequested && !pageLoads.isPrefetching(startNanos)) {
+        return;
+      }
+      WaitingLaunches deferred = pageLoads.mayRun(coordinator) ? null : new WaitingLaunches(buffer);
+      for (int index = 0; index < launches.size(); index++) {
+        StoredLaunch launch = launches.get(index);
+        if (launch != null && deferred != null) {
+          deferred.addLaunch(launch);
+          launches.set(index, null);
+        } else if (launch != null) {
+          launch.runParts(engine, connection.getPeer(), buffer.areHintsRequested);
+          long loadCount = engine.getPageLoadCount() - startLoadCount;
+          if (loadCount >= PageLoadQueue.MAX_PAGE_LOADS_PER_JOB) {
+            pageLoads.recordSlowJob(coordinator, startNanos, loadCount);
+            deferred = new WaitingLaunches(buffer);
           }
         }
+      }
+      if (deferred != null) {
+        deferred.awaitPageLoads();
+      }
+    }
+
+    private void awaitPageLoads() {
+      if (!launches.isEmpty() && !pageLoads.tryAddJob(connection.getPeer().index(), this)) {
+        sendRefusal(
+            new RefusalException(
+                    ErrorCode.RESOURCE_EXHAUSTED,
+                    connection.getPeer()
+                        + " has too many launches that wait for reads of lease pages")
+                .getRefusal());
       }
     }
 

@@ -37,9 +37,14 @@ final class StoredLaunch {
     return BYTES_PER_LAUNCH + records.getBytes().length + BYTES_PER_EFFECT * records.countEffects();
   }
 
-  void runParts(StateMachine engine, Principal coordinator) {
+  /** Without hints only the first part runs, which most likely commits, to cache its pages. */
+  void runParts(StateMachine engine, Principal coordinator, boolean areHintsRequested) {
     try {
-      failures = engine.speculateParts(coordinator, records.listParts());
+      if (areHintsRequested) {
+        failures = engine.speculateParts(coordinator, records.listParts());
+      } else {
+        engine.speculateParts(coordinator, records.listParts().stream().limit(1).toList());
+      }
       refusal = null;
     } catch (RefusalException exception) {
       refusal = exception.getRefusal();

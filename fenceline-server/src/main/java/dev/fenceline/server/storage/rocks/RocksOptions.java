@@ -24,6 +24,8 @@ final class RocksOptions implements AutoCloseable {
   /** Above the size at which {@link Database} flushes, so that RocksDB rarely does so itself. */
   private static final long WRITE_BUFFER_BYTES = 96 << 20;
 
+  private static final long MIN_STATE_BLOB_BYTES = 1 << 10;
+
   private final Cache cache;
   private final BloomFilter filter = new BloomFilter(10);
   private final DBOptions databaseOptions;
@@ -60,7 +62,13 @@ final class RocksOptions implements AutoCloseable {
             .setLevel0SlowdownWritesTrigger(36)
             .setLevel0StopWritesTrigger(48)
             .setMemtablePrefixBloomSizeRatio(0.01)
-            .setMemtableWholeKeyFiltering(true);
+            .setMemtableWholeKeyFiltering(true)
+            // Lease pages go to blob files. The tables then stay small, so a seek finds their
+            // blocks cached, and a compaction moves few pages. See journal/page-loads.md.
+            .setEnableBlobFiles(true)
+            .setMinBlobSize(MIN_STATE_BLOB_BYTES)
+            .setEnableBlobGarbageCollection(true)
+            .setBlobGarbageCollectionForceThreshold(0.5);
     // Values go to blob files, which compaction never rewrites: pruning empties them in order.
     outboxOptions =
         createFamilyOptions(createTableConfig())
