@@ -37,6 +37,12 @@ public interface Consensus {
   /** Reports a small forwarded request's time to commit. A sustained delay deposes the leader. */
   void recordRequestLatency(long latencyNanos);
 
+  /**
+   * Reports input that came from a client and that no replica can forge or repeat. It extends
+   * timeouts.
+   */
+  void recordClientBytes(long byteCount);
+
   /** Suspects the current leader for a short time; call it again while the cause persists. */
   void suspectLeader(String reason);
 

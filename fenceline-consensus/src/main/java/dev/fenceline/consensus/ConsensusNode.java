@@ -150,6 +150,11 @@ public final class ConsensusNode implements Consensus {
   }
 
   @Override
+  public void recordClientBytes(long byteCount) {
+    context.timeouts.recordClientBytes(byteCount);
+  }
+
+  @Override
   public void suspectLeader(String reason) {
     if (!isLeader()) {
       epoch.suspicion.addCause(reason);

@@ -11,6 +11,9 @@ final class LeaderMonitor {
 
   private static final int IDLE_TICK_WEIGHT = 10;
 
+  /** A leader that resumes after a longer gap is saturated, and may soon pause for 3 ticks. */
+  private static final double MAX_BUSY_GAP_TICKS = 1.6;
+
   private static final int SLOW_SCORE_LIMIT = 80;
 
   /** {@code seenNanos} is on the detector's clock, which advances in ticks. */
@@ -122,7 +125,9 @@ final class LeaderMonitor {
   private void updateBusyScore() {
     long sequence = context.chain.getHighest().getSequence();
     long heardNanos = context.getPeer(context.getLeaderIndex()).lastHeardNanos;
-    if (heardNanos != lastTickHeardNanos) {
+    if (heardNanos - lastTickHeardNanos > MAX_BUSY_GAP_TICKS * context.timeouts.getTickNanos()) {
+      busyScore = 0;
+    } else if (heardNanos != lastTickHeardNanos) {
       int change = sequence > lastTickSequence ? 1 : -IDLE_TICK_WEIGHT;
       busyScore = Math.clamp(busyScore + change, 0, BUSY_TICK_COUNT + 2 * IDLE_TICK_WEIGHT);
     }

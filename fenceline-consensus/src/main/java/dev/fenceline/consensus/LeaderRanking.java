@@ -156,6 +156,7 @@ final class LeaderRanking {
     long availableNanos = atNanos - (preferred.warmAtNanos - WARM_UP_NANOS);
     // A leader that has itself just started is no faster than the preferred member.
     return preferred.index < leader.index
+        && !context.timeouts.isHeavilyLoaded()
         && getFitness(preferred, atNanos) == Fitness.WARM
         && availableNanos >= Math.min(COMPILATION_NANOS, nowNanos / 2);
   }

@@ -8,8 +8,8 @@ import java.util.List;
 
 /**
  * The failure detector's clock and timeouts. They adapt to what the leader cannot influence: this
- * replica's own stalls and voting latency, and the round trips to its peers. So a leader cannot
- * raise its own timeout by being slow.
+ * replica's own stalls and voting latency, the round trips to its peers, and the clients' load. So
+ * a leader cannot raise its own timeout by being slow.
  */
 final class Timeouts {
   private static final int TICKS_PER_TIMEOUT = 7;
@@ -18,6 +18,15 @@ final class Timeouts {
 
   /** Until this many blocks have committed, hosts are assumed to be loading and compiling code. */
   private static final int WARM_UP_BLOCK_COUNT = 128;
+
+  /** Above this load, 2.5 times the design load, the limits on a leader grow in proportion. */
+  private static final long BASE_CLIENT_BYTES_PER_SECOND = 1_000_000;
+
+  private static final int MAX_LOAD_FACTOR = 4;
+  private static final double LOAD_AVERAGING_SECONDS = 1;
+
+  /** A stalled leader relays nothing, so the load factor must outlast a stall. */
+  private static final double LOAD_MEMORY_SECONDS = 10;
 
   private final long baseNanos;
   private final long maximumNanos;
@@ -31,6 +40,8 @@ final class Timeouts {
   private long activeNanos;
   private long peakDelayNanos;
   private long meanLagNanos;
+  private double recentClientBytes;
+  private double loadFactor = 1;
   private long roundTripNanos;
   private long remainingWarmUpBlockCount = WARM_UP_BLOCK_COUNT;
 
@@ -80,6 +91,15 @@ final class Timeouts {
     recordDelay(elapsedNanos - getTickNanos());
     meanLagNanos +=
         (Math.clamp(elapsedNanos - getTickNanos(), 0, MAX_SAMPLE_NANOS) - meanLagNanos) / 16;
+    double tickSeconds = getTickNanos() / 1e9;
+    loadFactor =
+        Math.clamp(
+            Math.max(
+                recentClientBytes / LOAD_AVERAGING_SECONDS / BASE_CLIENT_BYTES_PER_SECOND,
+                loadFactor / (1 + tickSeconds / LOAD_MEMORY_SECONDS)),
+            1,
+            MAX_LOAD_FACTOR);
+    recentClientBytes /= 1 + tickSeconds / LOAD_AVERAGING_SECONDS;
     // The third largest round trip is at most an honest peer's.
     long[] roundTrips = new long[peers.size()];
     Arrays.setAll(roundTrips, index -> peers.get(index).roundTripNanos);
@@ -90,6 +110,14 @@ final class Timeouts {
   /** Records how long this replica took to run a due timer, or to make a vote durable. */
   void recordDelay(long delayNanos) {
     peakDelayNanos = Math.max(peakDelayNanos, Math.min(delayNanos, MAX_SAMPLE_NANOS));
+  }
+
+  void recordClientBytes(long byteCount) {
+    recentClientBytes += (double) byteCount;
+  }
+
+  boolean isHeavilyLoaded() {
+    return loadFactor > 1;
   }
 
   void recordCommittedBlocks(long blockCount) {
@@ -113,18 +141,19 @@ final class Timeouts {
 
   /** Returns the time allowed for a commit after {@code failedEpochCount} epochs without one. */
   long getCommitTimeoutNanos(long failedEpochCount) {
-    long timeoutNanos = scaleForWarmUp(baseNanos) + 6 * getRoundNanos();
+    long timeoutNanos = scaleForLoad(scaleForWarmUp(baseNanos) + 6 * getRoundNanos());
     return Math.min(maximumNanos, timeoutNanos << Math.clamp(failedEpochCount, 0, 10));
   }
 
   /** Returns the age above which an uncommitted block counts toward a slow leader's score. */
   long getSlowBlockNanos() {
-    return scaleForWarmUp(slowMarginNanos) + 6 * getRoundNanos();
+    return scaleForLoad(scaleForWarmUp(slowMarginNanos) + 6 * getRoundNanos());
   }
 
   /** Returns the commit latency that a leader must not exceed for most of the time. */
   long getSustainedDelayNanos() {
-    return scaleForWarmUp(slowMarginNanos / 4) + 6 * getRoundNanos() + proofDelayNanos;
+    return scaleForLoad(scaleForWarmUp(slowMarginNanos / 4) + 6 * getRoundNanos())
+        + proofDelayNanos;
   }
 
   long getFetchTimeoutNanos() {
@@ -133,6 +162,13 @@ final class Timeouts {
 
   private long getRoundNanos() {
     return peakDelayNanos + roundTripNanos + pacingNanos;
+  }
+
+  /**
+   * A leader saturates while its followers are still prompt, so their own delays do not suffice.
+   */
+  private long scaleForLoad(long nanos) {
+    return (long) ((double) nanos * loadFactor);
   }
 
   private long scaleForWarmUp(long nanos) {

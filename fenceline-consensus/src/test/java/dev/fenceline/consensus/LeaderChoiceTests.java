@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class LeaderChoiceTests {
@@ -215,6 +216,37 @@ final class LeaderChoiceTests {
     group.runLoad(7 * SECOND, 10 * MILLISECOND);
     group.getReplica(0).pause();
     assertThat(group.commitRequest(SECOND)).isBetween(150 * MILLISECOND, 220 * MILLISECOND);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400000, 1", "4000000, 0"})
+  void keepsSlowLeaderOnlyUnderHeavyClientLoad(long bytesPerSecond, long expectedEpoch) {
+    group.extraDelayNanos[0] = 60 * MILLISECOND;
+    // The delay stands for the leader's queue, so the round trips must not expose it.
+    group.filter =
+        (_, _, message) ->
+            message.hasStatus()
+                ? message.toBuilder()
+                    .setStatus(message.getStatus().toBuilder().clearEchoedClockNanos())
+                    .build()
+                : message;
+    for (int step = 0; step < 150; step++) {
+      group.replicas.forEach(replica -> replica.node.recordClientBytes(bytesPerSecond / 10));
+      group.runLoad(100 * MILLISECOND, 10 * MILLISECOND);
+    }
+    assertThat(group.getHighestEpoch()).isEqualTo(expectedEpoch);
+  }
+
+  @Test
+  void keepsBusyLeaderWhoseStallsGrowGradually() {
+    group.runLoad(7 * SECOND, 10 * MILLISECOND);
+    for (int step = 1; step <= 20; step++) {
+      group.getReplica(0).pause();
+      group.runLoad(Math.min(step * 20, 240) * MILLISECOND, 10 * MILLISECOND);
+      group.getReplica(0).resume();
+      group.runLoad(500 * MILLISECOND, 10 * MILLISECOND);
+    }
+    assertThat(group.getHighestEpoch()).isZero();
   }
 
   private void restartReplica(int index) {
