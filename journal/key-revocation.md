@@ -39,3 +39,5 @@ have made half of a group reject the other half's blocks while the file was bein
 
 The state keeps every revoked key, so a restored old file admits nobody. Such an entry is ignored rather than refused:
 a refusal would silently block every later revocation in the same file.
+
+[Changes that the operator signs](key-replacement.md) have since replaced edits of the file.

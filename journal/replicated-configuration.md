@@ -29,3 +29,5 @@ the operator needs no command. The first block carries the first configuration. 
 per round.
 
 A faulty leader can delay a change by omitting it. A removed coordinator is refused by the transport regardless.
+
+[Changes that the operator signs](key-replacement.md) have since replaced edits of the file.
