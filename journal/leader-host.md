@@ -30,3 +30,9 @@ In another run, 30 groups made 3 such handovers in 9 minutes, at 15 to 21%.
 The first case above came before this change. It ended with a stall that deposed the leader, and commits of 500 ms on the slower coordinator.
 
 The leadership cannot skip a replica, so a group whose next host has two replicas keeps its starved leader. Nothing moves a coordinator.
+
+## Removed
+
+Once the leadership could skip members and return, the rule no longer compared the leader with the next host, and it rotated leaders. At 1,500 decisions/s every host had 10 to 25% of its
+time stolen, and one group handed over every 15 to 25 s, with a p99 of 450 to 800 ms. A cap on the host's own use was tried for a moment and not measured. One change costs more than the
+gain above, so the rule and its sampling of `/proc/stat` are gone. See [choosing leaders](leader-choice.md).

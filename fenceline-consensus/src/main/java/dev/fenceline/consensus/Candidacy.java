@@ -14,18 +14,19 @@ final class Candidacy {
   /** With more bytes of blocks in flight, a leader's own proposals may be what delays its link. */
   private static final int SATURATED_LINK_BYTES = 256 << 10;
 
+  /** After a requested handover, the leadership does not return for this time. */
+  private static final long HANDOVER_DECLINE_NANOS = TimeUnit.MINUTES.toNanos(10);
+
   private final NodeContext context;
   private long lastFastLinkNanos;
   private long declineEndNanos;
-  private String declineReason = "";
 
   Candidacy(NodeContext context) {
     this.context = context;
   }
 
-  void declineLeadership(long durationNanos, String reason) {
-    declineEndNanos = Math.max(declineEndNanos, context.timeouts.getActiveNanos() + durationNanos);
-    declineReason = reason;
+  void declineLeadership() {
+    declineEndNanos = context.timeouts.getActiveNanos() + HANDOVER_DECLINE_NANOS;
   }
 
   void onTick() {
@@ -41,7 +42,7 @@ final class Candidacy {
       return "the leader is recovering";
     }
     if (nowNanos < declineEndNanos) {
-      return declineReason;
+      return "the leader hands over";
     }
     return nowNanos - lastFastLinkNanos > SLOW_LINK_DURATION_NANOS
         ? "the leader's link is slow"

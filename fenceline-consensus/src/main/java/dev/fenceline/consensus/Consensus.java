@@ -49,9 +49,6 @@ public interface Consensus {
   /** As leader, hands over, and declines the leadership for 10 minutes. Otherwise does nothing. */
   void startHandover();
 
-  /** For {@code durationNanos}, leads only while no other member is fit to. */
-  void declineLeadership(long durationNanos, String reason);
-
   /** Returns whether this replica leads, or expects to after a failure or a handover. */
   boolean isLeaderOrSuccessor();
 

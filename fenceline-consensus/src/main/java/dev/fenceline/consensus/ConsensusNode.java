@@ -24,9 +24,6 @@ public final class ConsensusNode implements Consensus {
    */
   private static final int FORK_LIFETIME_EPOCHS = 3;
 
-  /** After a requested handover, the leadership does not return for this time. */
-  private static final long HANDOVER_DECLINE_NANOS = 600_000_000_000L;
-
   private final NodeContext context;
   private final WriteAheadLog writeAheadLog;
   private final Recovery recovery;
@@ -165,15 +162,10 @@ public final class ConsensusNode implements Consensus {
   @Override
   public void startHandover() {
     if (isLeader()) {
-      declineLeadership(HANDOVER_DECLINE_NANOS, "the leader hands over");
+      context.candidacy.declineLeadership();
+      statusExchange.announceCandidacy();
       epoch.startHandover("the leader hands over");
     }
-  }
-
-  @Override
-  public void declineLeadership(long durationNanos, String reason) {
-    context.candidacy.declineLeadership(durationNanos, reason);
-    statusExchange.announceCandidacy();
   }
 
   @Override

@@ -275,6 +275,10 @@ public final class ClusterFileReader {
   private static Map<Setting, Long> readSettings(ConfigNode node) {
     Map<Setting, Long> settings = new EnumMap<>(Setting.class);
     for (ConfigNode field : node.getFields()) {
+      // A cluster file of release 0.1.0 may have this removed setting.
+      if (field.getKey().equals("handover_steal_percent")) {
+        continue;
+      }
       Setting setting = field.parseWith(() -> Setting.parseKey(field.getKey()));
       settings.put(
           setting,

@@ -36,8 +36,6 @@ public enum Setting {
   LEADER_STARTUP_GRACE_MS(10_000, 0, 600_000),
   /** A leader whose blocks persistently take this much longer than expected is suspected. */
   SLOW_LEADER_MARGIN_MS(100, 10, 600_000),
-  /** A leader hands over to a better host if the hypervisor takes more of its busy time. */
-  HANDOVER_STEAL_PERCENT(12, 0, 100),
   /** A busy leader's block interval, as a percentage of its time from a proposal to the proof. */
   BLOCK_INTERVAL_PERCENT(300, 0, 1_000),
   /** The cap on the interval between a busy leader's blocks, which adapts to the hosts. */

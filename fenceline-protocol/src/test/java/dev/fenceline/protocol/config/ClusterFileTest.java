@@ -32,6 +32,13 @@ class ClusterFileTest {
   }
 
   @Test
+  void ignoresTheRemovedHandoverSetting() throws IOException {
+    String key = "\"retention_seconds\"";
+    assertThat(readText(TEXT.replace(key, "\"handover_steal_percent\": 100, " + key)))
+        .isEqualTo(CONFIG);
+  }
+
+  @Test
   void acceptsByteOrderMarkCrlfAndBlankLines() throws IOException {
     assertThat(readText("\uFEFF\r\n" + TEXT.replace("\n", "\r\n\r\n"))).isEqualTo(CONFIG);
   }

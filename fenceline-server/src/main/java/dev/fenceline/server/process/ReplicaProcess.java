@@ -168,7 +168,6 @@ public final class ReplicaProcess {
           node.replica.setRestartEpoch(restartEpoch);
           node.start.run();
           savedEvidence.forEach(node.replica::addEvidence);
-          new HostLoadMonitor(environment.scheduler(), node.replica::recordHostLoad).takeSample();
           started.complete(node.replica);
           return node.endpoint;
         });

@@ -9,7 +9,6 @@ import dev.fenceline.protocol.runtime.FramePreparer;
 import dev.fenceline.protocol.runtime.InputFailures;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.Frame;
-import dev.fenceline.protocol.wire.HostLoad;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.server.storage.StateStore;
 import java.util.concurrent.Executor;
@@ -54,11 +53,6 @@ public final class Replica implements Endpoint, FramePreparer {
   /** As leader, hands over to the next one. */
   public void startHandover() {
     services.consensus.startHandover();
-  }
-
-  /** Takes a periodic sample of the host's load, which can make a leader hand over. */
-  public void recordHostLoad(HostLoad load) {
-    services.starvationMonitor.recordLoad(load);
   }
 
   /** Adds evidence, if it verifies. */

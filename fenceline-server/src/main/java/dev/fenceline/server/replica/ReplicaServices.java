@@ -55,7 +55,6 @@ final class ReplicaServices {
   final DeliveryAudit deliveryAudit;
   final Resolver resolver;
   final RelayService relayService;
-  final StarvationMonitor starvationMonitor;
   final StatusService statusService;
   final FrameDispatcher dispatcher;
   final ClientConnections clients;
@@ -121,7 +120,6 @@ final class ReplicaServices {
         new Resolver(
             environment, consensus, chain, submitService, groupLinks, verifier, forkDetector);
     relayService = new RelayService(environment, consensus, onRelayedFrame);
-    starvationMonitor = new StarvationMonitor(environment, consensus);
     statusService =
         new StatusService(
             environment,
@@ -133,7 +131,6 @@ final class ReplicaServices {
             speculationService,
             streamService,
             configService,
-            starvationMonitor,
             restoreStatus);
     dispatcher =
         new FrameDispatcher(

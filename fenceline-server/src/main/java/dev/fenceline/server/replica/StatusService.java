@@ -37,7 +37,6 @@ final class StatusService {
   private final SpeculationService speculationService;
   private final StreamService streamService;
   private final ConfigService configService;
-  private final StarvationMonitor starvationMonitor;
 
   StatusService(
       Environment environment,
@@ -49,7 +48,6 @@ final class StatusService {
       SpeculationService speculationService,
       StreamService streamService,
       ConfigService configService,
-      StarvationMonitor starvationMonitor,
       RestoreStatus restoreStatus) {
     this.restoreStatus = restoreStatus;
     this.environment = environment;
@@ -61,7 +59,6 @@ final class StatusService {
     this.speculationService = speculationService;
     this.streamService = streamService;
     this.configService = configService;
-    this.starvationMonitor = starvationMonitor;
   }
 
   ReplicaStatus getStatus(boolean includeDetails) {
@@ -86,7 +83,6 @@ final class StatusService {
             .setConfigGeneration(configService.getGeneration())
             .setIsConfigChangePending(configService.isChangePending())
             .setPin(configService.getCommittedPin())
-            .setHostLoad(starvationMonitor.getLoad())
             .setRefusalCount(
                 submitService.getRefusalCount() + speculationService.getRefusalCount());
     submitService.addLatencies(status);
