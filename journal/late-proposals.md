@@ -45,4 +45,4 @@ B's first run also shared its cores with a simulation.
 
 The limit was dropped because a leader cannot split a signed batch. With it, 8 of one replica's 12 blocks above 300 ms on B were a single batch, and the slowest took 3.6 s for 13 requests.
 A trace of `pread` showed reads of 17 kB from several table files for each page, and a replica read 6 GB in under a minute, 1 GB of it from the disk.
-Shorter blocks need a block budget that charges for each page that is read, or a page index that replaces the seek with a filtered lookup. Neither was tried.
+Shorter blocks need a block budget that charges for each page that is read, or a page index that replaces the seek with a filtered lookup. [Later work](page-loads.md) found the larger cause in the launches.

@@ -62,4 +62,4 @@ whose first choice is infeasible and whose next branch needs the failed group; t
 Skeen's rule is unchanged. A commit on a resource with a reservation in doubt is certified, but reads and the external service
 see it only after that reservation is settled, because the reservation may come first. Such commits count toward
 `reservation_quota_bytes`, so a long outage ends with `QUOTA_EXCEEDED` on those resources. With a quarter of the default
-quota, the share of delayed decisions in the 30 s outage is 14% (seed 1).
+quota, the share of delayed decisions in the 30 s outage is 14% (seed 1). [The backlog](commit-backlog.md) later removed that limit.

@@ -46,5 +46,4 @@ was not isolated. A state larger than memory has not been transferred.
 
 ## Not solved
 
-A liar can keep each peer reading at `snapshot_bytes_per_second`. The transfer is not incremental: a replica
-that misses slightly more than the retained log downloads everything.
+A liar can keep each peer reading at `snapshot_bytes_per_second`. The transfer later became [incremental](incremental-catch-up.md).
