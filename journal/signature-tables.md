@@ -23,3 +23,20 @@ It did better on the hosts, presumably because the provider's large unrolled cod
 ## Decision
 
 **Rejected, and never committed.** Every promise would rest on unreviewed curve arithmetic, for a tenth of the median. A maintained library with such tables would be worth adopting.
+
+## A second attempt, measured in place
+
+A busy coordinator still spends 13% of its process on verification, so I tried again (`3abb0b6`, reverted). It has tables of 165 kB, 86 additions, Bouncy Castle's inversion (3 us), and copies all addends first so that their cache misses overlap.
+I again expected 10 us, and got 30 against the provider's 49 in a loop. Three arrangements of the multiplication took 30 to 48 ns on a busy machine, and Bouncy Castle's field 45 to 78.
+
+In a running cluster, each process switched between the two every 5 s and timed each verification by its thread's CPU clock. Each cell is a mean of at least 8,000, in the first 90 s.
+
+| host | tables, us | provider, us |
+| --- | --- | --- |
+| typical coordinator | 50; 44; 41 | 57; 56; 54 |
+| slow coordinator | 69; 59 | 75; 69 |
+| two followers | 62; 60 | 63; 65 |
+
+That is 3 to 25% of a verification, or at most 2 points of a core. The tables are probably as cold there as the provider's code. **Rejected again.**
+
+Batch verification was not built. It needs the cofactored equation, and so accepts signatures that the provider rejects.
