@@ -95,6 +95,9 @@ public final class TrainCommand implements Callable<Integer> {
   }
 
   private void runGateway(LocalCluster cluster) throws IOException, InterruptedException {
+    // On a host with one CPU, bin/fenceline would select the serial collector.
+    cluster.addJvmOption("-XX:-UseSerialGC");
+    cluster.addJvmOption("-XX:+UseZGC");
     cluster.addJvmOption("-XX:AOTCacheOutput=" + root.resolve("zgc.aot"));
     cluster.start(List.of(GATEWAY));
     new HttpWorkload(cluster.getDirectory(), GATEWAY).runDecisions();
