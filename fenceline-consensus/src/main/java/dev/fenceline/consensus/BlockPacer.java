@@ -64,7 +64,7 @@ final class BlockPacer {
     nextUrgentBlockNanos =
         nowNanos
             + Math.clamp(nextUrgentBlockNanos - nowNanos, -intervalNanos, 0)
-            + intervalNanos / URGENT_RATE_FACTOR;
+            + computeUrgentIntervalNanos(intervalNanos);
     long delayNanos =
         Math.max(
             Math.clamp(nextBlockNanos - nowNanos, -intervalNanos, 0) + intervalNanos,
@@ -75,6 +75,17 @@ final class BlockPacer {
       sampledSequence = sequence;
       sampleStartNanos = nowNanos;
     }
+  }
+
+  /**
+   * Urgency loses its effect as the commit time nears its cap. Otherwise the flushes of several
+   * clients would double the block rate of a group that is already short of CPU time.
+   */
+  private long computeUrgentIntervalNanos(long intervalNanos) {
+    return Math.clamp(
+        EXTENSION_FACTOR * (smoothedCommitNanos - maxIntervalNanos),
+        intervalNanos / URGENT_RATE_FACTOR,
+        intervalNanos);
   }
 
   void recordCommitted(long committedSequence, long nowNanos) {

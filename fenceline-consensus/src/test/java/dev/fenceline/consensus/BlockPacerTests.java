@@ -57,6 +57,15 @@ final class BlockPacerTests {
   }
 
   @Test
+  void grantsNoExtraBlocksWhileCommitsAreSlow() {
+    for (int count = 0; count < 200; count++) {
+      proposeBlock(true);
+      pacer.recordCommitted(sequence, nowNanos + 2 * INTERVAL_NANOS);
+    }
+    assertThat(pacer.getDelayNanos(nowNanos, true)).isGreaterThan(2 * INTERVAL_NANOS - 1000);
+  }
+
+  @Test
   void boundsTheWaitForAnAnnouncedFlush() {
     pacer.recordBlock(++sequence, false, 1000 * INTERVAL_NANOS, nowNanos);
     assertThat(pacer.getDelayNanos(nowNanos, false)).isEqualTo(2 * INTERVAL_NANOS);
