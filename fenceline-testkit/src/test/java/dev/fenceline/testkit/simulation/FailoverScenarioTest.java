@@ -79,7 +79,9 @@ final class FailoverScenarioTest {
         15);
     scenario.cluster.runFor(Duration.ofSeconds(10));
     runLoad(100);
-    assertThat(takeWorstLatency()).isLessThan(healthy.multipliedBy(5).dividedBy(4));
+    assertThat(takeWorstLatency())
+        .as("no commit crosses the slow link")
+        .isLessThan(healthy.plusMillis(15));
     scenario.cluster.runFor(Duration.ofSeconds(60));
     assertThat(scenario.cluster.getEpoch(0)).isEqualTo(1);
   }
