@@ -135,7 +135,7 @@ final class Timeouts {
 
   /** A leader that {@code isBusy} sends in every tick, so it needs no allowance for heartbeats. */
   long getSilenceTimeoutNanos(boolean isBusy) {
-    long timeoutNanos = isBusy ? TICKS_PER_BUSY_TIMEOUT * getTickNanos() : baseNanos;
+    long timeoutNanos = isBusy ? TICKS_PER_BUSY_TIMEOUT * getTickNanos() : scaleForLoad(baseNanos);
     return Math.min(maximumNanos, scaleForWarmUp(timeoutNanos) + 2 * getRoundNanos());
   }
 

@@ -238,6 +238,16 @@ final class LeaderChoiceTests {
   }
 
   @Test
+  void keepsSaturatedLeaderThatIsSilentForOneSecond() {
+    group.replicas.forEach(replica -> replica.node.recordClientBytes(8_000_000));
+    group.runLoad(SECOND, 10 * MILLISECOND);
+    group.getReplica(0).pause();
+    group.runFor(SECOND);
+    assertThat(group.getHighestEpoch()).isZero();
+    waitUntilLeaderIs(1, SECOND);
+  }
+
+  @Test
   void keepsBusyLeaderWhoseStallsGrowGradually() {
     group.runLoad(7 * SECOND, 10 * MILLISECOND);
     for (int step = 1; step <= 20; step++) {
