@@ -1,5 +1,7 @@
 # Start-up cost of the cluster file and keys
 
+[A later entry](aot-cache.md) reverses three decisions of this one: there is an AOT cache, ACCP is unsigned, and `WarmUpGroup` is gone.
+
 ## Problem
 
 Every process validates every public key when it loads the cluster file, because Ed25519 verifiers disagree on
