@@ -9,7 +9,7 @@ package dev.fenceline.consensus;
  */
 final class BlockPacer {
   /** Urgent requests multiply the block rate by at most this factor. */
-  private static final int URGENT_RATE_FACTOR = 2;
+  private static final int URGENT_RATE_FACTOR = 3;
 
   /**
    * Slow commits and a client's flushes extend the interval to at most this multiple of its cap.

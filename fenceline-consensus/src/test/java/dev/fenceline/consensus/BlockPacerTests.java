@@ -41,7 +41,7 @@ final class BlockPacerTests {
     while (nowNanos < endNanos) {
       proposeBlock(true);
     }
-    assertThat(sequence - firstSequence).isBetween(2000L, 2003L);
+    assertThat(sequence - firstSequence).isBetween(3000L, 3005L);
   }
 
   @Test

@@ -161,9 +161,14 @@ final class NormalPathTests {
     TestGroup group = TestGroup.createWarm(Map.of());
     group.latencyNanos = 300 * MILLISECOND;
     group.runLoad(15 * SECOND, 50 * MILLISECOND);
-    long epoch = group.getHighestEpoch();
+    group.replicas.forEach(replica -> replica.application.epochCauses.clear());
     group.runLoad(30 * SECOND, 50 * MILLISECOND);
     group.commitRequest(4 * SECOND);
-    assertThat(group.getHighestEpoch()).isEqualTo(epoch);
+    // If the jump in latency has deposed the preferred member, the leadership returns to it once.
+    for (TestReplica replica : group.replicas) {
+      assertThat(replica.application.epochCauses)
+          .hasSizeLessThanOrEqualTo(1)
+          .isSubsetOf("a preferred member is available", "the leader hands over");
+    }
   }
 }

@@ -40,6 +40,7 @@ final class ToyApplication implements Application {
   CommitProof latestProof;
   boolean computesWrongReceipts;
   int rollbackCount;
+  final List<String> epochCauses = new ArrayList<>();
   int enteredEpochCount;
   int snapshotCount;
   int validationCount;
@@ -172,6 +173,7 @@ final class ToyApplication implements Application {
   @Override
   public void onEnteringEpoch(long epoch, String cause) {
     enteredEpochCount++;
+    epochCauses.add(cause);
   }
 
   @Override
