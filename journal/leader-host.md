@@ -34,5 +34,5 @@ The leadership cannot skip a replica, so a group whose next host has two replica
 ## Removed
 
 Once the leadership could skip members and return, the rule no longer compared the leader with the next host, and it rotated leaders. At 1,500 decisions/s every host had 10 to 25% of its
-time stolen, and one group handed over every 15 to 25 s, with a p99 of 450 to 800 ms. A cap on the host's own use was tried for a moment and not measured. One change costs more than the
+time stolen, and one group handed over every 15 to 25 s, with a p99 of 450 to 800 ms. One change costs more than the
 gain above, so the rule and its sampling of `/proc/stat` are gone. See [choosing leaders](leader-choice.md).
