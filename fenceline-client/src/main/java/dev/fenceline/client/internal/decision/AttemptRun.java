@@ -76,11 +76,9 @@ abstract sealed class AttemptRun permits HomeLastRun, ParallelRun {
   /** Asks the groups to release the attempt, unless it is too late for that. */
   protected abstract void requestRelease();
 
-  /**
-   * With {@code isLate}, the call needs more than the usual rounds, and its requests are urgent.
-   */
-  final void start(Owner newOwner, boolean isLate) {
-    isUrgent = isLate;
+  /** With {@code isUrgentAttempt}, the requests wait for neither a flush nor a block interval. */
+  final void start(Owner newOwner, boolean isUrgentAttempt) {
+    isUrgent = isUrgentAttempt;
     owner = newOwner;
     sendRequests();
   }

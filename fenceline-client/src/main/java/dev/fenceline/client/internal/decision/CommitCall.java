@@ -183,7 +183,9 @@ final class CommitCall extends PendingCall<Outcome>
               !needsHome && attemptCount % HOME_VISIT_INTERVAL != 0,
               ageProof);
       attempt = attempts.createAttempt(decision, selection, terms);
-      attempt.start(this, isLate);
+      // The retries of a contended resource are many, and a block for each would overload its
+      // group.
+      attempt.start(this, isLate && ageProof == null);
     }
   }
 

@@ -6,6 +6,7 @@ import dev.fenceline.client.internal.group.GroupSessions;
 import dev.fenceline.client.internal.group.Submission;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Verdict;
 import java.util.List;
@@ -85,7 +86,7 @@ final class ParallelRun extends AttemptRun {
     } else {
       // This precedes the next attempt, which the home would release while it is bound to this one.
       cancelRequests();
-      isUrgent = true;
+      isUrgent = verdict.getRelease().getReason() != ReleaseReason.CONTENDED;
       carryVotes();
       // A participant also declines an attempt that it has settled and forgotten.
       if (verdict.hasRelease() && !votes.hasDeclinedVote()) {

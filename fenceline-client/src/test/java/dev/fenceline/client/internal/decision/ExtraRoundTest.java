@@ -50,8 +50,16 @@ final class ExtraRoundTest extends ScriptedTestBase {
   void marksARetryAsUrgentButNotAFirstAttempt() {
     assertThat(launchDecision(createBranch("a", 0)).commit()).isNotDone();
     assertThat(isBatchUrgent(home)).isFalse();
-    home.answerBatch(attempt -> createReleased(attempt, ReleaseReason.CONTENDED));
+    home.answerBatch(attempt -> createReleased(attempt, ReleaseReason.TIMESTAMP_WINDOW_EXCEEDED));
     assertThat(isBatchUrgent(home)).isTrue();
+  }
+
+  @Test
+  void marksNoRetryOfABlockedDecisionAsUrgent() {
+    assertThat(launchDecision(createBranch("a", 0)).commit()).isNotDone();
+    home.answerBatch(attempt -> createReleased(attempt, ReleaseReason.CONTENDED));
+    cluster.scheduler.advance(30);
+    assertThat(isBatchUrgent(home)).isFalse();
   }
 
   @Test
