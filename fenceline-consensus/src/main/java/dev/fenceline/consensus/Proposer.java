@@ -8,7 +8,6 @@ import dev.fenceline.protocol.wire.BlockData;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.EpochReport;
 import dev.fenceline.protocol.wire.Proposal;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -38,8 +37,6 @@ final class Proposer {
   /** The last proposed block; null until the epoch has one. */
   private @Nullable ChainBlock tip;
 
-  private final List<Peer> skippedPeers = new ArrayList<>();
-  private ConsensusMessage.Builder certificateMessage = ConsensusMessage.newBuilder();
   private boolean isStopped;
   private long sentPreparedSequence;
   private long sentCommittedSequence;
@@ -122,7 +119,6 @@ final class Proposer {
 
   /** Sends the round that is due, or sets a timer for it. */
   void runRound() {
-    sendCertificateToVoters(sentPreparedSequence);
     if (!context.isActive || !context.isEpochDurable || isSuperseded()) {
       return;
     }
@@ -258,16 +254,7 @@ final class Proposer {
           context.application.listAuthenticators(sentCommittedSequence, message.getCommitProof()));
       nextProofNanos = context.getNowNanos() + proofIntervalNanos;
     }
-    skippedPeers.clear();
-    if (!message.hasProposal()
-        && message.hasPrepareCertificate()
-        && context.chain.getHighest().getSequence() > sentPreparedSequence) {
-      skippedPeers.addAll(context.peers);
-      certificateMessage = message;
-      sendCertificateToVoters(context.chain.getHighest().getSequence());
-    } else {
-      context.broadcast(message);
-    }
+    context.broadcast(message);
     sentPreparedSequence = context.chain.getHighest().getSequence();
     proofDeadlineNanos = null;
     ticksSinceSend = 0;
@@ -329,16 +316,6 @@ final class Proposer {
     if (wakeUpTimer != null) {
       wakeUpTimer.cancel();
       wakeUpTimer = null;
-    }
-  }
-
-  /** The last follower to vote gets the certificate only with a later round. */
-  private void sendCertificateToVoters(long sequence) {
-    for (Peer peer : List.copyOf(skippedPeers)) {
-      if (skippedPeers.size() > 1 && collector.hasPrepareVote(peer.index, sequence)) {
-        skippedPeers.remove(peer);
-        peer.send(certificateMessage);
-      }
     }
   }
 }
