@@ -1,5 +1,7 @@
 # Cross-group commit: home group last, or all groups in parallel
 
+[A later comparison](parallel-votes.md) reversed this decision for callers that accept certificate format 2.
+
 About 40% of the port profile's decisions span groups. The product commits them **home last**: `Reserve` at
 the participants, then `Commit` at the home. That is two rounds and one certificate. The alternative lets
 all groups vote **in parallel**, in one round.

@@ -7,6 +7,8 @@ In release 0.1.0 the coordinator carried every vote to the home and every verdic
 [The manual](../docs/commit-protocol.md#votes-and-verdicts-between-groups) has the protocol. Participants apply commits 6 ms sooner, and coordinators and
 replicas check 28% fewer signatures. Commit latency hardly changes.
 
+[Parallel votes](parallel-votes.md) later replaced the held `Commit` (`48968df`). With certificate format 1, the coordinator carries the votes again.
+
 ## The cost of one decision in two groups
 
 Counted from the code, without launches, and with nothing shared by batching.
