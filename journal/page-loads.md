@@ -36,6 +36,7 @@ Another coordinator starts 40 small commits a second. Each row is one run unless
 - **A rate, not a share of the time.** A share would also throttle a cold start, whose code is slow, and the burst that made up for that caused the worst stalls. A page above 3 KiB counts as several.
 - **Prefetching.** Only 3 replicas run a frame's parts, in rotation. The others read the pages inside the block, and the rotation multiplied the limit.
 - **An early flush only below two changes a page.** A fixed 20 MiB would undo the [deferred flush](engine-state.md) of a saturated group.
+- **A flush at the upgrade.** Without it, a replica that restarted before the next flush repeated the commits of 0.1.0 with the smaller pages, and stored other rows than its peers. An engine test showed that.
 - **Activity for 30 s.** One run stalled for 6 s after a leader change. The probable cause: a stalled client launches nothing, so the group seemed unshared and the pacing ended. That was not confirmed by a profile.
 - **A limit on RocksDB's writes** gained nothing, and was dropped.
 - **The budget charges 2,048 units for each lease effect.** Counting the pages that are really touched would depend on the occupancy cache. One sender's block now reads at most about 10,000 pages, instead of 49,000.

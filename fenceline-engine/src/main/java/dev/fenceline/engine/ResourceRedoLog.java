@@ -45,6 +45,9 @@ final class ResourceRedoLog {
   private long partByteCount;
   private long flushedAtMs;
 
+  /** A replay splits pages by the checkpoint's rules, so the log must not span two versions. */
+  private int checkpointFormatVersion;
+
   ResourceRedoLog(
       ClusterConfig config,
       ExecutionRules rules,
@@ -59,6 +62,7 @@ final class ResourceRedoLog {
     this.cache = cache;
     this.rules = rules;
     this.flushedAtMs = flushedAtMs;
+    this.checkpointFormatVersion = rules.getFormatVersion();
   }
 
   void replayRows(StateReader reader, Outbox outbox, long prunedSequence) {
@@ -110,7 +114,9 @@ final class ResourceRedoLog {
             .addAllBlocks(pendingBlocks.stream().map(RedoBlock.Builder::build).toList())
             .build();
     pendingBlocks.clear();
-    if (isFull() || areChangesScattered() || nowMs - flushedAtMs >= flushIntervalMs) {
+    boolean isUpgrade = checkpointFormatVersion != rules.getFormatVersion();
+    checkpointFormatVersion = rules.getFormatVersion();
+    if (isUpgrade || isFull() || areChangesScattered() || nowMs - flushedAtMs >= flushIntervalMs) {
       resources.flushResources(checkpoint);
       for (long sequence : rowSequences) {
         checkpoint.addChange(writer -> writer.delete(KeySpace.REDO.createKey(sequence)));

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,12 +34,25 @@ class LeasePageWriteTest {
   void splitsPagesOfLongHoldersSooner(RulesVersion rules, int expectedPageCount) {
     group.rules = rules;
 
-    cluster.commitEffects(
-        IntStream.range(0, 256)
-            .mapToObj(start -> new Effect.AcquireLease(BERTH, start, start + 1, "h".repeat(128)))
-            .toArray(Effect[]::new));
+    commitLongHolders();
 
     assertThat(countStoredPages()).isEqualTo(expectedPageCount);
+  }
+
+  /** The group's second replica restarts between the flushes, and must store the same pages. */
+  @Test
+  void keepsTheUnflushedPagesOfTheFirstRulesAcrossAnUpgrade() {
+    group.rules = RulesVersion.V1;
+    group.executeBlock(List.of());
+    commitLongHolders();
+
+    group.rules = RulesVersion.V2;
+    for (int count = 0; count < 60; count++) {
+      cluster.timeMs += 400;
+      group.executeBlock(List.of());
+    }
+
+    assertThat(countStoredPages()).isEqualTo(5);
   }
 
   @ParameterizedTest
@@ -61,6 +75,13 @@ class LeasePageWriteTest {
 
     assertThat(group.appliedResults).hasSize(commits.length);
     assertThat(countStoredPages()).isEqualTo(expectedPageCount);
+  }
+
+  private void commitLongHolders() {
+    cluster.commitEffects(
+        IntStream.range(0, 256)
+            .mapToObj(start -> new Effect.AcquireLease(BERTH, start, start + 1, "h".repeat(128)))
+            .toArray(Effect[]::new));
   }
 
   private int countStoredPages() {
