@@ -21,6 +21,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares a calendar with a sorted map, while its pages are flushed, stored late and evicted. */
@@ -36,12 +37,14 @@ class CalendarTest {
   private final TreeMap<Long, Lease> leasesByEnd = new TreeMap<>();
   private final LeaseSearch search = new LeaseSearch();
   private final OccupancyCache occupancy = new OccupancyCache(8 << 10);
+  private boolean hasSmallPages;
   private int knownFreeCount;
   private int unoccupiedCount;
 
   @ParameterizedTest
-  @ValueSource(longs = {0, 100_000, Long.MAX_VALUE})
-  void matchesASortedMap(long cacheBytes) {
+  @CsvSource({"0, false", "100000, false", "100000, true", Long.MAX_VALUE + ", false"})
+  void matchesASortedMap(long cacheBytes, boolean splitsSooner) {
+    hasSmallPages = splitsSooner;
     RowCache cache = new RowCache(cacheBytes);
     Calendar calendar = Calendar.createEmpty(NAME, store, cache, occupancy);
     PendingFlush pending = null;
@@ -148,7 +151,7 @@ class CalendarTest {
           0,
           length,
           origin,
-          Calendar.MAX_PAGE_CAPACITY);
+          hasSmallPages ? Calendar.computePageCapacity(length) : Calendar.MAX_PAGE_CAPACITY);
       leasesByEnd.put(end, new Lease(start, end, holder, origin));
     }
   }

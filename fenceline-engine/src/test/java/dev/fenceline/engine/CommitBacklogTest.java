@@ -28,7 +28,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits of group 1 behind a reservation whose verdict is missing for seconds. */
 class CommitBacklogTest {
@@ -90,6 +94,53 @@ class CommitBacklogTest {
         .extracting(HistoryRecord::getCommitTimestamp)
         .hasSize(5)
         .isSorted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void keepsTheOrderWhileVerdictsAndCommitsArriveBetweenItsBlocks(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Supplier<Effect> drawLine = () -> postLine(ACCOUNT + random.nextInt(3), 1);
+    List<Runnable> settlements = new ArrayList<>();
+    int partialDrainCount = 0;
+    for (int round = 0; round < 2; round++) {
+      Attempt blocker = reserveEffects(drawLine.get(), drawLine.get());
+      for (int step = 0; step < 200; step++) {
+        boolean wasDue = group.engine.isBacklogDue();
+        if (step == 180) {
+          cluster.cancelAttempt(blocker);
+        } else if (random.nextInt(6) == 0) {
+          Attempt late = cluster.createAttempt(drawLine.get(), drawLine.get());
+          TestGroup.Reply verdict = cluster.commitAttempt(late, cluster.reserveAttempt(1, late));
+          settlements.add(() -> cluster.finalizeVerdict(1, verdict));
+        } else if (!settlements.isEmpty() && random.nextInt(3) == 0) {
+          settlements.remove(random.nextInt(settlements.size())).run();
+        } else {
+          List<Effect> lines = new ArrayList<>(Collections.nCopies(200, drawLine.get()));
+          lines.add(drawLine.get());
+          commitLocally(lines.toArray(Effect[]::new));
+        }
+        partialDrainCount += wasDue && group.engine.isBacklogDue() ? 1 : 0;
+      }
+    }
+    settlements.forEach(Runnable::run);
+    while (group.engine.isBacklogDue()) {
+      group.executeBlock(List.of());
+    }
+
+    assertThat(partialDrainCount).isPositive();
+    for (int index = 0; index < 3; index++) {
+      assertThat(TestGroup.isCleared(createBarrier(ACCOUNT + index))).isTrue();
+      List<HistoryRecord> records = new ArrayList<>();
+      while (records.size() < group.readResource(ACCOUNT + index).getVersion()) {
+        records.addAll(
+            group.readHistory(ACCOUNT + index, records.size() + 1, 100).getRecordsList());
+      }
+      assertThat(records)
+          .extracting(HistoryRecord::getCommitTimestamp)
+          .isSorted()
+          .doesNotHaveDuplicates();
+    }
   }
 
   @Test

@@ -44,6 +44,9 @@ final class ReadProber implements SimulatedNetwork.FrameFilter {
     cluster.getTrace().recordEvent(() -> "a probe reads " + resource + " at " + replica);
     Frame.Builder frame = Frame.newBuilder();
     frame.getReadBuilder().getQueryBuilder().getResourceBuilder().setResource(resource);
+    Connection connection =
+        new ProbeConnection(cluster.getMonitor().startReplicaRead(replica, resource));
+    node.getReplica().onFrame(connection, frame.build());
     if (sampler.drawPercent(20)) {
       // A replica that still fetches the history must refuse this, and not fail.
       frame
@@ -53,11 +56,8 @@ final class ReadProber implements SimulatedNetwork.FrameFilter {
           .setResource(resource)
           .setFromVersion(1)
           .setLimit(10);
+      node.getReplica().onFrame(connection, frame.build());
     }
-    node.getReplica()
-        .onFrame(
-            new ProbeConnection(cluster.getMonitor().startReplicaRead(replica, resource)),
-            frame.build());
   }
 
   private record ProbeConnection(LongConsumer checkVersion) implements Connection {
