@@ -31,7 +31,15 @@ Only an ordered read of history or applied effects, and a restore, execute old r
 | Refuse ordered reads of old results by a rule | Rejected on paper. It would take a feature from healthy groups. |
 | Keep such a block out of the chain, and continue from a later checkpoint's changes | Chosen. To agreement it looks like a lost message. |
 
-An honest client orders a read only after 5 replicas have answered it, so it cannot stall a group whose quorum needs the replica. A faulty coordinator can, until the backfill ends. The replica therefore counts among the 2 faulty members until then.
+An honest client orders a read only after 5 replicas have answered it. The guess that it therefore cannot stall a group whose quorum needs the replica was wrong in three ways:
+
+| case | fix |
+| --- | --- |
+| The restore of one group orders inspections in the others, and every step of a restore was refused. | Only the import of a commit reads results. |
+| The replica answered a read of applied effects, and refused it once the decision was queued or pruned. | It checks a queued commit's locations, and trusts pruning that is stored. |
+| One of the 5 fails after its answer. The read stayed in the pools after its client's timeout: a simulated group changed epoch 7 times in 6 s, and did not recover. | An ordered read expires after two epochs. |
+
+A faulty coordinator can still stall such a group until the backfill ends, so the replica counts among the 2 faulty members until then. Fetching a refused block's results first would end that, and was not built.
 
 Old results could be verified from one peer, along the receipts' hash chain. That would need a second mechanism for fragments and for withheld proofs, so history uses manifests too, and needs 3 peers that have it.
 

@@ -77,6 +77,16 @@ final class CommitOrder {
     return queuedCommits.containsKey(decisionId) || backlog.findCommitKey(decisionId) != null;
   }
 
+  /** Returns the results that a queued commit has so far; none if the decision is not queued. */
+  List<Long> listAppliedLocations(RowKey decisionId) {
+    RowKey backlogKey = backlog.findCommitKey(decisionId);
+    if (backlogKey != null) {
+      return backlog.readRow(backlogKey).getAppliedLocationsList();
+    }
+    Commit commit = queuedCommits.get(decisionId);
+    return commit == null ? List.of() : commit.appliedLocations;
+  }
+
   /** Returns the queued commits that are in memory, in timestamp order. */
   List<Commit> listQueuedCommits() {
     return queuedCommits.values().stream().sorted(BY_TIMESTAMP).toList();

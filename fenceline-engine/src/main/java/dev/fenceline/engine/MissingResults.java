@@ -6,11 +6,12 @@ import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.HistoryQuery;
 import dev.fenceline.protocol.wire.Query;
+import java.util.stream.Stream;
 
 /**
  * Finds the queries that may read a result below the store's {@linkplain StoredHistory backfill
  * boundary}. A query that passes stays answerable in every later state, also after a rollback. So
- * pruned results count as missing: the block that pruned them may be uncommitted.
+ * pruned results count as missing while the block that pruned them may be uncommitted.
  */
 final class MissingResults {
   private final GroupState state;
@@ -48,11 +49,15 @@ final class MissingResults {
   }
 
   private boolean lacksAppliedEffects(DecisionKey decision, long boundary) {
+    if (state.retention.isPruned(decision.getDate())) {
+      return decision.getDate()
+          >= GroupState.loadEngineRow(reader).getRetention().getPrunedBeforeDate();
+    }
     RowKey decisionId = DecisionIndex.createDecisionId(decision);
     // The row of a queued commit does not list its earlier results yet.
-    return state.retention.isPruned(decision.getDate())
-        || state.commitOrder.isQueued(decisionId)
-        || state.decisions.getRow(decisionId).getAppliedLocationsList().stream()
-            .anyMatch(location -> Outbox.getSequence(location) < boundary);
+    return Stream.concat(
+            state.commitOrder.listAppliedLocations(decisionId).stream(),
+            state.decisions.getRow(decisionId).getAppliedLocationsList().stream())
+        .anyMatch(location -> Outbox.getSequence(location) < boundary);
   }
 }

@@ -69,18 +69,12 @@ final class MonitoringServer {
     ReplicaStatus status = awaitStatus();
     if (status == null) {
       sendText(exchange, HttpURLConnection.HTTP_UNAVAILABLE, "the event loop does not answer");
-    } else if (path.equals("/readyz") && status.getState() != ReplicaState.ACTIVE) {
+    } else if (path.equals("/readyz")
+        && (status.getState() != ReplicaState.ACTIVE || status.getMissingHistoryBlockCount() > 0)) {
       sendText(
           exchange,
           HttpURLConnection.HTTP_UNAVAILABLE,
           "state=" + status.getState() + ": " + status.getRecoveryCause());
-    } else if (path.equals("/readyz") && status.getMissingHistoryBlockCount() > 0) {
-      sendText(
-          exchange,
-          HttpURLConnection.HTTP_UNAVAILABLE,
-          "the replica votes, but still fetches the results of "
-              + status.getMissingHistoryBlockCount()
-              + " blocks");
     } else {
       sendText(exchange, HttpURLConnection.HTTP_OK, "ok");
     }

@@ -17,7 +17,9 @@ import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.GroupConfig;
+import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.server.storage.StateStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -180,19 +182,30 @@ final class ExecutionChain {
 
   /** Returns false if {@code batch} may read results that this replica has yet to fetch. */
   boolean canExecute(ParsedBatch batch) {
+    if (!lacksHistory()) {
+      return true;
+    }
     for (ParsedBatch.ParsedRequest parsed : batch.requests()) {
-      boolean lacksResults =
-          switch (parsed.getKind()) {
-            case READ ->
-                lacksHistory() && getEngine().lacksResults(parsed.request().getRead().getQuery());
-            case RESTORE -> lacksHistory();
-            default -> false;
-          };
-      if (lacksResults) {
+      Query query = findQuery(parsed);
+      if (query != null && getEngine().lacksResults(query)) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Returns the query that the execution of a request answers, if there is one. */
+  private static @Nullable Query findQuery(ParsedBatch.ParsedRequest parsed) {
+    return switch (parsed.getKind()) {
+      case READ -> parsed.request().getRead().getQuery();
+      case RESTORE -> {
+        RestoreRequest step = parsed.request().getRestore();
+        yield step.hasCompleteCommit()
+            ? Query.newBuilder().setAppliedEffects(step.getCompleteCommit().getDecision()).build()
+            : null;
+      }
+      default -> null;
+    };
   }
 
   /** Only a snapshot makes a complete history incomplete, so the store is rarely read. */

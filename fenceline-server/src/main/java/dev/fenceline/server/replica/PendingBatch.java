@@ -45,6 +45,7 @@ final class PendingBatch {
 
   boolean isUrgent;
   RequestForwarder.@Nullable Forwarding forwarding;
+  boolean isFromEarlierEpoch;
 
   PendingBatch(
       ParsedBatch batch,
@@ -55,6 +56,16 @@ final class PendingBatch {
     this.source = source;
     this.arrivalNanos = arrivalNanos;
     this.suppliedParts = suppliedParts;
+  }
+
+  /**
+   * An ordered read may need history that no quorum has, and would then depose every leader. So it
+   * lasts two epochs unless its sender repeats it. A forwarded copy lasts one, or it would
+   * circulate.
+   */
+  boolean expiresWithEpoch() {
+    return (isFromEarlierEpoch || !source.equals(batch.sender()))
+        && batch.requests().stream().anyMatch(parsed -> parsed.getKind() == Request.KindCase.READ);
   }
 
   /** Returns whether it starts new work, unlike requests that settle attempts or prune. */

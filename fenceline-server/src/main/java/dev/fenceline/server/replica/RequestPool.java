@@ -149,14 +149,16 @@ final class RequestPool {
     sharedBytes.clear();
   }
 
-  /** Queues every batch again, proposed or not, and drops those that now lack parts. */
+  /** Queues every batch again, proposed or not, and drops those that expire or now lack parts. */
   void enterEpoch(long newEpoch, BiConsumer<PendingBatch, RefusalException> onDropped) {
     epoch = newEpoch;
-    List<PendingBatch> retained = List.copyOf(batchesByDigest.values());
+    List<PendingBatch> retained =
+        batchesByDigest.values().stream().filter(pending -> !pending.expiresWithEpoch()).toList();
     clear();
     for (PendingBatch pending : retained) {
       try {
         pending.forwarding = null;
+        pending.isFromEarlierEpoch = true;
         attachParts(pending);
         addBatch(pending);
       } catch (RefusalException exception) {

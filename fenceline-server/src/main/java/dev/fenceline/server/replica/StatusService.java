@@ -63,15 +63,21 @@ final class StatusService {
 
   ReplicaStatus getStatus(boolean includeDetails) {
     StateMachine engine = chain.getEngine();
+    long missingBlockCount = chain.countMissingHistoryBlocks();
     ReplicaStatus.Builder status =
         ReplicaStatus.newBuilder()
             .setState(consensus.isActive() ? ReplicaState.ACTIVE : ReplicaState.RECOVERING)
-            .setRecoveryCause(consensus.getRecoveryCause())
+            .setRecoveryCause(
+                consensus.isActive() && missingBlockCount > 0
+                    ? "it votes, but counts as faulty until it has fetched the results of "
+                        + missingBlockCount
+                        + " blocks"
+                    : consensus.getRecoveryCause())
             .setEpoch(consensus.getEpoch())
             .setIsLeader(consensus.isLeader())
             .setCommittedSequence(chain.getCommittedSequence())
             .setExecutedSequence(chain.getExecutedSequence())
-            .setMissingHistoryBlockCount(chain.countMissingHistoryBlocks())
+            .setMissingHistoryBlockCount(missingBlockCount)
             .setProvisionalEntryCount(provisional.getEntryCount())
             .setProvisionalByteCount(provisional.getByteCount())
             .setFencedEntryCount(provisional.getFencedEntryCount())

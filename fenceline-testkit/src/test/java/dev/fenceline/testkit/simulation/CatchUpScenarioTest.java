@@ -9,6 +9,7 @@ import dev.fenceline.engine.StoredHistory;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.EngineRow;
@@ -153,9 +154,11 @@ final class CatchUpScenarioTest {
     assertThat(((Outcome.Committed) repeated).commitTimestamp())
         .isEqualTo(firstOutcome.commitTimestamp());
     assertThat(recipient.getStatus().getMissingHistoryBlockCount()).isPositive();
+    assertThat(recipient.getStatus().getRecoveryCause()).contains("counts as faulty");
     stopDropping.run();
     stopped.forEach(Node::start);
     scenario.awaitSettlement();
+    assertThat(recipient.getStatus().getRecoveryCause()).isEmpty();
   }
 
   @Test
@@ -245,6 +248,85 @@ final class CatchUpScenarioTest {
   }
 
   @Test
+  void executesTheInspectionForAnotherGroupsRestoreWithoutHistory() {
+    startGroup(PLAN, 20);
+    rejoinWithoutHistory();
+    isolateTwoPeers();
+    Request.Builder inspection = Request.newBuilder();
+    inspection.getRestoreBuilder().getInspectBuilder();
+
+    Result result = scenario.submitRequest(scenario.cluster.getOperator(), 0, inspection.build());
+
+    assertThat(result.hasRestore()).isTrue();
+  }
+
+  @Test
+  void keepsItsLeaderAfterAnAbandonedReadThatNoQuorumCanExecute() {
+    startGroup(PLAN, 20);
+    rejoinWithoutHistory();
+    isolateTwoPeers();
+    scenario.commitCommands(0, 5, PAUSE);
+    Node reader = scenario.cluster.getCoordinator(1);
+    Request read =
+        Request.newBuilder().setRead(OrderedRead.newBuilder().setQuery(HISTORY_QUERY)).build();
+    Frame.Builder submit = Frame.newBuilder();
+    submit
+        .getSubmitBuilder()
+        .setBatch(
+            Batches.signBatch(
+                    scenario.cluster.createKeyring(reader.getPrincipal()), 0, List.of(read))
+                .batch());
+
+    scenario.sendFrame(reader, scenario.cluster.listReplicas(0), submit.build());
+    scenario.cluster.runFor(Duration.ofSeconds(10));
+    long epoch = scenario.cluster.getEpoch(0);
+    scenario.commitCommands(0, 50, PAUSE);
+
+    assertThat(scenario.cluster.getEpoch(0)).isEqualTo(epoch);
+    assertThat(recipient.getStatus().getMissingHistoryBlockCount()).isPositive();
+  }
+
+  @Test
+  void keepsItsStateAfterAPowerLossDuringTheDownloadOfChanges() {
+    startGroup(PLAN.withSetting(Setting.RETENTION_SECONDS, 30), 160);
+    recipient.kill();
+    scenario.commitCommands(0, 50, PAUSE);
+    int[] chunkCount = {0};
+    Runnable stopDropping =
+        scenario.dropFrames(
+            (_, _, frame) -> frame.getSnapshot().hasChunk() && ++chunkCount[0] > 10);
+    recipient.start();
+    scenario.cluster.runUntil(Scenario.TIMEOUT, "the transfer stalls", () -> chunkCount[0] > 15);
+    scenario.cluster.runFor(PAUSE);
+    assertThat(scenario.cluster.getMonitor().getSnapshotCount()).isZero();
+
+    recipient.cutPower();
+    stopDropping.run();
+    dropHistory(_ -> true);
+    recipient.start();
+    scenario.awaitSettlement();
+
+    assertThat(scenario.cluster.getMonitor().getSnapshotCount()).isPositive();
+  }
+
+  @Test
+  void completesTheBackfillWhileTheGroupPrunes() {
+    startGroup(PLAN.withSetting(Setting.RETENTION_SECONDS, 30), 160);
+    Runnable stopDropping = rejoinWithoutHistory();
+    long retainedSequence = StoredHistory.readFirstRetainedSequence(recipient.getStore());
+    int[] chunkCount = {0};
+    dropHistory(message -> message.hasChunk() && ++chunkCount[0] % 3 == 0);
+
+    stopDropping.run();
+    scenario.commitCommands(0, 80, PAUSE);
+    scenario.awaitSettlement();
+
+    assertThat(chunkCount[0]).isGreaterThan(3);
+    assertThat(StoredHistory.readFirstRetainedSequence(recipient.getStore()))
+        .isGreaterThan(retainedSequence);
+  }
+
+  @Test
   void resumesTheBackfillAfterAPowerLossDespiteALiar() {
     startGroup(
         PLAN.withLiar(Principal.ofReplica(0, 3), FaultyBehavior.of(Behavior.FALSE_SNAPSHOTS)), 150);
@@ -282,6 +364,13 @@ final class CatchUpScenarioTest {
     Runnable stopDropping = dropHistory(_ -> true);
     rejoinOnEmptyDisk();
     return stopDropping;
+  }
+
+  /** Every later certificate needs the recipient's vote. */
+  private void isolateTwoPeers() {
+    List<Principal> isolated = scenario.listPrincipals(0).subList(3, 5);
+    scenario.dropFrames(
+        (sender, receiver, _) -> isolated.contains(sender) || isolated.contains(receiver));
   }
 
   private void rejoinOnEmptyDisk() {
