@@ -50,3 +50,17 @@ One-core machines, 5 groups on 23 hosts, one coordinator, 750 decisions/s. Each 
 - **Five leaders stopped at once saturated their coordinator:** p99 was 1 to 2 s for 6 s. Four of the groups then changed again within 7 s, to a lower index that had just become warm or after a timeout.
   Returns are now staggered by group, and the rolling restart staggers its handovers.
 - **Stolen time follows load.** An overloaded group handed over twice for it. [That rule](leader-host.md#removed) is gone.
+
+## Two liars could stop a group
+
+The first rules assumed that the ranking cannot affect progress, because it ends in the rotation. `LeaderCollusionTests` refuted that, in simulated time:
+
+| schedule | before | rule added |
+| --- | --- | --- |
+| Replica 6 deposes every honest leader with rejoin requests, so all are in backoff. Then 6 hands over to 0, which cost it no backoff, and 0 to the only warm member, 6. | No commit in 5 s; epoch 13,335 | A handover to a member in its backoff is no return. |
+| Honest replicas prefer 1 or 4. Liars 0 and 3 name each other. "Between two honest choices" is true of epoch numbers, but says nothing about the member there. | No commit in 5 s; epoch 9,733 | A replica signs no median whose member is in its backoff. |
+| A faulty coordinator quadruples the timeouts, which then double in step with the epoch age that a rejoin request needs. A leader that proposes nothing renews before each. | A commit took 15.4 s | No renewal of an epoch without a commit. |
+| Replica 0 withdraws its offer while the leadership returns to it, so it counts as cold and its backoff never grows. | 8 returns in 900 s; at most 3 now | The target of a return is warm. |
+| Replica 0 offers to lead to replicas 1 and 2 only. They hand over, the others choose another member, and only honest members get a backoff. | Further handovers after each such backoff | A failed return starts its target's backoff. |
+
+Rotating after some epochs without a commit was the alternative for the first two. It was not built, because a liar can commit an empty block in each epoch.

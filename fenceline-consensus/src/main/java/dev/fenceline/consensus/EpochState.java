@@ -117,6 +117,7 @@ final class EpochState {
       if (context.isActive
           && context.getNowNanos() - startNanos > MIN_EPOCH_NANOS
           && context.ranking.isLeaderOutranked()) {
+        context.ranking.recordHandover();
         startHandover(
             Objects.requireNonNullElse(
                 context.candidacy.findDeclineReason(), "a preferred member is available"));

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This replica's order of the members as leaders. A member's own claim can only lower its rank: all
@@ -76,6 +77,9 @@ final class LeaderRanking {
   /** From this time on, cold code does not excuse a failure of the current leader. */
   private long leaderWarmAtNanos = WARM_UP_NANOS;
 
+  /** The member for which this replica, as the leader, is ending the current epoch. */
+  private @Nullable Member returnTarget;
+
   LeaderRanking(NodeContext context) {
     this.context = context;
     Arrays.setAll(
@@ -105,21 +109,43 @@ final class LeaderRanking {
     }
   }
 
-  /** Starts the current leader's backoff, unless it has handed over to a lower index. */
+  boolean isInBackoff(int index) {
+    return context.timeouts.getActiveNanos() < members[index].backoffEndNanos;
+  }
+
+  /** Records that this replica, as an outranked leader, starts a handover. */
+  void recordHandover() {
+    if (returnTarget == null && isAvailable(context.ownIndex)) {
+      returnTarget = members[selectPreferred()];
+    }
+  }
+
+  /**
+   * Starts the current leader's backoff, unless it has handed over to itself, or to a lower index
+   * that is in no backoff.
+   */
   void recordEpochEnd(Ending ending, int nextLeaderIndex) {
     long nowNanos = context.timeouts.getActiveNanos();
     Member leader = members[context.getLeaderIndex()];
-    if (ending != Ending.HANDOVER || nextLeaderIndex > leader.index) {
-      long decayedLevels = Math.max(0, nowNanos - leader.backoffEndNanos) / LEVEL_DECAY_NANOS;
-      long level = Math.max(0, leader.backoffLevel - decayedLevels);
-      if (nowNanos >= leaderWarmAtNanos) {
-        level += ending == Ending.MISBEHAVIOR ? MISBEHAVIOR_LEVELS : 1;
-      }
-      leader.backoffLevel = Math.clamp(level, 1, MAX_BACKOFF_LEVEL);
-      leader.backoffEndNanos = nowNanos + (WARM_UP_NANOS << (2 * (leader.backoffLevel - 1)));
-    }
     Member next = members[nextLeaderIndex];
-    leaderWarmAtNanos = next.isAvailable ? next.warmAtNanos : nowNanos + WARM_UP_NANOS;
+    boolean isRenewal = ending == Ending.HANDOVER && next.index == leader.index;
+    boolean isReturn =
+        ending == Ending.HANDOVER && next.index < leader.index && !isInBackoff(next.index);
+    if (!isRenewal && !isReturn) {
+      int levelCount = ending == Ending.MISBEHAVIOR ? MISBEHAVIOR_LEVELS : 1;
+      startBackoff(leader, nowNanos >= leaderWarmAtNanos ? levelCount : 0);
+    }
+    if (returnTarget != null && returnTarget.index != next.index && !isRenewal) {
+      // It may offer to lead to this replica alone, which would repeat the handover without end.
+      startBackoff(returnTarget, MISBEHAVIOR_LEVELS);
+    }
+    returnTarget = null;
+    if (isReturn && leader.isAvailable) {
+      // Such a leader returns only to a warm member, whatever that member has claimed since.
+      leaderWarmAtNanos = nowNanos;
+    } else {
+      leaderWarmAtNanos = next.isAvailable ? next.warmAtNanos : nowNanos + WARM_UP_NANOS;
+    }
   }
 
   /**
@@ -159,6 +185,14 @@ final class LeaderRanking {
         && !context.timeouts.isHeavilyLoaded()
         && getFitness(preferred, atNanos) == Fitness.WARM
         && availableNanos >= Math.min(COMPILATION_NANOS, nowNanos / 2);
+  }
+
+  private void startBackoff(Member member, int addedLevelCount) {
+    long nowNanos = context.timeouts.getActiveNanos();
+    long decayedLevels = Math.max(0, nowNanos - member.backoffEndNanos) / LEVEL_DECAY_NANOS;
+    long level = Math.max(0, member.backoffLevel - decayedLevels) + addedLevelCount;
+    member.backoffLevel = Math.clamp(level, 1, MAX_BACKOFF_LEVEL);
+    member.backoffEndNanos = nowNanos + (WARM_UP_NANOS << (2 * (member.backoffLevel - 1)));
   }
 
   /** Ignores {@code preference} among unfit members, so that the rotation reaches each of them. */

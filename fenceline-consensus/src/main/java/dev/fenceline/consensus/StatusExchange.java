@@ -87,6 +87,10 @@ final class StatusExchange {
 
   /** Returns whether the leader may keep its role in a new epoch, because a follower needs one. */
   boolean admitRenewal(long epochStartNanos) {
+    if (context.countUncommittedEpochs() > 0) {
+      // A renewal would restart and double the timeout of a leader that commits nothing.
+      return false;
+    }
     return context.hasForgottenVotes
         || context.peers.stream()
             .anyMatch(

@@ -107,7 +107,7 @@ final class Suspicion {
       signSuspect(ticksUntilResend == 0 ? selectSkipCount() : latestSkipCounts[context.ownIndex]);
       return null;
     }
-    int skipCount = disagreementTicks < MAX_DISAGREEMENT_TICKS ? findMedianSkipCount() : 0;
+    int skipCount = disagreementTicks < MAX_DISAGREEMENT_TICKS ? selectCommonSkipCount() : 0;
     signSuspect(skipCount);
     return createEpochProof(skipCount);
   }
@@ -148,6 +148,15 @@ final class Suspicion {
           ending == Ending.HANDOVER ? ranking.selectPreferred() : ranking.selectSuccessor();
     }
     return Math.floorMod(leaderIndex - context.getLeaderIndex() - 1, Quorums.GROUP_SIZE);
+  }
+
+  /** Liars can move the median onto any member between two honest choices, so it is checked. */
+  private int selectCommonSkipCount() {
+    int skipCount = findMedianSkipCount();
+    int leaderIndex = Quorums.getLeaderIndex(context.getEpoch() + 1 + skipCount);
+    return context.ranking.isInBackoff(leaderIndex) && skipCount != selectSkipCount()
+        ? 0
+        : skipCount;
   }
 
   /** Returns the third lowest of 5 or more, which lies between those of two honest replicas. */

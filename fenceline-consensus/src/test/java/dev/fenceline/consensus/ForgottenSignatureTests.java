@@ -77,17 +77,20 @@ final class ForgottenSignatureTests {
   /** It may have reported for any epoch that the suspects of epoch 0 can name. */
   @Test
   void doesNotRejoinInEpochThatSuspectsCouldHaveSkipped() {
+    TestReplica wiped = group.getReplica(3);
     group.filter = (_, _, message) -> message.getStatus().getRequestsHandover() ? null : message;
-    follower.restartOn(TestDisk.createWiped());
+    wiped.restartOn(TestDisk.createWiped());
     group.runFor(SECOND);
-    group.getReplica(0).node.startHandover();
-    group.runLoad(SECOND, 10 * MILLISECOND);
-    assertThat(follower.application.committed.getEpoch()).isEqualTo(1);
-    assertThat(follower.isActive()).isFalse();
+    for (int count = 0; count < 5; count++) {
+      group.getReplica(group.getLeaderIndex()).node.startHandover();
+      group.runLoad(SECOND, 10 * MILLISECOND);
+    }
+    assertThat(wiped.application.committed.getEpoch()).isEqualTo(6);
+    assertThat(wiped.isActive()).isFalse();
 
     group.healNetwork();
     group.waitUntilAllActive();
-    assertThat(group.getHighestEpoch()).isEqualTo(8);
+    assertThat(group.getHighestEpoch()).isEqualTo(13);
   }
 
   @Test

@@ -4,8 +4,6 @@ import static dev.fenceline.consensus.EventQueue.MILLISECOND;
 import static dev.fenceline.consensus.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fenceline.protocol.Quorums;
-import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +31,7 @@ final class LeaderChoiceTests {
   void waitsForCompilationBeforeReturnFromLongRunningLeader() {
     group.runFor(300 * SECOND);
     restartReplica(0);
-    assertThat(waitUntilLeaderIs(0, 130 * SECOND)).isGreaterThan(120 * SECOND);
+    assertThat(group.waitUntilLeaderIs(0, 130 * SECOND)).isGreaterThan(120 * SECOND);
   }
 
   @Test
@@ -41,7 +39,7 @@ final class LeaderChoiceTests {
     List<Long> returnSeconds = new ArrayList<>();
     for (int count = 0; count < 3; count++) {
       restartReplica(0);
-      returnSeconds.add(waitUntilLeaderIs(0, 600 * SECOND) / SECOND / 10 * 10);
+      returnSeconds.add(group.waitUntilLeaderIs(0, 600 * SECOND) / SECOND / 10 * 10);
       group.runFor(SECOND);
     }
     assertThat(returnSeconds).containsExactly(30L, 120L, 480L);
@@ -51,15 +49,15 @@ final class LeaderChoiceTests {
   void delaysReturnToLeaderThatWasDeposedWhileRunning() {
     group.runFor(40 * SECOND);
     group.replicas.subList(4, 7).forEach(follower -> follower.node.suspectLeader("censorship"));
-    waitUntilLeaderIs(1, SECOND);
-    assertThat(waitUntilLeaderIs(0, 600 * SECOND)).isGreaterThan(480 * SECOND);
+    group.waitUntilLeaderIs(1, SECOND);
+    assertThat(group.waitUntilLeaderIs(0, 600 * SECOND)).isGreaterThan(480 * SECOND);
   }
 
   @Test
   void keepsRequestedHandoverForTenMinutes() {
     group.getReplica(0).node.startHandover();
-    waitUntilLeaderIs(1, SECOND);
-    assertThat(waitUntilLeaderIs(0, 730 * SECOND)).isGreaterThan(600 * SECOND);
+    group.waitUntilLeaderIs(1, SECOND);
+    assertThat(group.waitUntilLeaderIs(0, 730 * SECOND)).isGreaterThan(600 * SECOND);
   }
 
   @Test
@@ -99,7 +97,7 @@ final class LeaderChoiceTests {
           return forged.build();
         };
     group.scheduleLoad(15 * SECOND, 20 * MILLISECOND, 1);
-    assertThat(waitUntilLeaderIs(1, 15 * SECOND)).isGreaterThan(5 * SECOND);
+    assertThat(group.waitUntilLeaderIs(1, 15 * SECOND)).isGreaterThan(5 * SECOND);
   }
 
   @Test
@@ -131,7 +129,7 @@ final class LeaderChoiceTests {
     restartReplica(0);
     group.filter =
         (senderIndex, _, message) -> senderIndex == 0 && message.hasProposal() ? null : message;
-    waitUntilLeaderIs(0, 40 * SECOND);
+    group.waitUntilLeaderIs(0, 40 * SECOND);
     assertThat(group.commitRequest(60 * SECOND)).isLessThan(500 * MILLISECOND);
   }
 
@@ -170,7 +168,7 @@ final class LeaderChoiceTests {
     group.runFor(120 * SECOND);
     assertThat(group.getHighestEpoch()).isEqualTo(1);
     group.healNetwork();
-    waitUntilLeaderIs(0, 130 * SECOND);
+    group.waitUntilLeaderIs(0, 130 * SECOND);
   }
 
   @Test
@@ -244,7 +242,7 @@ final class LeaderChoiceTests {
     group.getReplica(0).pause();
     group.runFor(SECOND);
     assertThat(group.getHighestEpoch()).isZero();
-    waitUntilLeaderIs(1, SECOND);
+    group.waitUntilLeaderIs(1, SECOND);
   }
 
   @Test
@@ -266,25 +264,10 @@ final class LeaderChoiceTests {
     group.runLoad(SECOND, 5 * MILLISECOND);
   }
 
-  private long waitUntilLeaderIs(int index, long timeoutNanos) {
-    return group.waitUntil(
-        "replica " + index + " leads",
-        () -> Quorums.getLeaderIndex(group.getHighestEpoch()) == index,
-        timeoutNanos);
-  }
-
   private static ConsensusMessage renameTarget(
       int signerIndex, ConsensusMessage message, int skipCount) {
-    if (message.getSuspectSignature().isEmpty()) {
-      return message;
-    }
-    return message.toBuilder()
-        .setSuspectSkipCount(skipCount)
-        .setSuspectSignature(
-            TestKeyring.computeSignature(
-                signerIndex,
-                Keyring.Domain.SUSPECT,
-                ConsensusEncoding.encodeSuspect(0, message.getEpoch(), skipCount)))
-        .build();
+    return message.getSuspectSignature().isEmpty()
+        ? message
+        : TestKeyring.addSuspect(signerIndex, message, skipCount);
   }
 }

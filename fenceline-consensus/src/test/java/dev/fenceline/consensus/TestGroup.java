@@ -86,6 +86,10 @@ final class TestGroup {
         .orElse(0);
   }
 
+  int getLeaderIndex() {
+    return Quorums.getLeaderIndex(getHighestEpoch());
+  }
+
   void healNetwork() {
     filter = (_, _, message) -> message;
     links = (_, _) -> true;
@@ -142,6 +146,10 @@ final class TestGroup {
       }
     }
     return events.getNowNanos() - startNanos;
+  }
+
+  long waitUntilLeaderIs(int index, long timeoutNanos) {
+    return waitUntil("replica " + index + " leads", () -> getLeaderIndex() == index, timeoutNanos);
   }
 
   void waitUntilAllActive() {

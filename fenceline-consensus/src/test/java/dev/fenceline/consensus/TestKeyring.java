@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.doubles.DigestKeyring;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.ReplicaSignature;
 import java.util.Arrays;
 import java.util.List;
@@ -51,5 +52,14 @@ final class TestKeyring implements Keyring {
     verificationCount++;
     return signer.isReplicaOf(0)
         && signature.equals(computeSignature(signer.index(), domain, message));
+  }
+
+  /** Returns {@code message} with a valid suspect of its epoch. */
+  static ConsensusMessage addSuspect(int signerIndex, ConsensusMessage message, int skipCount) {
+    ByteString statement = ConsensusEncoding.encodeSuspect(0, message.getEpoch(), skipCount);
+    return message.toBuilder()
+        .setSuspectSkipCount(skipCount)
+        .setSuspectSignature(computeSignature(signerIndex, Domain.SUSPECT, statement))
+        .build();
   }
 }
