@@ -1,5 +1,7 @@
 # The limit on concurrent cross-group attempts
 
+[The commit window](commit-window.md) has replaced this limit.
+
 ## The problem
 
 Four coordinators start 4,000 cross-group commits of 64 ledger lines at once. On an otherwise idle host, a new cluster committed none for 16 to 18 s, although it committed

@@ -28,7 +28,7 @@ saturates early warms up late. We looked for a regression between the two builds
 | without `AlwaysPreTouch` | 1,679 | 1,797 |
 
 Machines ranged from 900 to 2,500 commits/s, so none of these differences is established. The 12 ms cap and the subscriptions were our guesses, and neither showed.
-Not tried: both builds under the third row's command, and a profile of that run.
+Not tried: both builds under the third row's command, and a profile of that run. [Later profiles](replica-cpu.md) found several causes.
 
 ## One-core hosts
 

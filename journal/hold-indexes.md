@@ -34,3 +34,5 @@ The engine's CPU time to reserve and finalize a part of 14 effects, with 0 to 2 
 | half of them leases | 9.7 to 10.2 | 10.7 to 13.3 |
 
 The goal was no cost at all, and it is missed. The figures include the block budget and lease origins, which were not timed separately. In a profile, adding and removing holds has under 3% of the samples.
+
+Under load, scans and index updates later took 3% of a replica's CPU time, so [a summary](replica-cpu.md#changes) now answers most queries first.
