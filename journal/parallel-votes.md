@@ -37,6 +37,16 @@ With 4 ms added to what each node sends, a round trip took about 10 ms, and the 
 | 1 | 75/230 | 145/337 | 221/451 |
 | 2 | 83/268; 62/157 | 90/289; 66/174 | 146/306; 132/248 |
 
+On `e71dab0`, one leader was killed and restarted during each of two runs. Single-group and read medians were well above those of the first table, in both formats.
+The builds did not alternate, so the cause is unknown: slower hosts, or a change after `e1fb716`.
+
+| format | single-group | multi-group | read |
+| --- | --- | --- | --- |
+| 1 | 41/280; 31/100 | 77/544; 55/165 | 45/273; 27/162 |
+| 2 | 45/164; 33/128 | 50/214; 38/149 | 44/174; 30/136 |
+
+Neither run had a refusal or an unknown outcome. The hot berth beside the design load gave 33/102; 34/113 on `e390ed0`. On `e71dab0` it gave 48/257; 40/171, and passed `check`.
+
 ## Simulated machines
 
 3 groups, one seed, and free CPU.
