@@ -141,7 +141,7 @@ final class AttemptResolution {
       state.checkExpiryCap(fence);
       return null;
     } catch (RefusalException exception) {
-      return Results.createInvalidRelease(exception);
+      return Results.createInvalidRelease(state, exception);
     }
   }
 

@@ -77,7 +77,7 @@ final class HomeRequests {
                 ? EncodedVerdict.fromRelease(redirection)
                 : new AttemptEvaluation(state, writer, request, decisionId).judgeAttempt(parts);
       } catch (RefusalException exception) {
-        verdict = EncodedVerdict.fromRelease(Results.createInvalidRelease(exception));
+        verdict = EncodedVerdict.fromRelease(Results.createInvalidRelease(state, exception));
       }
     }
     if (verdict.isOutcome) {

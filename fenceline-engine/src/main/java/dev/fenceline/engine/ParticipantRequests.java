@@ -165,7 +165,7 @@ final class ParticipantRequests {
       return Results.encodeVote(vote);
     } catch (RefusalException exception) {
       return Results.encodeDeclinedVote(
-          decision, attempt.id(), Results.createInvalidRelease(exception));
+          decision, attempt.id(), Results.createInvalidRelease(state, exception));
     }
   }
 }

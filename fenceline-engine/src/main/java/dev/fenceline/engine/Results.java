@@ -3,6 +3,7 @@ package dev.fenceline.engine;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.WireFormat;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.wire.Acknowledged;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -42,8 +43,11 @@ final class Results {
             + epoch);
   }
 
-  static Release createInvalidRelease(RefusalException cause) {
-    return createRelease(ReleaseReason.INVALID_ATTEMPT, cause.getRefusal().getMessage());
+  static Release createInvalidRelease(GroupState state, RefusalException cause) {
+    Release release = createRelease(ReleaseReason.INVALID_ATTEMPT, cause.getRefusal().getMessage());
+    return state.groupConfig != null && state.rules.isAtLeast(RulesVersion.V2)
+        ? release.toBuilder().setGeneration(state.groupConfig.getGeneration()).build()
+        : release;
   }
 
   static Verdict.Builder startVerdict(ParsedAttempt attempt) {

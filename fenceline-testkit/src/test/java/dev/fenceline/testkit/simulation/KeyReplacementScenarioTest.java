@@ -7,6 +7,8 @@ import dev.fenceline.client.Branch;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.crypto.SignedStatement;
 import dev.fenceline.protocol.effect.Effect;
@@ -27,6 +29,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replacements of replicas' keys in group 0, under cross-group load. */
 class KeyReplacementScenarioTest {
@@ -172,6 +176,95 @@ class KeyReplacementScenarioTest {
         () -> cluster.getConsumer().getSequence(0) == oldSequence);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void appliesAParallelCommitAfterTheKeySetOfAVoteHasExpired(int group) {
+    Runnable reconnectGroups =
+        scenario.dropFrames(
+            (sender, receiver, frame) ->
+                sender.role() == Principal.Role.REPLICA
+                    && receiver.isReplicaOf(1 - sender.group())
+                    && !frame.hasMembershipChange());
+    Outcome.Committed committed =
+        scenario.awaitCommit(scenario.startParallelCommit("call", Scenario.createLease("a", 0, 1)));
+    cluster.getCoordinator(0).kill();
+    expireKeySet(group);
+    var abort = cluster.getCoordinator(1).getClient().abort(committed.decision());
+
+    reconnectGroups.run();
+
+    assertThat(scenario.awaitCommit(abort).branchId()).isEqualTo(committed.branchId());
+    assertThat(scenario.readHolders(1, 1)).containsExactly("a");
+    scenario.awaitSettlement();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsAfterTheKeySetOfAVoteThatTheClientHoldsHasExpired(boolean isParallel) {
+    Runnable reconnectHome =
+        scenario.dropFrames((_, receiver, frame) -> receiver.isReplicaOf(0) && frame.hasSubmit());
+    Branch lease = Scenario.createLease("a", 0, 1);
+    var commit =
+        isParallel
+            ? scenario.startParallelCommit("call", lease)
+            : scenario.startCommit(0, "call", lease);
+    cluster.runUntil(
+        Scenario.TIMEOUT,
+        "the participant votes",
+        () -> cluster.getLeader(1).getStatus().getReservationCount() == 1);
+    expireKeySet(1);
+
+    reconnectHome.run();
+
+    scenario.awaitCommit(commit);
+    scenario.awaitSettlement();
+  }
+
+  @Test
+  void commitsWithTheVoteOfANewKeyOnceTheHomeHasOrderedIt() {
+    commitAcrossGroups(0);
+    replicas.forEach(Node::kill);
+    // The home orders these first, which takes longer than several attempts.
+    Principal edited = Principal.ofCoordinator(1);
+    for (int count = 0; count < 240; count++) {
+      operator.submitChange(
+          MembershipChanges.createMemberChange(
+              cluster.getConfig(), edited, cluster.getConfig().getMember(edited)));
+    }
+    scenario.awaitResult(operator.replaceKey(cluster.getReplica(1, 1), () -> false));
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.listReplicas(1).subList(5, 7).forEach(Node::kill);
+    replicas.forEach(Node::start);
+
+    assertThat(commitAcrossGroups(0).attemptCount()).isGreaterThan(3);
+  }
+
+  /** The replica may have entered the start epoch, and reported for it, before it lost its disk. */
+  @Test
+  void rejoinsAfterADiskLossOnlyAboveTheStartEpochOfAKnownReplacement() {
+    commitAcrossGroups(0);
+    scenario.awaitSettlement();
+    Runnable resumeBlocks =
+        scenario.dropFrames((_, _, frame) -> frame.getConsensus().hasProposal());
+    var _ = operator.replaceKey(replicas.get(3), () -> false);
+    ReplicaNode wiped = replicas.get(6);
+    cluster.runUntil(Scenario.TIMEOUT, "the old key stops", () -> !replicas.get(3).isRunning());
+    long startEpoch = cluster.getMembership().getConfig().log().getKeyEpoch(0);
+    wiped.wipeDisk();
+    wiped.start();
+    cluster.runFor(Duration.ofMillis(300));
+    assertThat(cluster.getEpoch(0)).isLessThan(startEpoch);
+
+    resumeBlocks.run();
+    cluster.runUntil(
+        Scenario.TIMEOUT,
+        "the replica rejoins",
+        () -> wiped.getStatus().getState() == ReplicaState.ACTIVE);
+
+    assertThat(wiped.getStatus().getEpoch())
+        .isGreaterThanOrEqualTo(startEpoch + Quorums.GROUP_SIZE);
+  }
+
   @Test
   void derivesMacKeysForTheNewKey() {
     commitAcrossGroups(0);
@@ -214,6 +307,13 @@ class KeyReplacementScenarioTest {
           .setSignature(firstKeyrings.get(index).sign(Keyring.Domain.COMMIT, proof.getReceipts(0)));
     }
     return proof.build();
+  }
+
+  private void expireKeySet(int group) {
+    for (ReplicaNode replica :
+        cluster.listReplicas(group).subList(0, MembershipLog.EXPIRY_KEY_COUNT)) {
+      scenario.awaitResult(operator.replaceKey(replica, () -> false));
+    }
   }
 
   private void replaceKeys(int replicaCount) {

@@ -173,7 +173,11 @@ abstract sealed class AttemptRun permits HomeLastRun, ParallelRun {
   }
 
   protected final void cancel(ReleaseReason reason, String message) {
-    cancellation = Release.newBuilder().setReason(reason).setMessage(message).build();
+    cancel(Release.newBuilder().setReason(reason).setMessage(message).build());
+  }
+
+  protected final void cancel(Release cause) {
+    cancellation = cause;
     requestRelease();
   }
 

@@ -54,6 +54,10 @@ final class Attempts {
     return environment.scheduler().getMonotonicNanos();
   }
 
+  int getGeneration() {
+    return environment.membership().getConfig().getGeneration();
+  }
+
   CommitWindow getCommitWindow(int group) {
     return sessions.getSession(group).commitWindow;
   }

@@ -68,6 +68,7 @@ final class CommitCall extends PendingCall<Outcome>
   private long firstAttemptNanos;
   private int attemptCount;
   private int invalidAttemptCount;
+  private int attemptGeneration;
   private boolean areStalledGroupsProbed;
 
   /** Once the home group has blocked the decision, each attempt renews the claim there. */
@@ -182,6 +183,7 @@ final class CommitCall extends PendingCall<Outcome>
               isParallel,
               !needsHome && attemptCount % HOME_VISIT_INTERVAL != 0,
               ageProof);
+      attemptGeneration = attempts.getGeneration();
       attempt = attempts.createAttempt(decision, selection, terms);
       // The retries of a contended resource are many, and a block for each would overload its
       // group.
@@ -256,7 +258,7 @@ final class CommitCall extends PendingCall<Outcome>
       }
       case INVALID_ATTEMPT -> {
         // An expiry beyond the cap is invalid too, and a new reading of the group's clock cures it.
-        if (++invalidAttemptCount == MAX_INVALID_ATTEMPTS) {
+        if (!spansMembershipChange(release) && ++invalidAttemptCount == MAX_INVALID_ATTEMPTS) {
           fail(
               new FencelineException(
                   FencelineException.Code.INVALID_ARGUMENT,
@@ -279,6 +281,12 @@ final class CommitCall extends PendingCall<Outcome>
     } else {
       fail(failure);
     }
+  }
+
+  /** A group refuses the keys and grants of another generation than its own. */
+  private boolean spansMembershipChange(Release release) {
+    return release.hasGeneration()
+        && Math.min(release.getGeneration(), attemptGeneration) < attempts.getGeneration();
   }
 
   private void recordLeases(AttemptRun ended, DecisionOutcome outcome) {

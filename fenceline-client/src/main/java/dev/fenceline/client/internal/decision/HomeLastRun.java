@@ -55,7 +55,7 @@ final class HomeLastRun extends AttemptRun {
 
   private void onVote(int group, Vote vote, Certificate certificate) {
     if (vote.hasDeclined()) {
-      cancel(vote.getDeclined().getReason(), vote.getDeclined().getMessage());
+      cancel(vote.getDeclined());
       return;
     }
     votes.addVote(group, vote, certificate);
