@@ -171,6 +171,11 @@ public final class Engine implements StateMachine {
   }
 
   @Override
+  public RulesVersion getRulesVersion() {
+    return state.rules.getVersion();
+  }
+
+  @Override
   public int getReservationCount() {
     return state.reservations.listAttempts().size();
   }

@@ -25,6 +25,10 @@ public final class ExecutionRules {
                 getFormatVersion(RulesVersion.CURRENT)));
   }
 
+  RulesVersion getVersion() {
+    return version;
+  }
+
   public boolean isAtLeast(RulesVersion other) {
     return version.isAtLeast(other);
   }

@@ -149,6 +149,9 @@ public interface StateMachine {
   /** Returns the applied configuration, or null before the first. */
   @Nullable GroupConfig getGroupConfig();
 
+  /** Returns the rules of the last executed block. */
+  RulesVersion getRulesVersion();
+
   int getReservationCount();
 
   /** Returns whether the next block would apply commits of the backlog, even without requests. */

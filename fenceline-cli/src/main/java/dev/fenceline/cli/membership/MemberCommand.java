@@ -4,6 +4,7 @@ import dev.fenceline.ledger.LedgerDirectory;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.config.MemberSecrets;
 import dev.fenceline.protocol.config.MembershipChanges;
 import java.io.IOException;
@@ -73,12 +74,9 @@ public final class MemberCommand {
       ClusterConfig.Member member = config.getMember(getMember());
       ClusterConfig.Member edited =
           address.applyTo(config, getMember(), access.applyTo(getMember(), member));
-      if (edited.equals(member)) {
-        printLine("The entry of " + memberName + " is unchanged.");
-      } else {
-        session.publishChange(
-            MembershipChanges.createMemberChange(config, getMember(), edited), null);
-      }
+      // An unchanged entry is published too: the file may have an edit that no group has applied.
+      session.publishChange(
+          MembershipChanges.createMemberChange(config, getMember(), edited), null);
     }
   }
 
@@ -88,6 +86,11 @@ public final class MemberCommand {
   static final class Revoke extends MemberChangeCommand {
     @Override
     void publishChanges(OperatorSession session) throws IOException {
+      if (!session.getConfig().members().containsKey(getMember())) {
+        throw new ConfigException(
+            memberName
+                + " is not a member. If its entry was deleted by hand, restore it in this directory, so that its key can be retired");
+      }
       session.publishChange(
           MembershipChanges.createMemberChange(session.getConfig(), getMember(), null), null);
     }

@@ -57,6 +57,7 @@ public final class TerminalCommand {
     @Override
     void publishChanges(OperatorSession session) throws IOException {
       InputRules.throwIfPresent(AmbiguousNames.describeName("terminal", name));
+      coordinators.forEach(index -> session.getConfig().getMember(Principal.ofCoordinator(index)));
       MembershipChange.Builder change = MembershipChange.newBuilder();
       TerminalAddition.Builder terminal =
           change

@@ -49,20 +49,19 @@ final class ChangeValidator {
 
   private void checkMemberChange(MemberChange change) {
     Principal principal = Principal.decode(change.getPrincipal());
-    ByteString previousKey = config.getPublicKey(principal);
     ByteString key = change.getEntry().getPublicKey();
-    boolean isPermanent =
-        principal.role() == Principal.Role.REPLICA || principal.role() == Principal.Role.OPERATOR;
-    checkCondition(
-        change.hasEntry() || !isPermanent, principal + " cannot be removed; replace its key");
-    checkCondition(
-        !previousKey.isEmpty() || (change.hasEntry() && !isPermanent),
-        principal + " is not a member");
-    checkCondition(
-        change
-            .getRetiredPublicKey()
-            .equals(key.equals(previousKey) ? ByteString.EMPTY : previousKey),
-        "retired_public_key is not the key that " + principal + " gives up");
+    // A host's file may lack the key of a coordinator or a consumer, and must accept the same
+    // changes.
+    if (principal.role() == Principal.Role.REPLICA || principal.role() == Principal.Role.OPERATOR) {
+      ByteString previousKey = config.getPublicKey(principal);
+      checkCondition(change.hasEntry(), principal + " cannot be removed; replace its key");
+      checkCondition(!previousKey.isEmpty(), principal + " is not a member");
+      checkCondition(
+          change
+              .getRetiredPublicKey()
+              .equals(key.equals(previousKey) ? ByteString.EMPTY : previousKey),
+          "retired_public_key is not the key that " + principal + " gives up");
+    }
     checkCondition(!config.log().isRetired(key), "the new key of " + principal + " is retired");
     change.getEntry().getGroupsList().forEach(this::checkGroup);
     for (String terminal : change.getEntry().getTerminalsList()) {
@@ -78,10 +77,6 @@ final class ChangeValidator {
     checkCondition(terminal.getGroupsCount() > 0, "the terminal has no group");
     terminal.getGroupsList().forEach(this::checkGroup);
     terminal.getZoneOverridesList().forEach(zone -> checkGroup(zone.getGroup()));
-    for (int index : terminal.getCoordinatorsList()) {
-      Principal coordinator = Principal.ofCoordinator(index);
-      checkCondition(config.members().containsKey(coordinator), coordinator + " is not a member");
-    }
   }
 
   private void checkGroup(int group) {

@@ -5,6 +5,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.SignedChange;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -77,6 +78,40 @@ public final class GroupConfigs {
             "the cluster file has %s for %s, but the group's state has %s. Correct the file; the data directory is intact"
                 .formatted(fileValue, entry.getKey(), entry.getValue()));
       }
+    }
+  }
+
+  /**
+   * Throws {@link ConfigException} if {@code file} withdraws a grant or a consumer of {@code
+   * applied} without a signed change. It may lack a coordinator, because that key is then refused.
+   */
+  public static void checkWithdrawals(ClusterConfig file, int group, GroupConfig applied) {
+    ClusterConfig ordered =
+        MembershipChanges.applyChanges(
+            applyConfig(file, group, applied),
+            file.log().listChangesAfter(applied.getGeneration()));
+    List<String> withdrawals = new ArrayList<>();
+    for (Principal coordinator : file.getPrincipals(Principal.Role.COORDINATOR)) {
+      List<String> terminals =
+          ordered.terminals().keySet().stream()
+              .filter(
+                  name ->
+                      ordered.isGranted(coordinator, name) && !file.isGranted(coordinator, name))
+              .sorted()
+              .toList();
+      if (!terminals.isEmpty()) {
+        withdrawals.add("the terminals " + terminals + " of " + coordinator);
+      }
+    }
+    List<Integer> fileConsumers = listConsumers(file, group);
+    listConsumers(ordered, group).stream()
+        .filter(index -> !fileConsumers.contains(index))
+        .forEach(index -> withdrawals.add(Principal.ofConsumer(index).toString()));
+    if (!withdrawals.isEmpty()) {
+      throw new ConfigException(
+          ("the cluster file lacks entries that are in force in group=%d: %s. An edit of the file withdraws nothing. "
+                  + "Undo it, and use `fenceline member edit` or `fenceline member revoke`; the data directory is intact")
+              .formatted(group, String.join(", ", withdrawals)));
     }
   }
 

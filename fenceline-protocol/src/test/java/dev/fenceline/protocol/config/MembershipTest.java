@@ -12,6 +12,7 @@ import dev.fenceline.protocol.wire.ReceiptPin;
 import dev.fenceline.protocol.wire.SignedChange;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,17 @@ class MembershipTest {
         .hasMessageContaining("is retired");
     assertThatThrownBy(() -> ClusterDirectory.open(directory.getRoot()))
         .hasMessageContaining("is retired");
+  }
+
+  @Test
+  void acceptsTheRevocationOfAMemberThatItsFileAlreadyLacks() {
+    Map<Principal, ClusterConfig.Member> members = new HashMap<>(original.members());
+    members.remove(COORDINATOR);
+    membership.replaceFile(original.withMembers(members));
+
+    learnChange(MembershipChanges.createMemberChange(original, COORDINATOR, null));
+
+    assertThat(membership.getConfig().log().isRetired(original.getPublicKey(COORDINATOR))).isTrue();
   }
 
   @Test

@@ -1,8 +1,10 @@
 package dev.fenceline.server.replica;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.config.GroupConfigs;
 import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.crypto.Keyring;
@@ -55,6 +57,15 @@ final class ConfigService {
     scheduler = environment.scheduler();
     membership.addListener(this::onMembershipChanged);
     onMembershipChanged(membership.getConfig());
+  }
+
+  /** Throws {@link ConfigException} if only the cluster file withdraws a grant or a consumer. */
+  void start() {
+    synchronizeConfig();
+    // Under earlier rules, a block that this replica lacks may still apply an edit of the file.
+    if (appliedConfig != null && chain.getEngine().getRulesVersion().isAtLeast(RulesVersion.V2)) {
+      GroupConfigs.checkWithdrawals(membership.getConfig(), group, appliedConfig);
+    }
   }
 
   GroupConfig createFileConfig() {

@@ -3,6 +3,7 @@ package dev.fenceline.server.replica;
 import dev.fenceline.engine.StateMachine;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Answer;
@@ -150,6 +151,11 @@ final class OwnedStateMachine implements StateMachine {
   @Override
   public @Nullable GroupConfig getGroupConfig() {
     return getDelegate().getGroupConfig();
+  }
+
+  @Override
+  public RulesVersion getRulesVersion() {
+    return getDelegate().getRulesVersion();
   }
 
   @Override

@@ -80,12 +80,37 @@ class ClusterFileScenarioTest {
   }
 
   @Test
-  void ignoresGrantsThatAreEditedInEveryFile() {
+  void refusesToStartWithAGrantThatOnlyTheFileWithdraws() {
     Map<Principal, ClusterConfig.Member> members = new HashMap<>(original.members());
     members.put(SECOND, original.getMember(SECOND).withAccess(Set.of(), List.of()));
-    restartInTurn(replicas, original.withMembers(members));
 
-    scenario.commitCommands(1, 1, Duration.ZERO);
+    expectStartFailure(original.withMembers(members), "terminals [T01] of coordinator-1");
+
+    setGrants();
+    cluster.setConfig(cluster.getMembership().getConfig());
+    replicas.get(2).kill();
+    replicas.get(2).start();
+    awaitGeneration(1);
+    assertPermissionDenied();
+    scenario.awaitSettlement();
+  }
+
+  @Test
+  void refusesToStartWithAConsumerThatOnlyTheFileRemoves() {
+    Map<Principal, ClusterConfig.Member> members = new HashMap<>(original.members());
+    members.remove(Principal.ofConsumer(0));
+
+    expectStartFailure(original.withMembers(members), "consumer-0");
+  }
+
+  @Test
+  void ignoresAGrantThatIsAddedInEveryFile() {
+    setGrants();
+    awaitGeneration(1);
+
+    restartInTurn(replicas, cluster.getMembership().getConfig().withMembers(original.members()));
+
+    assertPermissionDenied();
     scenario.awaitSettlement();
   }
 
