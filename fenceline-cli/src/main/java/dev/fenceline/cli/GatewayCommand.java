@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,7 +41,7 @@ final class GatewayCommand implements Callable<Integer> {
   @Nullable String listenHost;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException {
     ClusterDirectory directory = directoryOption.open();
     Principal coordinator = Principal.ofCoordinator(coordinatorIndex);
     int configuredPort = directory.getConfig().getMember(coordinator).port();
@@ -66,7 +65,6 @@ final class GatewayCommand implements Callable<Integer> {
         .printf(
             "Listening on http://%s:%d; the token is in %s%n",
             host, gateway.getAddress().getPort(), directory.getGatewayTokenFile(coordinator));
-    new CountDownLatch(1).await();
-    return 0;
+    throw gateway.awaitRetirement();
   }
 }

@@ -14,14 +14,18 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The pid file of a member's process. The process holds a lock on it until it ends, so a pid that
  * is read from a locked file has not been recycled.
  */
 public final class ProcessFile {
+  private static final String SUFFIX = ".pid";
+
   // Two one-byte regions: the first excludes a second process, the second marks the pid as valid.
   private static final long OWNERSHIP_POSITION = 0;
   private static final long VALIDITY_POSITION = 1;
@@ -73,7 +77,22 @@ public final class ProcessFile {
     }
   }
 
+  /** Lists the principals that have a pid file, including those that are no longer members. */
+  public static List<Principal> listPrincipals(ClusterDirectory directory) {
+    try (Stream<Path> files = Files.list(directory.getDataRoot())) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.endsWith(SUFFIX))
+          .flatMap(name -> Stream.ofNullable(Principal.parseName(name.replace(SUFFIX, ""))))
+          .toList();
+    } catch (NoSuchFileException exception) {
+      return List.of();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
   private static Path getPath(ClusterDirectory directory, Principal principal) {
-    return directory.getDataRoot().resolve(principal + ".pid");
+    return directory.getDataRoot().resolve(principal + SUFFIX);
   }
 }

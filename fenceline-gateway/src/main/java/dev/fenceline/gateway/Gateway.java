@@ -17,6 +17,7 @@ import dev.fenceline.gateway.status.StatusRoutes;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.transport.NettyNode;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -41,6 +42,7 @@ public final class Gateway implements AutoCloseable {
   private final StatusRoutes statusRoutes;
   private final Router router;
   private final HttpServer server;
+  private final CompletableFuture<ConfigException> retirement = new CompletableFuture<>();
 
   /** Starts to serve on {@code address}. */
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -55,6 +57,7 @@ public final class Gateway implements AutoCloseable {
                 directory.getGatewayTokenFile(coordinator), Gateway::parseToken),
             registry);
     var node = new NettyNode(directory, coordinator);
+    node.addRetirementHandler(retirement::complete);
     client = NettyClients.startClient(node, directory.getRoot(), ClientOptions.DEFAULTS);
     ledger =
         new LedgerClient(
@@ -88,6 +91,11 @@ public final class Gateway implements AutoCloseable {
 
   public InetSocketAddress getAddress() {
     return server.getAddress();
+  }
+
+  /** Blocks until the coordinator's key is retired, and returns the error that says so. */
+  public ConfigException awaitRetirement() {
+    return retirement.join();
   }
 
   List<String> listRoutes() {

@@ -33,6 +33,7 @@ public final class LedgerService implements Closeable {
   private LedgerService(ClusterDirectory directory, Principal principal) {
     node = new NettyNode(directory, principal);
     node.setFailureHandler(termination::completeExceptionally);
+    node.addRetirementHandler(termination::completeExceptionally);
   }
 
   /** Recovers every group of shard {@code index}, then streams and listens. */
@@ -66,7 +67,10 @@ public final class LedgerService implements Closeable {
     }
   }
 
-  /** Completes when the service is closed, and fails when a disk error stops it. */
+  /**
+   * Completes when the service is closed, and fails after a disk error or the retirement of its
+   * key.
+   */
   public CompletableFuture<Void> getTermination() {
     return termination;
   }

@@ -1,8 +1,10 @@
 package dev.fenceline.transport;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.runtime.Connection;
@@ -84,6 +86,25 @@ public final class NettyNode implements Scheduler, Network, AutoCloseable {
   /** Sets the receiver of whatever a callback throws. The default logs it. */
   public void setFailureHandler(Consumer<Throwable> handler) {
     context.loop.setFailureHandler(handler);
+  }
+
+  /**
+   * Calls {@code handler} once a change retires this node's key, after the change is saved. Call it
+   * before {@link #start}.
+   */
+  public void addRetirementHandler(Consumer<ConfigException> handler) {
+    Membership membership = environment.membership();
+    ByteString ownKey = membership.getConfig().getPublicKey(context.principal);
+    membership.addListener(
+        config -> {
+          if (config.log().isRetired(ownKey)) {
+            String message =
+                config.members().containsKey(context.principal)
+                    ? "the key of " + context.principal + " is retired; start it with its new keys"
+                    : context.principal + " is revoked";
+            execute(() -> handler.accept(new ConfigException(message)));
+          }
+        });
   }
 
   /** Creates the endpoint on the node's thread, and delivers all network events to it. */

@@ -117,6 +117,13 @@ public final class LocalCluster implements AutoCloseable {
         .toList();
   }
 
+  /** Like {@link #listMembers}, with the revoked and replaced members that have run here. */
+  List<Principal> listStoppableMembers() {
+    return Stream.concat(listMembers().stream(), ProcessFile.listPrincipals(directory).stream())
+        .distinct()
+        .toList();
+  }
+
   /** Starts every process that is not running, and waits until all are ready. */
   public void start() throws IOException, InterruptedException {
     start(listMembers());
@@ -170,7 +177,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public void stop() throws InterruptedException {
-    stop(listMembers());
+    stop(listStoppableMembers());
   }
 
   /** Sends SIGTERM, and SIGKILL to any process that remains after 20 seconds. */

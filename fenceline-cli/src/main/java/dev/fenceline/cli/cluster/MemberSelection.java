@@ -28,7 +28,7 @@ final class MemberSelection {
   @Option(names = "--json", description = "Print the status afterwards, as JSON.")
   boolean isJson;
 
-  List<Principal> selectMembers(LocalCluster cluster) {
+  List<Principal> selectMembers(LocalCluster cluster, List<Principal> members) {
     Path bundleRoot = ClusterDirectory.getBundleRoot(cluster.getDirectory().getRoot());
     if (Files.isDirectory(bundleRoot)) {
       throw new ParameterException(
@@ -36,7 +36,6 @@ final class MemberSelection {
           "this cluster has a host list; run the command on each host, with that host's directory from "
               + bundleRoot);
     }
-    List<Principal> members = cluster.listMembers();
     for (String name : names) {
       if (members.stream().noneMatch(member -> member.toString().equals(name))) {
         throw new ParameterException(

@@ -51,7 +51,7 @@ final class StartCommand implements Callable<Integer> {
     ClusterDirectory directory = directoryOption.open();
     try (LocalCluster cluster = LocalCluster.openDetached(directory)) {
       List<Principal> members =
-          selection.selectMembers(cluster).stream()
+          selection.selectMembers(cluster, cluster.listMembers()).stream()
               .filter(member -> !skipsGateway || member.role() != Principal.Role.COORDINATOR)
               .toList();
       if (isDryRun) {

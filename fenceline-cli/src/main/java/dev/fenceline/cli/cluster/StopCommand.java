@@ -25,7 +25,7 @@ final class StopCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     try (LocalCluster cluster = LocalCluster.openDetached(directoryOption.open())) {
       List<Principal> running =
-          selection.selectMembers(cluster).stream()
+          selection.selectMembers(cluster, cluster.listStoppableMembers()).stream()
               .filter(member -> cluster.getProcess(member).isPresent())
               .toList();
       if (isForced) {

@@ -1,13 +1,11 @@
 package dev.fenceline.server.process;
 
-import com.google.protobuf.ByteString;
 import dev.fenceline.consensus.WriteAheadLog;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ConfigException;
-import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.FramePreparer;
@@ -105,7 +103,7 @@ public final class ReplicaProcess {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
     NettyNode network = new NettyNode(directory, principal);
     network.setFailureHandler(ReplicaProcess::haltProcess);
-    haltOnRetirement(network, principal);
+    network.addRetirementHandler(ReplicaProcess::haltProcess);
     // With a core or less, a second thread only adds wake-ups: journal/replica-runtime.md.
     boolean hasSpareCore =
         Runtime.getRuntime().availableProcessors()
@@ -197,24 +195,6 @@ public final class ReplicaProcess {
     while (requestStatus().join().getIsLeader() && System.nanoTime() - deadlineNanos < 0) {
       Thread.sleep(HANDOVER_POLL_INTERVAL);
     }
-  }
-
-  /** Halts in a later task, so that the change is first saved and passed on. */
-  private static void haltOnRetirement(NettyNode network, Principal principal) {
-    Membership membership = network.getEnvironment().membership();
-    ByteString ownKey = membership.getConfig().getPublicKey(principal);
-    membership.addListener(
-        config -> {
-          if (config.log().isRetired(ownKey)) {
-            network.execute(
-                () ->
-                    haltProcess(
-                        new ConfigException(
-                            "the key of "
-                                + principal
-                                + " is retired; start it with its new keys")));
-          }
-        });
   }
 
   private static void haltProcess(Throwable failure) {
