@@ -1,5 +1,7 @@
 package dev.fenceline.cli.membership;
 
+import dev.fenceline.cli.ProcessFile;
+import dev.fenceline.ledger.LedgerDirectory;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
@@ -7,6 +9,8 @@ import dev.fenceline.protocol.config.MemberSecrets;
 import dev.fenceline.protocol.crypto.CertificateAuthority;
 import dev.fenceline.server.storage.DurableFiles;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine.Parameters;
@@ -40,10 +44,29 @@ abstract class MemberChangeCommand extends ChangeCommand {
     ClusterDirectory bundle =
         ClusterDirectory.ofConfig(
             directory.getRoot().resolve("members").resolve(memberName), directory.getConfig());
+    deleteUnusedJournals(bundle.getRoot());
     DurableFiles.deleteRecursively(bundle.getKeyDirectory());
     directory.copyKeys(bundle, List.of(getMember()));
     bundle.saveClusterFile();
     printLine("The new keys of %s are in %s.".formatted(memberName, bundle.getRoot()));
     return bundle;
+  }
+
+  /**
+   * Deletes the empty journals that {@code member add} has left in a shard's bundle. On the shard's
+   * host they would replace the real ones, and it would repeat its commands.
+   */
+  private void deleteUnusedJournals(Path bundleRoot) throws IOException {
+    if (!Files.exists(ClusterDirectory.getClusterFile(bundleRoot))) {
+      return;
+    }
+    ClusterDirectory bundle = ClusterDirectory.open(bundleRoot);
+    Principal member = getMember();
+    if (bundle.getConfig().listLedgerShards().contains(member)
+        && Files.exists(bundle.getDataDirectory(member))
+        && ProcessFile.listPrincipals(bundle).isEmpty()
+        && new LedgerDirectory(bundle, member).isUnused()) {
+      DurableFiles.deleteRecursively(bundle.getDataRoot());
+    }
   }
 }
