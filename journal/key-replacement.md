@@ -36,7 +36,7 @@ One simulator seed in 7 replaces keys continuously. The first run, of about 40 s
 | A vote that was signed again with the new key counted as a second vote. | The monitor was wrong. |
 
 After that, 200 such seeds passed, with 5,593 changes. A replica that has forgotten votes also waits for the start epoch, for the reason that applies to skipped epochs.
-That rule rests on that argument: no model or seed has failed without it.
+A scenario checks the epoch in which it rejoins, but no model or seed has shown a fork without the rule.
 
 ## Old certificates
 
@@ -64,3 +64,14 @@ and was replaced on a new address with an empty disk, while its neighbour was ki
 | with a ramp, after both corrections | 21,388 decisions, none refused or unknown. Commits took 29 ms at p50, 289 ms at p99 and 2.7 s at most. Each `member rotate` took 6 to 17 s. |
 
 `check` passed both times, and both offline verifiers accepted the first block's certificate with the saved receipts, which took 175 bytes a block.
+
+## Later corrections
+
+| failure | correction |
+| --- | --- |
+| A grant that was withdrawn by hand, as 0.1.0 prescribes, stayed in force with one log line. `member edit` would then have called the entry unchanged. | A replica refuses to start with that file, and `member edit` always signs. Halting running replicas was rejected: one copied file would stop the cluster. |
+| A host whose file lacked a coordinator refused its revocation, and so every later change. | A change of a coordinator or consumer is valid whatever the file says of that member. |
+| Seed 6628: a home could not verify a vote of a key that it had not ordered, and the call failed as invalid. | The release names the group's generation, and the client does not count it. |
+| After 3 replacements, `accept-restore` refused the ledger's whole record, so an older backup lost every later decision. | It reads the record twice, and imports what leads to a pin or a valid proof. It holds one hash for each expired block. |
+| `save-receipts` after a restore discarded the lost blocks, and with them the only path to their pins. | It keeps the receipts through the last pin. |
+| A rotated shard's bundle still had the empty journals of `member add`, which `rsync` would put over the real ones. | `member rotate` deletes them. |

@@ -6,6 +6,7 @@ import dev.fenceline.client.stream.InvalidPageException;
 import dev.fenceline.client.stream.PageVerifier;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.LedgerEntry;
@@ -18,6 +19,7 @@ import dev.fenceline.protocol.wire.ResultOrigin;
 import dev.fenceline.protocol.wire.StreamPage;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and verifies the blocks after a restore's cut that the external service has recorded. */
@@ -41,6 +43,11 @@ final class LedgerHistory implements AutoCloseable {
     void visitBlock(RecordedBlock block) throws IOException;
   }
 
+  /** Receives each block's receipt hash before the {@link Visitor} receives the block. */
+  private interface ReceiptVisitor {
+    void visitReceipt(long sequence, ByteString hash, boolean isExpired) throws IOException;
+  }
+
   private final LedgerClient ledger;
   private final CertificateVerifier verifier;
 
@@ -57,7 +64,43 @@ final class LedgerHistory implements AutoCloseable {
     if (RestoreSession.awaitResult(ledger.readStatus(group)).hasRewind()) {
       throw new IOException("it is still changing to the new history of group=" + group);
     }
-    Reader reader = new Reader(group, restore, visitor);
+    LinkedReceipts linked = collectLinkedReceipts(group, restore);
+    ReceiptVisitor checkLink =
+        (sequence, hash, isExpired) -> {
+          if (isExpired && !linked.isLinked(sequence, hash)) {
+            throw new IOException(
+                "its block with sequence="
+                    + sequence
+                    + " is from an expired key set, and leads to no pin");
+          }
+        };
+    readRecord(group, restore, checkLink, visitor);
+  }
+
+  /** Reads the record once in advance, if the group has an expired key set. */
+  private LinkedReceipts collectLinkedReceipts(int group, Restore restore) {
+    MembershipLog log = verifier.getConfig().log();
+    Set<ByteString> pinnedHashes = log.collectPinnedHashes(group);
+    var linked = new LinkedReceipts();
+    if (log.isKeySetExpired(group, 0)) {
+      try {
+        readRecord(
+            group,
+            restore,
+            (sequence, hash, isExpired) ->
+                linked.addReceipt(sequence, hash, isExpired, pinnedHashes.contains(hash)),
+            _ -> {});
+      } catch (IOException _) {
+        // The second read fails at the same block, or at the first one that is not linked.
+      }
+    }
+    return linked;
+  }
+
+  private void readRecord(
+      int group, Restore restore, ReceiptVisitor receiptVisitor, Visitor visitor)
+      throws IOException {
+    Reader reader = new Reader(group, restore, receiptVisitor, visitor);
     LedgerRecordQuery.Builder query =
         LedgerRecordQuery.newBuilder()
             .setIncludeBlocks(true)
@@ -91,6 +134,7 @@ final class LedgerHistory implements AutoCloseable {
 
   private final class Reader {
     private final Restore restore;
+    private final ReceiptVisitor receiptVisitor;
     private final Visitor visitor;
     private final PageVerifier pages;
     private long sequence;
@@ -99,10 +143,11 @@ final class LedgerHistory implements AutoCloseable {
     /** The receipt hash of block {@code sequence}; null after an entry without receipts. */
     private @Nullable ByteString receiptHash;
 
-    Reader(int group, Restore restore, Visitor visitor) {
+    Reader(int group, Restore restore, ReceiptVisitor receiptVisitor, Visitor visitor) {
+      this.receiptVisitor = receiptVisitor;
       this.restore = restore;
       this.visitor = visitor;
-      pages = new PageVerifier(verifier, group);
+      pages = new PageVerifier(verifier.withExpiredKeys(), group);
       sequence = restore.getKeptSequence();
       receiptHash = restore.getKeptReceiptHash();
     }
@@ -140,14 +185,14 @@ final class LedgerHistory implements AutoCloseable {
       }
       try {
         for (StreamBlock block : pages.addPage(page.build(), sequence)) {
-          addProvenBlock(block);
+          addProvenBlock(block, verifier.hasExpiredKeys(entry.getProof()));
         }
       } catch (InvalidPageException exception) {
         throw new IOException("its record is invalid: " + exception.getMessage(), exception);
       }
     }
 
-    private void addProvenBlock(StreamBlock block) throws IOException {
+    private void addProvenBlock(StreamBlock block, boolean isExpired) throws IOException {
       Receipt receipt = block.receipt();
       if (receiptHash != null && !receiptHash.equals(receipt.getParentReceiptHash())) {
         throw new IOException(
@@ -157,6 +202,7 @@ final class LedgerHistory implements AutoCloseable {
       }
       sequence = receipt.getSequence();
       receiptHash = Digests.computeDigest(Digests.Domain.RECEIPT, block.receiptBytes());
+      receiptVisitor.visitReceipt(sequence, receiptHash, isExpired);
       ResultOrigin origin =
           ResultOrigin.newBuilder()
               .setRestartEpoch(Restores.getRestartEpoch(receipt))

@@ -1,6 +1,7 @@
 package dev.fenceline.cli.restore;
 
 import dev.fenceline.cli.cluster.GroupStatuses;
+import dev.fenceline.cli.verify.LinkedCertificates;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.internal.NettyClients;
@@ -47,12 +48,14 @@ final class RestoreSession implements AutoCloseable {
   final CertificateVerifier verifier;
   final LedgerHistory ledgerHistory;
   final GroupScanner scanner;
+  private final ClusterDirectory directory;
   private final FencelineClient client;
   private final Duration timeout;
 
   /** {@code timeout} applies to each request. */
   RestoreSession(ClusterDirectory directory, Duration timeout) {
     config = directory.getConfig();
+    this.directory = directory;
     this.timeout = timeout;
     var node = new NettyNode(directory, Principal.OPERATOR);
     verifier = node.getEnvironment().createVerifier();
@@ -97,7 +100,7 @@ final class RestoreSession implements AutoCloseable {
   CertificateVerifier.CertifiedResult verifyCertificate(String source, Certificate certificate)
       throws IOException {
     try {
-      return verifier.verifyAnyFormat(certificate);
+      return LinkedCertificates.verifyCertificate(directory, verifier, certificate);
     } catch (InvalidCertificateException exception) {
       throw new IOException(
           source + " has an invalid certificate: " + exception.getMessage(), exception);

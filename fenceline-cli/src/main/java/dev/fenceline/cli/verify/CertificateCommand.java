@@ -9,12 +9,10 @@ import dev.fenceline.protocol.certificate.CertificateJson;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.certificate.SignedJson;
-import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.crypto.Ed25519Keyring;
 import dev.fenceline.protocol.wire.Certificate;
-import dev.fenceline.protocol.wire.CommitProof;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -134,16 +132,7 @@ public final class CertificateCommand {
       throws IOException, InvalidCertificateException {
     ClusterConfig config = directory.getConfig();
     var verifier = new CertificateVerifier(config, Ed25519Keyring.createVerifier(config));
-    verifier.withExpiredKeys().verifyAnyFormat(certificate);
-    for (Certificate part : VoteCertificates.splitCertificate(certificate)) {
-      CommitProof proof = part.getProof();
-      var receipts =
-          new ReceiptFile(directory, verifier.withExpiredKeys().verifyProof(proof).getGroup());
-      if (verifier.hasExpiredKeys(proof)
-          && !receipts.linksToPin(proof.getReceiptsList().getLast())) {
-        verifier.verifyProof(proof);
-      }
-    }
+    LinkedCertificates.verifyCertificate(directory, verifier, certificate);
   }
 
   private static Certificate decodeCertificate(JsonNode text) throws InvalidCertificateException {

@@ -4,10 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.config.ClusterDirectory;
-import dev.fenceline.protocol.config.KeyReplacement;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.Receipt;
-import dev.fenceline.protocol.wire.ReceiptPin;
 import dev.fenceline.server.storage.DurableFiles;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -18,9 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Base64;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * A group's saved receipts: a version line, and then one receipt in Base64 on each line, in order.
@@ -49,12 +45,7 @@ final class ReceiptFile {
     if (!Files.exists(getPath())) {
       return false;
     }
-    Set<ByteString> pinnedHashes =
-        directory.getConfig().log().listReplacements(group).stream()
-            .map(KeyReplacement::pin)
-            .filter(Objects::nonNull)
-            .map(ReceiptPin::getReceiptHash)
-            .collect(Collectors.toSet());
+    Set<ByteString> pinnedHashes = directory.getConfig().log().collectPinnedHashes(group);
     ByteString hash = Digests.computeDigest(Digests.Domain.RECEIPT, receipt);
     try (BufferedReader reader = openReader()) {
       for (String line = reader.readLine();
@@ -99,18 +90,25 @@ final class ReceiptFile {
     Files.write(getPath(), lines, StandardOpenOption.APPEND, StandardOpenOption.DSYNC);
   }
 
-  /** Removes the receipts after {@code sequence}, which a restore has discarded. */
+  /**
+   * Removes the receipts after {@code sequence}, which a restore has discarded. It keeps those that
+   * link earlier certificates to a pin.
+   */
   void truncateAfter(long sequence) throws IOException {
-    long length = HEADER.length() + 1L;
+    Set<ByteString> pinnedHashes = directory.getConfig().log().collectPinnedHashes(group);
+    long offset = HEADER.length() + 1L;
+    long keptLength = offset;
     try (BufferedReader reader = openReader();
         var file = new RandomAccessFile(getPath().toFile(), "rw")) {
-      for (String line = reader.readLine();
-          line != null
-              && Receipt.parseFrom(Base64.getDecoder().decode(line)).getSequence() <= sequence;
-          line = reader.readLine()) {
-        length += line.length() + 1;
+      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+        ByteString receipt = ByteString.copyFrom(Base64.getDecoder().decode(line));
+        offset += line.length() + 1;
+        if (Receipt.parseFrom(receipt).getSequence() <= sequence
+            || pinnedHashes.contains(Digests.computeDigest(Digests.Domain.RECEIPT, receipt))) {
+          keptLength = offset;
+        }
       }
-      file.setLength(length);
+      file.setLength(keptLength);
     }
   }
 

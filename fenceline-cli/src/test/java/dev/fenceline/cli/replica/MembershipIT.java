@@ -5,21 +5,33 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.fenceline.cli.CommandResult;
+import dev.fenceline.cli.cluster.FreePorts;
 import dev.fenceline.cli.cluster.LocalCluster;
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.Outcome;
+import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.certificate.CertificateJson;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.json.Json;
+import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.server.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -36,17 +48,28 @@ class MembershipIT {
   void changesMembersWithoutAFailedDecision() throws Exception {
     try (LocalCluster cluster =
         LocalCluster.initialize(root, 1, 1, 1, Map.of(Setting.MIN_FREE_DISK_BYTES, 0L))) {
-      cluster.start(cluster.getDirectory().getConfig().getPrincipals(Principal.Role.REPLICA));
+      cluster.startWithoutGateway();
       try (var load = new CommitLoad(root);
           FencelineClient runningClient = FencelineClient.open(root, 0)) {
         runningClient.connect(List.of("T01")).join();
+        runCommand("backup", "--group", 0, "--output", root.resolve("backup")).getOutput();
         load.startLoad();
+
         addTerminal();
         Outcome.Committed early = commitCommand(runningClient, "early");
+        Path certificate =
+            Files.writeString(
+                root.resolve("certificate.json"),
+                CertificateJson.formatCertificate(early.certificate()).toString());
         addEditAndRevokeCoordinator();
-        replaceThreeKeys(early);
+        replaceThreeKeys(certificate);
+
         load.stopLoad();
         load.verifyCommits();
+
+        restoreBackup(cluster, certificate);
+        load.verifyCommits();
+        rotateAddedShard();
       } finally {
         cluster.kill(cluster.listMembers());
       }
@@ -59,12 +82,21 @@ class MembershipIT {
     runCommand("terminal", "add", "T02", "--groups", 0, "--grant", 0).getOutput();
   }
 
-  private void addEditAndRevokeCoordinator() {
+  private void addEditAndRevokeCoordinator() throws IOException {
     assertThat(runCommand("member", "add", "coordinator-7", "--terminals", "T03").errors())
         .contains("unknown terminal");
     runCommand("member", "add", "coordinator-7", "--terminals", "T02").getOutput();
+    Principal added = Principal.ofCoordinator(7);
+    var cluster = new LocalCluster(ClusterDirectory.open(root));
+    cluster.startMember(
+        added, List.of("gateway", "--directory=" + root, "--coordinator=7", "--port=0"));
+    Path gatewayLog = cluster.getDirectory().getLogFile(added);
+    await()
+        .atMost(CommitLoad.TIMEOUT)
+        .until(() -> Files.readString(gatewayLog).contains("Listening"));
     try (FencelineClient client = FencelineClient.open(root.resolve("members/coordinator-7"), 7)) {
       commitCommand(client, "added");
+      withdrawGrantsInFile(added);
 
       runCommand("member", "edit", "coordinator-7", "--terminals", "").getOutput();
       assertThatThrownBy(() -> commitCommand(client, "suspended")).hasMessageContaining("grant");
@@ -74,23 +106,109 @@ class MembershipIT {
           .atMost(CommitLoad.TIMEOUT)
           .until(() -> client.getOperations().countActiveReplicas().join().get(0) == 0);
     }
+    await().atMost(CommitLoad.TIMEOUT).until(() -> cluster.getProcess(added).isEmpty());
+    assertThat(gatewayLog).content().contains("coordinator-7 is revoked");
     runCommand("member", "rotate", "operator").getOutput();
   }
 
-  private void replaceThreeKeys(Outcome.Committed early) throws IOException {
-    Path certificate =
-        Files.writeString(
-            root.resolve("certificate.json"),
-            CertificateJson.formatCertificate(early.certificate()).toString());
+  private void withdrawGrantsInFile(Principal coordinator) throws IOException {
+    ClusterDirectory directory = ClusterDirectory.open(root);
+    var members = new LinkedHashMap<>(directory.getConfig().members());
+    members.computeIfPresent(coordinator, (_, member) -> member.withAccess(Set.of(), List.of()));
+    directory.withConfig(directory.getConfig().withMembers(members)).saveClusterFile();
+  }
+
+  private void replaceThreeKeys(Path certificate) throws IOException {
     for (int index = 0; index < MembershipLog.EXPIRY_KEY_COUNT; index++) {
       assertThat(runCommand("member", "rotate", Principal.ofReplica(0, index)).getOutput())
           .contains("Restarted");
       assertThat(runCommand("certificate", "verify", certificate).getOutput()).startsWith("VALID");
     }
-    Files.delete(root.resolve("receipts/group-0.txt"));
+    Path movedReceipts = Files.move(root.resolve("receipts"), root.resolve("moved-receipts"));
     assertThat(runCommand("certificate", "verify", certificate).output())
         .startsWith("INVALID")
         .contains("pinned");
+    Files.move(movedReceipts, root.resolve("receipts"));
+  }
+
+  /** The backup's key set has expired, and so has that of most blocks in the ledger's record. */
+  private void restoreBackup(LocalCluster cluster, Path certificate) throws Exception {
+    ClusterDirectory directory = ClusterDirectory.open(root);
+    List<Principal> replicas = directory.getConfig().getPrincipals(Principal.Role.REPLICA);
+    long lastSequence =
+        listStatuses().mapToLong(ReplicaStatus::getCommittedSequence).max().orElseThrow();
+    try (var ledger = new LedgerClient(directory, Principal.OPERATOR, CommitLoad.TIMEOUT)) {
+      await()
+          .atMost(CommitLoad.TIMEOUT)
+          .until(() -> ledger.readStatus(0).join().getSequence() >= lastSequence);
+    }
+    cluster.kill(replicas);
+    for (Principal replica : replicas) {
+      DurableFiles.deleteRecursively(directory.getDataDirectory(replica));
+    }
+    Path backup = root.resolve("backup");
+    long keptSequence =
+        Json.parseValue(Files.readAllBytes(backup.resolve("backup.json")))
+            .get("certified_sequence")
+            .asLong();
+    runCommand(
+            "restore",
+            "--group=0",
+            "--input=" + backup,
+            "--restart-group",
+            "--accept-loss-after=" + keptSequence)
+        .getOutput();
+    runCommand("cluster", "start", "--no-gateway").getOutput();
+    int generation = signPendingChanges(directory);
+
+    runCommand(
+            "group",
+            "accept-restore",
+            "--group=0",
+            "--timeout-ms=" + CommitLoad.TIMEOUT.toMillis(),
+            "--certificate",
+            certificate)
+        .getOutput();
+
+    assertThat(listStatuses().filter(status -> status.getConfigGeneration() == generation))
+        .hasSizeGreaterThanOrEqualTo(Quorums.QUORUM);
+    runCommand("certificate", "save-receipts").getOutput();
+    assertThat(runCommand("certificate", "verify", certificate).getOutput()).startsWith("VALID");
+  }
+
+  /** Signs more changes than a group orders during an import, and returns the generation. */
+  private static int signPendingChanges(ClusterDirectory directory) throws IOException {
+    ClusterConfig config = directory.getConfig();
+    Keyring operator = directory.loadKeyring(Principal.OPERATOR);
+    Principal coordinator = Principal.ofCoordinator(0);
+    var change =
+        MembershipChanges.createMemberChange(config, coordinator, config.getMember(coordinator));
+    for (int count = 0; count < 600; count++) {
+      config =
+          MembershipChanges.applyChanges(
+              config, List.of(MembershipChanges.signChange(config, operator, change)));
+    }
+    directory.withConfig(config).saveClusterFile();
+    return config.getGeneration();
+  }
+
+  private void rotateAddedShard() throws IOException {
+    // With host bundles, a new shard's journals go into its own bundle.
+    Files.createDirectory(ClusterDirectory.getBundleRoot(root));
+    Path bundleData = root.resolve("members/consumer-1/data");
+    runCommand("member", "add", "consumer-1", "--groups", 0, "--port", FreePorts.findRange(1))
+        .getOutput();
+    assertThat(bundleData).isNotEmptyDirectory();
+
+    runCommand("member", "rotate", "consumer-1").getOutput();
+
+    assertThat(bundleData).doesNotExist();
+  }
+
+  private Stream<ReplicaStatus> listStatuses() {
+    try (LocalCluster cluster = LocalCluster.openDetached(ClusterDirectory.open(root))) {
+      return cluster.getStatus().stream().flatMap(report -> report.status().stream());
+    }
   }
 
   private CommandResult runCommand(Object... arguments) {

@@ -15,7 +15,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The operator's changes to a cluster, in order, and the keys that they retire. Immutable. */
@@ -106,6 +108,14 @@ public final class MembershipLog {
   public @Nullable KeyReplacement findLastReplacement(int group) {
     List<KeyReplacement> replacements = listReplacements(group);
     return replacements.isEmpty() ? null : replacements.get(replacements.size() - 1);
+  }
+
+  public Set<ByteString> collectPinnedHashes(int group) {
+    return listReplacements(group).stream()
+        .map(KeyReplacement::pin)
+        .filter(Objects::nonNull)
+        .map(ReceiptPin::getReceiptHash)
+        .collect(Collectors.toSet());
   }
 
   /** Returns the first epoch of the group's current key set. */
