@@ -57,7 +57,7 @@ final class LeaderChoiceTests {
   void keepsRequestedHandoverForTenMinutes() {
     group.getReplica(0).node.startHandover();
     group.waitUntilLeaderIs(1, SECOND);
-    assertThat(group.waitUntilLeaderIs(0, 730 * SECOND)).isGreaterThan(600 * SECOND);
+    checkReturnAfterOffer(600 * SECOND, 100 * MILLISECOND);
   }
 
   @Test
@@ -168,7 +168,8 @@ final class LeaderChoiceTests {
     group.runFor(120 * SECOND);
     assertThat(group.getHighestEpoch()).isEqualTo(1);
     group.healNetwork();
-    group.waitUntilLeaderIs(0, 130 * SECOND);
+    // A new round trip takes one status in each direction.
+    checkReturnAfterOffer(SECOND, SECOND);
   }
 
   @Test
@@ -255,6 +256,13 @@ final class LeaderChoiceTests {
       group.runLoad(500 * MILLISECOND, 10 * MILLISECOND);
     }
     assertThat(group.getHighestEpoch()).isZero();
+  }
+
+  /** Checks that replica 0 leads 123 s after the offer that it makes in {@code offerDelayNanos}. */
+  private void checkReturnAfterOffer(long offerDelayNanos, long toleranceNanos) {
+    long expectedNanos = offerDelayNanos + 123 * SECOND;
+    assertThat(group.waitUntilLeaderIs(0, expectedNanos + toleranceNanos))
+        .isGreaterThan(expectedNanos - toleranceNanos);
   }
 
   private void restartReplica(int index) {

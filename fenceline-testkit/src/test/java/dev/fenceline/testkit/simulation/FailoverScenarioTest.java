@@ -70,7 +70,8 @@ final class FailoverScenarioTest {
     }
     scenario.cluster.runFor(Duration.ofSeconds(20));
     runLoad(100);
-    Duration healthy = takeWorstLatency();
+    Duration healthyMedian = getMedianLatency();
+    Duration healthyWorst = takeWorstLatency();
     assertThat(scenario.cluster.getEpoch(0)).isZero();
 
     delayLinks(
@@ -79,9 +80,8 @@ final class FailoverScenarioTest {
         15);
     scenario.cluster.runFor(Duration.ofSeconds(10));
     runLoad(100);
-    assertThat(takeWorstLatency())
-        .as("no commit crosses the slow link")
-        .isLessThan(healthy.plusMillis(15));
+    assertThat(getMedianLatency()).isLessThan(healthyMedian.multipliedBy(11).dividedBy(10));
+    assertThat(takeWorstLatency()).isLessThan(healthyWorst.multipliedBy(5).dividedBy(4));
     scenario.cluster.runFor(Duration.ofSeconds(60));
     assertThat(scenario.cluster.getEpoch(0)).isEqualTo(1);
   }
@@ -127,6 +127,14 @@ final class FailoverScenarioTest {
                   }));
       scenario.cluster.runFor(Duration.ofMillis(10));
     }
+  }
+
+  private Duration getMedianLatency() {
+    return latencies.stream()
+        .map(scenario::awaitResult)
+        .sorted()
+        .toList()
+        .get(latencies.size() / 2);
   }
 
   private Duration takeWorstLatency() {

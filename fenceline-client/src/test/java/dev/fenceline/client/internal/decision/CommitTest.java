@@ -285,7 +285,9 @@ final class CommitTest extends ScriptedTestBase {
     assertThat(home.takeFrames(0, Frame.KindCase.SUBMIT).get(0).getSubmit().getPartsCount())
         .isZero();
     home.replicas.get(0).close();
-    cluster.scheduler.advance(100);
+    cluster.scheduler.advance(79);
+    assertThat(home.takeFrames(6, Frame.KindCase.SUBMIT)).isEmpty();
+    cluster.scheduler.advance(20);
     assertThat(home.takeFrames(6, Frame.KindCase.SUBMIT).get(0).getSubmit().getPartsCount())
         .isEqualTo(1);
   }
