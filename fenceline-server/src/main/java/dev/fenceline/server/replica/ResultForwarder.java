@@ -144,8 +144,9 @@ final class ResultForwarder {
         if (route.isVote()) {
           results.addVotes(included);
         } else {
-          results.addVerdicts(included).setIsUrgent(results.getIsUrgent() || route.isUrgent());
+          results.addVerdicts(included);
         }
+        results.setIsUrgent(results.getIsUrgent() || route.isUrgent());
       }
       Frame frame = Frame.newBuilder().setCertifiedResults(results).build();
       if (subscription == null || !subscription.connection.send(frame)) {

@@ -10,6 +10,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DeliveryReport;
@@ -153,6 +154,15 @@ final class ParallelScenarioTest {
     scenario.awaitCommit(scenario.startParallelCommit("call", createCommands(0, 1, 2)));
     cluster.getCoordinator(0).kill();
     awaitApplied(PROMPT_DURATION);
+  }
+
+  @Test
+  void ordersVotesWithoutTheLingerOfVerdicts() {
+    Scenario lingering =
+        new Scenario(ClusterPlan.createDefault(2).withSetting(Setting.FINALIZE_LINGER_MS, 400));
+    lingering.awaitCommit(lingering.startParallelCommit("call", createCommands(0, 1)));
+    lingering.cluster.runUntilClear(
+        Duration.ofMillis(15), lingering.cluster.getMonitor().getState()::findUnappliedEffect);
   }
 
   @Test
