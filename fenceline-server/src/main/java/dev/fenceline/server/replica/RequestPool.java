@@ -125,6 +125,7 @@ final class RequestPool {
 
   void addSource(PendingBatch pending, Principal follower) {
     queues.addSource(pending, follower);
+    hasUrgentBatch |= pending.queuedSources.contains(follower);
   }
 
   @Nullable PendingBatch removeBatch(ByteString digest) {

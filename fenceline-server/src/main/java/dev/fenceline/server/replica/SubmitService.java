@@ -268,7 +268,11 @@ final class SubmitService {
           ErrorCode.INVALID_ARGUMENT, "certified_results has an invalid proof");
     }
     pending.nextFlushDelayNanos = Integer.toUnsignedLong(submit.getNextFlushUs()) * 1000;
-    pending.isUrgent = submit.getIsUrgent() || pending.nextFlushDelayNanos > 0;
+    // A follower times what it forwards, so a client's announced flush must not delay it.
+    pending.isUrgent =
+        submit.getIsUrgent()
+            || pending.nextFlushDelayNanos > 0
+            || (isForwarded && source.isReplicaOf(self.group()));
     pool.addBatch(pending);
     scheduleDispatch();
     return pending;

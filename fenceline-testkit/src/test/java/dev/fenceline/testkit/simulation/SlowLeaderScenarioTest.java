@@ -3,7 +3,12 @@ package dev.fenceline.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.Submit;
 import dev.fenceline.testkit.byzantine.Behavior;
 import dev.fenceline.testkit.byzantine.FaultyBehavior;
 import dev.fenceline.testkit.simulation.world.NetworkProfile;
@@ -17,6 +22,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Leaders that stay below every timeout, at 50 decisions a second. */
 final class SlowLeaderScenarioTest {
@@ -55,6 +61,33 @@ final class SlowLeaderScenarioTest {
       leader.resume();
     }
     assertThat(scenario.cluster.getEpoch(0)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsHonestLeaderWhileACoordinatorAnnouncesFlushesThatItOmits(boolean isSentToLeader) {
+    Scenario scenario = new Scenario(ClusterPlan.createDefault(1));
+    List<ReplicaNode> replicas = scenario.cluster.listReplicas(0);
+    for (int cycle = 0; cycle < 600; cycle++) {
+      submitAbort(scenario, replicas.subList(0, 1), "announcing-" + cycle, 1_000_000);
+      scenario.cluster.runFor(Duration.ofMillis(2));
+      submitAbort(scenario, replicas.subList(isSentToLeader ? 0 : 1, 7), "timed-" + cycle, 0);
+      scenario.cluster.runFor(Duration.ofMillis(29));
+    }
+    assertThat(scenario.cluster.getEpoch(0)).isZero();
+  }
+
+  private static void submitAbort(
+      Scenario scenario, List<ReplicaNode> receivers, String name, int nextFlushUs) {
+    Node sender = scenario.cluster.getCoordinator(0);
+    Request.Builder request = Request.newBuilder();
+    request.getAbortBuilder().setDecision(Scenario.createId(name).toKey());
+    Keyring keyring = scenario.cluster.createKeyring(sender.getPrincipal());
+    Submit.Builder submit =
+        Submit.newBuilder()
+            .setBatch(Batches.signBatch(keyring, 0, List.of(request.build())).batch())
+            .setNextFlushUs(nextFlushUs);
+    scenario.sendFrame(sender, receivers, Frame.newBuilder().setSubmit(submit).build());
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
