@@ -14,6 +14,7 @@ import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupConfig;
+import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.IncludedResult;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Result;
@@ -33,6 +34,7 @@ final class Authorizer {
   private final RestoreState restores;
   private final Map<String, Integer> terminalIndexes = new HashMap<>();
   private final Map<Principal, BitSet> grantedTerminalIndexes = new HashMap<>();
+  private final Map<Principal, BitSet> grantedGroups = new HashMap<>();
 
   /** The cluster file, with the terminals, grants and consumers of the replicated state. */
   private ClusterConfig config;
@@ -175,6 +177,27 @@ final class Authorizer {
     }
   }
 
+  /** The home connects to each voting group, and both the decision and pruning wait for it. */
+  void checkVotingGroups(ParsedAttempt attempt) throws RefusalException {
+    Principal coordinator = Principal.ofCoordinator(attempt.getCoordinator());
+    BitSet granted = grantedGroups.computeIfAbsent(coordinator, this::collectGrantedGroups);
+    for (GroupFence fence : attempt.listVotingFences()) {
+      if (!granted.get(fence.getGroup())) {
+        throw new RefusalException(
+            ErrorCode.PERMISSION_DENIED,
+            coordinator + " has no grant in group=" + fence.getGroup());
+      }
+    }
+  }
+
+  private BitSet collectGrantedGroups(Principal coordinator) {
+    BitSet groups = new BitSet();
+    for (int index = 0; index < config.groupCount(); index++) {
+      groups.set(index, config.hasGrantInGroup(coordinator, index));
+    }
+    return groups;
+  }
+
   /** Admits the readers of the home terminal, and the replicas of the attempt's other groups. */
   void checkResolveSender(Principal sender, ParsedAttempt attempt) throws RefusalException {
     if (sender.role() == Principal.Role.REPLICA) {
@@ -213,6 +236,7 @@ final class Authorizer {
       terminalIndexes.putIfAbsent(terminal, terminalIndexes.size());
     }
     grantedTerminalIndexes.clear();
+    grantedGroups.clear();
     for (Principal coordinator : config.getPrincipals(Principal.Role.COORDINATOR)) {
       BitSet granted = new BitSet();
       terminalIndexes.forEach(

@@ -141,12 +141,17 @@ final class BlockExecutor {
     return results;
   }
 
-  /** A replica that sends Resolve orders the reply in its own group, so it is not forwarded. */
+  /**
+   * A replica that sends Resolve orders the reply in its own group, so it is not forwarded. Neither
+   * is the reply to another coordinator, since the grants of the attempt's own select the
+   * recipients.
+   */
   private void addOutboundResult(PendingRequest request, ByteString reply, ResultList results) {
     ParsedAttempt attempt = request.parsed.attempt();
     if (attempt == null
         || attempt.attempt().getFencesCount() == 1
-        || request.batch.sender().role() != Principal.Role.COORDINATOR) {
+        || request.batch.sender().role() != Principal.Role.COORDINATOR
+        || request.batch.sender().index() != attempt.getCoordinator()) {
       return;
     }
     Result.KindCase kind = Results.getKind(reply);

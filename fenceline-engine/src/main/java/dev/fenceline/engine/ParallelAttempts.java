@@ -52,6 +52,7 @@ final class ParallelAttempts {
   ByteString castVote(
       ParsedAttempt attempt, RowKey decisionId, Certificate ageProof, byte[][] parts)
       throws RefusalException {
+    state.authorizer.checkVotingGroups(attempt);
     Vote vote = voter.castVote(attempt, decisionId, ageProof, parts);
     if (vote.hasDeclined()) {
       state.decisions.recordRelease(attempt, decisionId, vote.getDeclined().toByteArray());

@@ -55,7 +55,7 @@ final class Queries {
       case OUTCOME -> {
         state.authorizer.checkHomeGroup(state.authorizer.checkDecision(query.getOutcome()));
         state.authorizer.checkReader(reader, query.getOutcome().getHome());
-        yield createOutcomeBarrier(query.getOutcome());
+        yield createOutcomeBarrier(query);
       }
       case APPLIED_EFFECTS -> {
         state.authorizer.checkDecision(query.getAppliedEffects());
@@ -122,9 +122,12 @@ final class Queries {
   }
 
   /** A client may already hold the votes that commit the attempt to which the decision is bound. */
-  private StateMachine.Barrier createOutcomeBarrier(DecisionKey decision) {
+  private StateMachine.Barrier createOutcomeBarrier(Query query) {
+    DecisionKey decision = query.getOutcome();
     ReservedAttempt bound = state.reservations.findBoundAttempt(decision);
-    if (bound == null) {
+    if (bound == null
+        || !(query.getIsDateImplicit()
+            || decision.equals(bound.attempt().attempt().getDecision()))) {
       return StateMachine.Barrier.CLEARED;
     }
     long proposal = bound.proposedTimestamp();

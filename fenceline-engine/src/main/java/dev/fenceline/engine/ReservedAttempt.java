@@ -28,10 +28,17 @@ record ReservedAttempt(
     List<@Nullable ResolvedPart> parts,
     VoteTally tally)
     implements ResidentRows.Source {
+  /** What each vote in the tally counts, and each candidate in that vote. */
+  private static final int VOTE_BYTES = 128;
+
+  private static final int CANDIDATE_VOTE_BYTES = 16;
 
   /** Returns what a reservation counts against its coordinator's quota. */
   static Quotas.Cost computeCost(ParsedAttempt attempt, List<@Nullable ResolvedPart> parts) {
-    int byteCount = attempt.bytes().size();
+    int voteCount = attempt.isParallel() ? attempt.attempt().getFencesCount() : 0;
+    int byteCount =
+        attempt.bytes().size()
+            + voteCount * (VOTE_BYTES + attempt.getCandidateCount() * CANDIDATE_VOTE_BYTES);
     int effectCount = 0;
     for (ResolvedPart part : parts) {
       if (part != null) {

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.doubles.DigestKeyring;
 import dev.fenceline.engine.TestGroup.Reply;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.certificate.VoteCertificates;
+import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.restore.Restores;
@@ -20,12 +23,15 @@ import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.RestoreInspection;
 import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.protocol.wire.Vote;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Attempts on which the home, group 0, votes like a participant. */
@@ -100,6 +106,64 @@ final class ParallelAttemptTest {
         .isEqualTo(Verdict.StateCase.STATE_NOT_SET);
     assertThat(forwardVote(vote).getFirst().getOutcome().getKind())
         .isEqualTo(OutcomeKind.COMMITTED);
+  }
+
+  @Test
+  void delaysOnlyTheOutcomeReadsThatTheBoundAttemptCanChange() throws RefusalException {
+    Attempt attempt = createAttempt(List.of(FIRST_LEASE));
+    cluster.commitAttempt(attempt);
+    DecisionKey bound = attempt.getDecision();
+    DecisionKey earlier = bound.toBuilder().setDate(bound.getDate() - 1).build();
+
+    assertThat(isOutcomeReadable(Query.newBuilder().setOutcome(bound))).isFalse();
+    assertThat(isOutcomeReadable(Query.newBuilder().setOutcome(earlier).setIsDateImplicit(true)))
+        .isFalse();
+    assertThat(isOutcomeReadable(Query.newBuilder().setOutcome(earlier))).isTrue();
+  }
+
+  @Test
+  void bindsNoDecisionToTheVoteOfAGroupOutsideTheCoordinatorsGrants() {
+    DecisionKey decision = cluster.createDecision().toBuilder().setHome("T03/z0").build();
+    Attempt attempt =
+        createAttempt(List.of(FIRST_LEASE)).toBuilder()
+            .setDecision(decision)
+            .setCoordinator(3)
+            .build();
+
+    assertThat(cluster.commitAttempt(attempt).getReleaseReason())
+        .isEqualTo(ReleaseReason.INVALID_ATTEMPT);
+    assertThat(cluster.getGroup(0).engine.getReservationCount()).isZero();
+  }
+
+  @Test
+  void forwardsNoResultOfAnAttemptThatNamesAnotherCoordinator() {
+    Request resolve = TestCluster.createResolve(createAttempt(List.of(FIRST_LEASE)));
+    TestGroup home = cluster.getGroup(0);
+    home.submitRequest(Principal.ofCoordinator(1), resolve);
+    assertThat(home.outboundResults).isEmpty();
+    home.submitRequest(COORDINATOR, resolve);
+    assertThat(home.outboundResults).hasSize(1);
+  }
+
+  @Test
+  void countsTheVotesThatAnAttemptCollectsAgainstTheQuota() {
+    int quotaBytes = 256 << 10;
+    TestCluster limited =
+        new TestCluster(Map.of(Setting.RESERVATION_QUOTA_BYTES, (long) quotaBytes), 1);
+    List<List<Effect>> branches = Collections.nCopies(Limits.MAX_BRANCHES, List.of(FIRST_LEASE));
+    Request[] commits = new Request[Limits.MAX_REQUESTS_PER_BATCH];
+    for (int index = 0; index < commits.length; index++) {
+      Attempt.Builder attempt =
+          limited.createAttempt(limited.createDecision(), branches).toBuilder();
+      commits[index] =
+          TestCluster.createCommit(attempt.setIsParallel(true).build(), null, List.of());
+    }
+    TestGroup home = limited.getGroup(0);
+    List<Reply> replies = home.executeBlock(List.of(home.createBatch(COORDINATOR, commits)));
+
+    assertThat(commits.length * commits[0].getSerializedSize()).isLessThan(quotaBytes);
+    assertThat(replies.getFirst().getVote().hasDeclined()).isFalse();
+    assertThat(replies.getLast().getReleaseReason()).isEqualTo(ReleaseReason.QUOTA_EXCEEDED);
   }
 
   @Test
@@ -297,6 +361,11 @@ final class ParallelAttemptTest {
 
     assertThat(compareOutcomes(lost.certificate(), reconstructed.certificate()).listForks())
         .isEmpty();
+  }
+
+  private boolean isOutcomeReadable(Query.Builder query) throws RefusalException {
+    return TestGroup.isCleared(
+        cluster.getGroup(0).engine.createBarrier(COORDINATOR, query.build()));
   }
 
   private ForkDetector compareOutcomes(Certificate first, Certificate second) {

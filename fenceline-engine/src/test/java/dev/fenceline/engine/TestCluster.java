@@ -30,9 +30,10 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Three groups, and the steps of a coordinator. Zone {@code zN} of each terminal is in group N.
- * Coordinators 0 and 1 may act on T01 and T02, and coordinator 2 on T02 alone. Consumer 0 consumes
- * groups 0 and 1, consumer 1 group 1, and group 2 has no consumer.
+ * Three groups, and the steps of a coordinator. Zone {@code zN} of T01 and T02 is in group N, and
+ * T03 is in group 0. Coordinators 0 and 1 may act on T01 and T02, coordinator 2 on T02 alone, and
+ * coordinator 3 on T03 alone. Consumer 0 consumes groups 0 and 1, consumer 1 group 1, and group 2
+ * has no consumer.
  */
 final class TestCluster {
   static final long START_TIME_MS = 1_800_000_000_000L;
@@ -235,11 +236,19 @@ final class TestCluster {
             createMember(Set.of("T01", "T02"), List.of()),
             Principal.ofCoordinator(2),
             createMember(Set.of("T02"), List.of()),
+            Principal.ofCoordinator(3),
+            createMember(Set.of("T03"), List.of()),
             Principal.ofConsumer(0),
             createMember(Set.of(), List.of(0, 1)),
             Principal.ofConsumer(1),
             createMember(Set.of(), List.of(1))),
-        Map.of("T01", terminal, "T02", terminal),
+        Map.of(
+            "T01",
+            terminal,
+            "T02",
+            terminal,
+            "T03",
+            new ClusterConfig.Terminal(List.of(0), Map.of())),
         Map.copyOf(settings));
   }
 

@@ -84,6 +84,7 @@ final class TestGroup {
   final MemoryStateReader store = new MemoryStateReader();
   final List<Applied> appliedResults = new ArrayList<>();
   final List<BlockResults> blockResults = new ArrayList<>();
+  List<StateMachine.OutboundResult> outboundResults = List.of();
   long epoch = 1;
   long restartEpoch;
   long clockSkewMs;
@@ -156,6 +157,7 @@ final class TestGroup {
     StateMachine.BlockOutput output = engine.executeBlock(block);
     blocks.add(block);
     blockResults.add(output.results());
+    outboundResults = output.outboundResults();
     if (output.checkpoint() != null) {
       output.checkpoint().writeTo(store);
       engine.onCheckpointStored(block.sequence());
