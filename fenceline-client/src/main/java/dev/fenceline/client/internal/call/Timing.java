@@ -36,6 +36,9 @@ public final class Timing {
    */
   public static final long LAUNCH_LINGER_NANOS_PER_DECISION = 100_000;
 
+  /** A client that keeps starting {@code relay_threshold_decisions} in this time uses the relay. */
+  public static final int RELAY_THRESHOLD_SECONDS = 5;
+
   /** A withdrawal waits this long, so that a slow follower still holds the winner's part. */
   public static final long WITHDRAWAL_DELAY_NANOS = toNanos(100);
 

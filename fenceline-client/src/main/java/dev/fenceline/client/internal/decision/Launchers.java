@@ -1,6 +1,7 @@
 package dev.fenceline.client.internal.decision;
 
 import dev.fenceline.client.internal.call.Ticker;
+import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.client.internal.group.GroupSessions;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.Setting;
@@ -14,7 +15,6 @@ import java.util.Set;
 
 /** The launcher of each group, and the live decisions, whose count measures the client's load. */
 final class Launchers {
-  private static final int RELAY_THRESHOLD_SECONDS = 5;
 
   private final Environment environment;
   private final Ticker ticker;
@@ -39,7 +39,7 @@ final class Launchers {
     this.directDecisions =
         new TokenBucket(
             environment.scheduler(),
-            (double) relayThresholdCount / RELAY_THRESHOLD_SECONDS,
+            (double) relayThresholdCount / Timing.RELAY_THRESHOLD_SECONDS,
             (double) relayThresholdCount);
     updateRelayUse();
   }

@@ -15,7 +15,7 @@ final class RecentLeases {
   private static final int RESOURCE_HASH = 0;
   private static final int START = 1;
   private static final int END = 2;
-  private static final int COMMIT_NANOS = 3;
+  private static final int COMMIT_TIME = 3;
   private static final int STRIDE = 4;
 
   private static final long[] EMPTY_BUCKET = {};
@@ -58,7 +58,7 @@ final class RecentLeases {
     long hash = lease.getResourceHash();
     long[] bucket = buckets[getBucketIndex(hash)];
     for (int offset = bucketLengths[getBucketIndex(hash)] - STRIDE;
-        offset >= 0 && bucket[offset + COMMIT_NANOS] - sinceNanos >= 0;
+        offset >= 0 && bucket[offset + COMMIT_TIME] - sinceNanos >= 0;
         offset -= STRIDE) {
       // Unlike two comparisons of the bounds, this one is predictable.
       if (Math.max(bucket[offset + START], lease.getFirstOperand())
@@ -81,7 +81,7 @@ final class RecentLeases {
     bucket[offset + RESOURCE_HASH] = hash;
     bucket[offset + START] = lease.getFirstOperand();
     bucket[offset + END] = lease.getSecondOperand();
-    bucket[offset + COMMIT_NANOS] = nowNanos;
+    bucket[offset + COMMIT_TIME] = nowNanos;
     bucketLengths[index] += STRIDE;
   }
 
@@ -104,7 +104,7 @@ final class RecentLeases {
     long[] bucket = buckets[index];
     int offset = 0;
     while (offset < bucketLengths[index]
-        && nowNanos - bucket[offset + COMMIT_NANOS] > retentionNanos) {
+        && nowNanos - bucket[offset + COMMIT_TIME] > retentionNanos) {
       offset += STRIDE;
     }
     int length = bucketLengths[index] - offset;
