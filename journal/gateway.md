@@ -27,3 +27,5 @@ separately.
 
 On an otherwise idle 8-core machine, ten alternating pairs of 15 s: the gateway added 0.4 to 2.8 ms at p50. At p99 it added 63.7, 8.0 and 9.0 ms in the
 first three pairs, while it was still warming up, and then -11.5, 1.6, -1.6, -1.1, 1.2, 3.3 and 3.5 ms. The median of those seven meets the target, and two of them do not.
+
+On one core, ZGC later proved worse than the serial collector, and `PlannerBenchmark` replaced this benchmark: see [coordinator-capacity.md](coordinator-capacity.md#other-planners).
