@@ -119,3 +119,9 @@ and launches from 4 to 8%. The optimizing compiler still took 1.4 to 2.6 ms a co
 - Aligning the flushes of a group's two coordinators. Those groups' leaders stall the most, but it needs a leader that waits for the second batch, and a phase-locked loop between clients with different intervals.
 - Executing a block before its prepare certificate. It would save about 0.5 ms, and most leader changes would then rebuild the engine.
 - Verifying other groups' proofs only after the own block has commit votes. They arrive together, and take 15% of a leader's process.
+
+## Announced flushes and the request timers
+
+An announcement holds other requests for up to 32 ms, and the next one holds their commit proof as long, while followers allow about 43 ms. In the simulator, one coordinator deposed an honest
+leader within 19 s by announcing flushes and sending other batches to the followers. Forwarded batches are now urgent. Raising the followers' limit instead would have let a faulty leader delay every request as much.
+A schedule that aims at the proof alone deposed nobody, with caps from 16 to 100 ms.

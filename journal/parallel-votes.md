@@ -96,3 +96,19 @@ The target of 100 ms is missed, and format 1 was the fastest. At 750/s, `e390ed0
 - Sending a frame that holds only verdicts under the next block's proof, to save leaders' signature checks.
 - Format 1 from parallel votes and a pushed verdict. That would leave home last to replay only.
 - Sending retries at once only while they are rare, or letting the hot account's group decide last.
+
+## Corrections after these measurements
+
+Frames with only votes were not marked urgent, so they waited for `finalize_linger_ms` or another request's block. Simulated p50/p99 in ms, 3 groups, one seed:
+
+| decisions/s | votes | applied in every group | single-group | blocks for each decision |
+| --- | --- | --- | --- | --- |
+| 150 | lingering | 28.3/46.7 | 11.1/23.2 | 1.34 |
+| 150 | urgent | 27.1/43.3 | 13.4/23.5 | 1.39 |
+| 450 | lingering | 29.5/43.3 | 15.1/23.6 | 0.52 |
+| 450 | urgent | 29.2/42.6 | 15.0/24.0 | 0.53 |
+
+Urgent votes cost the light load's median 2 ms. They stay, because a read after a commit in an idle group otherwise waits for the whole linger.
+
+Since the home now waits for its participants, it checks that the coordinator has a grant in each. It would otherwise connect to any group that an attempt names, and prune nothing while that group is down.
+The collected votes count against the quota: by estimate, 31 votes on 16 candidates take about 25 KB of heap, and their attempt counted 1 KB.
