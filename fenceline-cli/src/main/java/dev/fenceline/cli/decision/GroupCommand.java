@@ -29,7 +29,8 @@ import picocli.CommandLine.Option;
 public final class GroupCommand {
   @Command(
       name = "handover",
-      description = "Make the leader hand over to the next replica. Needs the operator's key.")
+      description =
+          "Make the leader hand over, and decline to lead for 10 minutes. Needs the operator's key.")
   static final class Handover extends ClientCommand {
     @Option(names = "--group", required = true, paramLabel = "G", description = "The group.")
     int group;
