@@ -8,8 +8,11 @@ import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.PeerStatus;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 
 /** Byzantine members that use the choice of leaders to stop commits or to force leader changes. */
@@ -50,6 +53,30 @@ final class LeaderCollusionTests {
     assertThat(group.getReplica(1).application.enteredEpochCount).isLessThanOrEqualTo(3);
   }
 
+  @RepeatedTest(40)
+  void commitsWithRandomLiarsAndViews(RepetitionInfo repetition) {
+    SplittableRandom random = new SplittableRandom(repetition.getCurrentRepetition());
+    int firstIndex = random.nextInt(Quorums.GROUP_SIZE);
+    int secondIndex = (firstIndex + random.nextInt(1, Quorums.GROUP_SIZE)) % Quorums.GROUP_SIZE;
+    while (group.getLeaderIndex() != firstIndex) {
+      group.replicas.forEach(replica -> replica.node.suspectLeader("a transient fault"));
+      group.runFor(SECOND);
+    }
+    long offerMask = random.nextLong();
+    TestGroup.MessageFilter splitViews =
+        (senderIndex, recipientIndex, message) ->
+            ((offerMask >> (senderIndex * Quorums.GROUP_SIZE + recipientIndex)) & 1) == 1
+                ? message
+                : rewriteStatus(message, status -> status.setOffersToLead(false));
+    group.filter = splitViews;
+    group.runFor(2 * SECOND);
+    ToyApplication application = group.getReplica(firstIndex).application;
+    int epochCount = application.enteredEpochCount;
+    alternateLeadership(firstIndex, secondIndex, splitViews);
+    group.commitRequest(SECOND);
+    assertThat(application.enteredEpochCount - epochCount).isLessThanOrEqualTo(5);
+  }
+
   @Test
   void renewsNoEpochWithoutCommit() {
     group.filter =
@@ -57,7 +84,7 @@ final class LeaderCollusionTests {
     // A faulty coordinator extends each timeout beyond the epoch age that a renewal needs.
     for (int step = 0; step < 600; step++) {
       group.events.schedule(
-          step * 100 * MILLISECOND,
+          step * 100L * MILLISECOND,
           () -> {
             for (TestReplica replica : group.replicas) {
               replica.node.recordClientBytes(4_000_000);
