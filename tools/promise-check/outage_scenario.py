@@ -57,7 +57,11 @@ class OutageScenario:
         if index % 2 == 0:
             gateway.call_decision("launch", decision, branches=branches)
         return gateway.call_decision(
-            "commit", decision, branches=branches, timeout_ms=COMMIT_TIMEOUT_MS
+            "commit",
+            decision,
+            branches=branches,
+            timeout_ms=COMMIT_TIMEOUT_MS,
+            certificate_format=1 + index // 2 % 2,
         )
 
     def count_reservations(self, group: int) -> int:
