@@ -45,7 +45,7 @@ final class LedgerHistory implements AutoCloseable {
 
   /** Receives each block's receipt hash before the {@link Visitor} receives the block. */
   private interface ReceiptVisitor {
-    void visitReceipt(long sequence, ByteString hash, boolean isExpired) throws IOException;
+    void visitReceipt(Receipt receipt, ByteString hash, boolean isExpired) throws IOException;
   }
 
   private final LedgerClient ledger;
@@ -66,7 +66,8 @@ final class LedgerHistory implements AutoCloseable {
     }
     LinkedReceipts linked = collectLinkedReceipts(group, restore);
     ReceiptVisitor checkLink =
-        (sequence, hash, isExpired) -> {
+        (receipt, hash, isExpired) -> {
+          long sequence = receipt.getSequence();
           if (isExpired && !linked.isLinked(sequence, hash)) {
             throw new IOException(
                 "its block with sequence="
@@ -87,8 +88,8 @@ final class LedgerHistory implements AutoCloseable {
         readRecord(
             group,
             restore,
-            (sequence, hash, isExpired) ->
-                linked.addReceipt(sequence, hash, isExpired, pinnedHashes.contains(hash)),
+            (receipt, hash, isExpired) ->
+                linked.addReceipt(receipt, hash, isExpired, pinnedHashes.contains(hash)),
             _ -> {});
       } catch (IOException _) {
         // The second read fails at the same block, or at the first one that is not linked.
@@ -202,7 +203,7 @@ final class LedgerHistory implements AutoCloseable {
       }
       sequence = receipt.getSequence();
       receiptHash = Digests.computeDigest(Digests.Domain.RECEIPT, block.receiptBytes());
-      receiptVisitor.visitReceipt(sequence, receiptHash, isExpired);
+      receiptVisitor.visitReceipt(receipt, receiptHash, isExpired);
       ResultOrigin origin =
           ResultOrigin.newBuilder()
               .setRestartEpoch(Restores.getRestartEpoch(receipt))

@@ -1,6 +1,7 @@
 package dev.fenceline.cli.restore;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.wire.Receipt;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,30 +12,28 @@ import java.util.List;
 final class LinkedReceipts {
   private final List<ByteString> hashes = new ArrayList<>();
   private long firstSequence;
-  private long lastSequence = -1;
-  private long linkedSequence = -1;
+  private int linkedCount;
 
-  /** The caller has checked that a receipt with the next sequence extends the previous one. */
-  void addReceipt(long sequence, ByteString hash, boolean isExpired, boolean isPinned) {
-    if (sequence != lastSequence + 1) {
+  void addReceipt(Receipt receipt, ByteString hash, boolean isExpired, boolean isPinned) {
+    if (hashes.isEmpty() || !hashes.getLast().equals(receipt.getParentReceiptHash())) {
       if (!isExpired) {
         return;
       }
       hashes.clear();
-      firstSequence = sequence;
+      linkedCount = 0;
+      firstSequence = receipt.getSequence();
     }
     if (isExpired) {
       hashes.add(hash);
-      lastSequence = sequence;
     }
     if (isPinned || !isExpired) {
-      linkedSequence = lastSequence;
+      linkedCount = hashes.size();
     }
   }
 
   boolean isLinked(long sequence, ByteString hash) {
     return sequence >= firstSequence
-        && sequence <= linkedSequence
+        && sequence < firstSequence + linkedCount
         && hash.equals(hashes.get((int) (sequence - firstSequence)));
   }
 }

@@ -3,6 +3,7 @@ package dev.fenceline.cli.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.wire.Receipt;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +19,7 @@ class LinkedReceiptsTest {
     addExpiredReceipt(4, false);
     assertThat(listLinkedSequences()).containsExactly(2L, 3L);
 
-    receipts.addReceipt(5, createHash(5), false, false);
+    receipts.addReceipt(createReceipt(5), createHash(5), false, false);
     assertThat(listLinkedSequences()).containsExactly(2L, 3L, 4L);
     assertThat(receipts.isLinked(2, createHash(3))).isFalse();
   }
@@ -26,15 +27,34 @@ class LinkedReceiptsTest {
   @Test
   void linksNothingAcrossAGap() {
     addExpiredReceipt(1, false);
-    receipts.addReceipt(3, createHash(3), false, false);
+    receipts.addReceipt(createReceipt(3), createHash(3), false, false);
     assertThat(listLinkedSequences()).isEmpty();
 
     addExpiredReceipt(5, true);
     assertThat(listLinkedSequences()).containsExactly(5L);
   }
 
+  @Test
+  void linksNoReceiptThatIsNotTheParentOfThePin() {
+    ByteString forgedHash = createHash(100);
+    addExpiredReceipt(3, true);
+
+    receipts.addReceipt(createReceipt(2), forgedHash, true, false);
+    assertThat(receipts.isLinked(2, forgedHash)).isFalse();
+
+    addExpiredReceipt(3, true);
+    assertThat(receipts.isLinked(2, forgedHash)).isFalse();
+  }
+
+  private static Receipt createReceipt(long sequence) {
+    return Receipt.newBuilder()
+        .setSequence(sequence)
+        .setParentReceiptHash(createHash(sequence - 1))
+        .build();
+  }
+
   private void addExpiredReceipt(long sequence, boolean isPinned) {
-    receipts.addReceipt(sequence, createHash(sequence), true, isPinned);
+    receipts.addReceipt(createReceipt(sequence), createHash(sequence), true, isPinned);
   }
 
   private LongStream listLinkedSequences() {
