@@ -70,6 +70,17 @@ class MembershipTest {
   }
 
   @Test
+  void refusesAnEditedFileThatChangesAReplicasKey() {
+    Principal replica = Principal.ofReplica(0, 3);
+    Map<Principal, ClusterConfig.Member> members = new HashMap<>(original.members());
+    members.put(replica, createRotatedMember(replica));
+
+    assertThatThrownBy(() -> membership.replaceFile(original.withMembers(members)))
+        .hasMessageContaining("the replicas' keys");
+    assertThat(membership.getConfig()).isEqualTo(original);
+  }
+
+  @Test
   void refusesChangesOfTheOperatorsRetiredKey() {
     changeMember(Principal.OPERATOR, createRotatedMember(Principal.OPERATOR));
 
