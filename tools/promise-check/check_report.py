@@ -22,6 +22,7 @@ CHECKS: dict[str, Callable[[RunRecord], Iterator[str]]] = {
     "P2 restore_report": restore_checks.check_restore_report,
     "P2 reinstated_effects": restore_checks.check_reinstated_effects,
     "P2 certificates": decision_checks.check_certificates,
+    "P2 certificate_formats": decision_checks.check_certificate_formats,
     "P2 durability": decision_checks.check_durability,
     "P3 only_winners_visible": resource_checks.check_only_winners_visible,
     "P3 read_values": resource_checks.check_read_values,
@@ -81,6 +82,13 @@ def count_coverage(record: RunRecord) -> Json:
         "pruned_pages": len(retention_checks.list_pruned_pages(record)),
         "decisions_with_missing_effects": len(record.loss.missing_keys),
         "certificates": sum(map(len, record.answers.values())),
+        "requested_formats": dict(
+            Counter(c.get("certificate_format", 1) for c in load_calls if c["kind"] == "commit")
+        ),
+        "format_2_certificates": sum(
+            (call["response"].get("certificate") or {}).get("format_version") == 2
+            for call in load_calls
+        ),
         "deliveries": len(record.final_state["deliveries"]),
         "stream_events": len(record.select_calls("stream")),
         "faults": dict(Counter(fault["kind"] for fault in record.faults)),

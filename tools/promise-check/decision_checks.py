@@ -24,7 +24,8 @@ EXPECTED_ERRORS = {
 def check_certificates(record: RunRecord) -> Iterator[str]:
     calls = [call for answers in record.answers.values() for call in answers]
     certificates = [call["response"].get("certificate") or {} for call in calls]
-    errors = find_certificate_errors(record.cluster, certificates)
+    directory = record.final_state.get("operator_directory")
+    errors = find_certificate_errors(record.cluster, certificates, directory)
     for call, certificate, error in zip(calls, certificates, errors, strict=True):
         if error:
             yield f"{call['decision']}: invalid certificate: {error}"
@@ -32,6 +33,19 @@ def check_certificates(record: RunRecord) -> Iterator[str]:
             yield f"{call['decision']}: the certificate is for {certificate.get('decision')}"
         elif any(certificate.get(key) != call["response"].get(key) for key in OUTCOME_FIELDS):
             yield f"{call['decision']}: the response disagrees with its certificate"
+
+
+def check_certificate_formats(record: RunRecord) -> Iterator[str]:
+    """Only a call that accepts format 2 gets it, and both formats name the same block."""
+    for name, answers in record.answers.items():
+        blocks = set()
+        for call in answers:
+            certificate = call["response"].get("certificate") or {}
+            blocks.add((certificate.get("epoch"), certificate.get("sequence")))
+            if certificate.get("format_version", 1) > call.get("certificate_format", 1):
+                yield f"decision={name}: {call['kind']} at {call['start_us']} has format 2"
+        if len(blocks) > 1:
+            yield f"decision={name} has certificates with the (epoch, sequence) values {blocks}"
 
 
 def check_single_outcome(record: RunRecord) -> Iterator[str]:

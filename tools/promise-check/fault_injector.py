@@ -43,7 +43,7 @@ class FaultInjector:
             *(self.cut_other_group, self.jump_leader_clock, self.jump_group_clocks),
         ]
         self.generator.shuffle(faults)
-        first_phase = [*faults[:5], self.wipe_disk, self.roll_back_disk]
+        first_phase = [*faults[:5], self.wipe_disk, self.roll_back_disk, self.replace_honest_keys]
         self.generator.shuffle(first_phase)
         for inject_fault in [*first_phase, self.add_liar, *faults[5:], self.kill_group]:
             time.sleep(self.generator.uniform(1.5, 3.5))
@@ -197,6 +197,20 @@ class FaultInjector:
         self.get_data_directory(image).rename(data_directory)
         self.cluster.start_members([replica])
         self.wait_for_rejoin("roll_back_disk", [replica])
+
+    def replace_keys(self, replica: str) -> None:
+        """A liar also loses its disk, as when its host is reinstalled."""
+        running = [name for name in self.list_honest() if name in self.cluster.processes]
+        self.wait_for_rejoin("before_replace_keys", running)
+        is_liar = replica in self.cluster.liar_options
+        self.cluster.rotate_keys(replica)
+        if is_liar:
+            shutil.rmtree(self.get_data_directory(replica))
+        self.cluster.start_members([replica])
+        self.wait_for_rejoin("replace_keys", [replica])
+
+    def replace_honest_keys(self) -> None:
+        self.replace_keys(self.generator.choice(self.list_honest()))
 
     def request_handover(self) -> None:
         with self.record_fault("handover") as fault:

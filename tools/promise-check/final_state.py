@@ -98,8 +98,9 @@ class FinalStateCollector:
         while not is_done():
             stream.follow_until(self.gateway, is_done)
 
-    def collect_state(self, output_directory: Path) -> None:
-        cluster = json.loads((self.directory / "cluster.json").read_text())
+    def collect_state(self, output_directory: Path, operator_directory: Path) -> None:
+        """`operator_directory` has the current cluster file and the saved receipts."""
+        cluster = json.loads((operator_directory / "cluster.json").read_text())
         calls = parse_json_lines((output_directory / "calls.jsonl").read_text())
         calls = resolve_implicit_dates(calls)
         start_us = get_time_us()
@@ -119,6 +120,7 @@ class FinalStateCollector:
             deliveries += self.read_deliveries(group, selected)
         final_state = {
             "cluster": cluster,
+            "operator_directory": str(operator_directory.resolve()),
             "start_us": start_us,
             "histories": histories,
             "deliveries": deliveries,

@@ -42,7 +42,12 @@ class FollowUpWorkload:
     def commit_effects(self, generator: random.Random, effects: Effects) -> Json:
         decision = self.workload.draw_decision(generator)
         gateway = generator.choice(self.workload.gateways)
-        gateway.call_decision("commit", decision, branches=[{"effects": effects}])
+        gateway.call_decision(
+            "commit",
+            decision,
+            branches=[{"effects": effects}],
+            certificate_format=generator.choice([1, 2]),
+        )
         return decision
 
     def run_lease_chain(self, generator: random.Random) -> None:
@@ -71,7 +76,10 @@ class FollowUpWorkload:
         rankings = [self.workload.draw_branches(generator, decision) for _ in range(2)]
         futures = []
         for kind in ["commit", *generator.choices(["commit", "abort", "lookup"], [4, 1, 1], k=3)]:
-            fields = {"branches": generator.choice(rankings)} if kind == "commit" else {}
+            fields: Json = {}
+            if kind == "commit":
+                fields["branches"] = generator.choice(rankings)
+                fields["certificate_format"] = generator.choice([1, 2])
             gateway = generator.choice(self.workload.gateways)
             futures.append(
                 self.workload.race_pool.submit(gateway.call_decision, kind, decision, **fields)

@@ -3,13 +3,15 @@
 import json
 import os
 import re
+import shutil
 import subprocess
+import threading
 import time
 import urllib.request
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
-from recording_client import LAUNCHER, SHORT_RUN_JAVA_OPTIONS, run_command
+from recording_client import LAUNCHER, SHORT_RUN_JAVA_OPTIONS, record_command, run_command
 from reference_model import Json
 
 FAKETIME_LIBRARY = Path("/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1")
@@ -58,6 +60,11 @@ class LocalCluster:
         # The options of `faulty-replica`, for each replica that lies.
         self.liar_options: dict[str, list[str]] = {}
         self.failures: list[str] = []
+        # Membership commands run in a copy, so the members' cluster file lacks every change.
+        self.operator_directory = directory.with_name("operator")
+        shutil.copytree(directory, self.operator_directory, ignore=shutil.ignore_patterns("data"))
+        self.operator_lock = threading.Lock()
+        self.bundle_directories: dict[str, Path] = {}
         for name in ("logs", "clocks"):
             (directory / name).mkdir(exist_ok=True)
         self.set_clock_offset(self.members, 0)
@@ -87,6 +94,7 @@ class LocalCluster:
             is_liar = member in self.liar_options
             environment = os.environ | {
                 "FENCELINE_JAVA_OPTIONS": SHORT_RUN_JAVA_OPTIONS if is_liar else "-XX:-UsePerfData",
+                "FENCELINE_DATA_ROOT": str(self.directory / "data"),
                 "LD_PRELOAD": str(FAKETIME_LIBRARY),
                 "FAKETIME_TIMESTAMP_FILE": str(self.directory / "clocks" / member),
                 "FAKETIME_CACHE_DURATION": "1",
@@ -94,9 +102,10 @@ class LocalCluster:
                 "FAKETIME_FORCE_MONOTONIC_FIX": "0",
                 "NO_FAKE_STAT": "1",
             }
+            directory = self.bundle_directories.get(member, self.directory)
             with (self.directory / f"logs/{member}.log").open("a") as log_file:
                 self.processes[member] = subprocess.Popen(
-                    [LAUNCHER, *self.build_arguments(member), "--directory", self.directory],
+                    [LAUNCHER, *self.build_arguments(member), "--directory", directory],
                     stdout=log_file,
                     stderr=log_file,
                     env=environment,
@@ -122,6 +131,21 @@ class LocalCluster:
             process.kill()
         for process in processes.values():
             process.wait()
+
+    def rotate_keys(self, replica: str) -> None:
+        """Stops `replica` by retiring its keys. Its next start uses the new ones, and is honest."""
+        with self.operator_lock:
+            options = ["--directory", self.operator_directory]
+            result = record_command("member", "rotate", replica, *options)
+        if result["exit_code"] != 0:
+            raise RuntimeError(f"`member rotate {replica}` failed: {result}")
+        process = self.processes.pop(replica)
+        was_liar = self.liar_options.pop(replica, None) is not None
+        if not was_liar and not wait_until(lambda: process.poll() is not None, 30):
+            self.failures.append(f"{replica} still runs 30 s after its keys were retired")
+        process.kill()
+        process.wait()
+        self.bundle_directories[replica] = self.operator_directory / "members" / replica
 
     def signal_members(self, members: Iterable[str], signal_number: int) -> None:
         for member in members:

@@ -15,7 +15,7 @@ from reference_model import Json, find_group
 OUTAGE_BEHAVIORS = "claim_effects,stale_reads,forge_relayed"
 # How far the home group's clocks lead every earlier timestamp, for each round.
 CLOCK_LEADS_SECONDS = [0, 0, 1, 1, 30, 30, 3600, 3600]
-ACCOUNT_COUNT = 4
+ACCOUNT_COUNT = 8
 PARTITION_TABLE = "promise_check_outage"
 COMMIT_TIMEOUT_MS = 8000
 

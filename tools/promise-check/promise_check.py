@@ -18,6 +18,7 @@ from fault_injector import FaultInjector, run_concurrently
 from final_state import FinalStateCollector
 from follow_up_workload import FollowUpWorkload
 from fork_scenario import COLLUDERS, check_fork
+from key_scenario import KEY_SETTINGS, run_key_schedule
 from local_cluster import FAKETIME_LIBRARY, GATEWAY_URLS, LocalCluster
 from outage_scenario import OUTAGE_BEHAVIORS, OutageScenario
 from pruning_scenario import PRUNING_SETTINGS, PruningScenario
@@ -49,9 +50,6 @@ class RecordingSession:
         command_line = CommandLineClient(self.directory, self.log)
         return Workload(self.cluster, self.gateways, command_line, seed)
 
-    def collect_final_state(self) -> None:
-        self.collector.collect_state(self.output_directory)
-
 
 def run_load(workload: Workload, wait_for_end: Callable[[], None], *extra_steps: Step) -> None:
     workload.run_until(wait_for_end, [*FollowUpWorkload(workload).list_steps(), *extra_steps])
@@ -66,20 +64,25 @@ def record_cluster(
         cluster.start_all()
         session = RecordingSession(cluster.directory, output_directory, GATEWAY_URLS)
         yield session
-        session.collect_final_state()
+        session.collector.collect_state(output_directory, cluster.operator_directory)
     finally:
         cluster.kill_members(cluster.processes)
         for failure in cluster.failures:
             fault_log.append_row({"kind": "failure", "failure": failure})
 
 
-def run_fault_scenario(seed: int, settings: dict[str, int], output_directory: Path) -> bool:
+def run_fault_scenario(
+    seed: int,
+    settings: dict[str, int],
+    output_directory: Path,
+    run_schedule: Callable[[FaultInjector], None] = FaultInjector.run_schedule,
+) -> bool:
     cluster = LocalCluster(output_directory / "cluster", 2, settings)
     fault_log = JsonLinesLog(output_directory / "faults.jsonl")
     injectors = [FaultInjector(cluster, group, seed, fault_log) for group in range(2)]
 
     def inject_faults() -> None:
-        run_concurrently(injectors, FaultInjector.run_schedule)
+        run_concurrently(injectors, run_schedule)
 
     with record_cluster(cluster, output_directory, fault_log) as session:
         run_load(session.create_workload(seed), inject_faults)
@@ -123,8 +126,13 @@ def run_restore_scenario(seed: int, settings: dict[str, int], output_directory: 
     return print_report(load_record(output_directory))
 
 
-RECORDED_SCENARIOS = {
+def run_key_scenario(seed: int, settings: dict[str, int], output_directory: Path) -> bool:
+    return run_fault_scenario(seed, settings | KEY_SETTINGS, output_directory, run_key_schedule)
+
+
+RECORDED_SCENARIOS: dict[str, Callable[[int, dict[str, int], Path], bool]] = {
     "faults": run_fault_scenario,
+    "keys": run_key_scenario,
     "outage": run_outage_scenario,
     "pruning": run_pruning_scenario,
     "restore": run_restore_scenario,
@@ -225,7 +233,7 @@ def run_main() -> int:
             run_load(session.create_workload(arguments.seed), lambda: time.sleep(arguments.seconds))
             return 0
         if not (arguments.output / "final.json").exists():
-            session.collect_final_state()
+            session.collector.collect_state(arguments.output, arguments.directory)
         has_passed = print_report(load_record(arguments.output))
     print("PASSED" if has_passed else "FAILED")
     return 0 if has_passed else 1

@@ -24,9 +24,12 @@ from restore_loss import RestoreLoss
 FINAL_OUTCOMES = ("COMMITTED", "REJECTED", "ABORTED")
 
 
-def find_certificate_errors(cluster: Json, certificates: list[Json]) -> list[str | None]:
+def find_certificate_errors(
+    cluster: Json, certificates: list[Json], directory: str | None = None
+) -> list[str | None]:
+    """`directory` is the parent of `receipts`, which a certificate of an expired key set needs."""
     script = Path(__file__).with_name("verify-certificates.mjs")
-    request = json.dumps({"cluster": cluster, "certificates": certificates})
+    request = json.dumps({"cluster": cluster, "certificates": certificates, "directory": directory})
     errors: list[str | None] = json.loads(
         subprocess.check_output(["node", script], input=request, text=True)
     )

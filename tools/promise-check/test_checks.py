@@ -27,6 +27,11 @@ ALTERATIONS: Alterations[SampleRun] = [
     ("P1 choice", lambda run: run.rejected["response"].update(outcome="ABORTED")),
     ("P1 choice", lambda run: run.rejected["branches"][0]["effects"][0].update(amount=-6)),
     ("P1 choice", lambda run: run.debit["branches"].insert(0, run.credit["branches"][0])),
+    (
+        "P2 certificate_formats",
+        lambda run: run.lookup["response"].update(certificate={"format_version": 2}),
+    ),
+    ("P2 certificate_formats", lambda run: run.lookup["response"].update(certificate={"epoch": 1})),
     ("P2 durability", lambda run: run.lookup.update(response={"outcome": "UNDECIDED"})),
     (
         "P2 durability",

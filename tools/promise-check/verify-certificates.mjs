@@ -1,9 +1,11 @@
-// Reads {cluster, certificates} from standard input, and prints each one's error, or null.
+// Reads {cluster, certificates, directory} from standard input, and prints each error, or null.
 import { readFileSync } from "node:fs";
 import { verifyCertificate } from "../../examples/node/certificate.mjs";
 import { parseJson } from "../../examples/node/json.mjs";
+import { readReceipts } from "../../examples/node/receipts.mjs";
 
-const { cluster, certificates } = parseJson(readFileSync(0, "utf8"));
+const { cluster, certificates, directory } = parseJson(readFileSync(0, "utf8"));
+if (directory) cluster.readReceipts = readReceipts.bind(null, directory);
 const errors = [];
 for (const certificate of certificates) {
   try {

@@ -122,7 +122,7 @@ class Workload:
                 fields = {"branch_ids": ids, "ranking": ranking}
         for _ in range(generator.choice([1, 3, 6])):
             timeout_ms = generator.choice(TIMEOUTS_MS)
-            fields["certificate_format"] = generator.choice([1, 2, 2])
+            fields["certificate_format"] = generator.choice([1, 2])
             call = gateway.call_decision("commit", decision, timeout_ms=timeout_ms, **fields)
             if call["response"].get("certificate") or self.stop_event.is_set():
                 return
@@ -149,10 +149,30 @@ class Workload:
             else:
                 self.commit_with_retries(generator, decision)
             rival.result()
+        elif kind < 0.5:
+            self.race_parallel_commit(generator, decision)
         else:
             self.commit_with_retries(generator, decision)
             if kind > 0.8:
                 self.run_read(generator)
+
+    def race_parallel_commit(self, generator: random.Random, decision: Json) -> None:
+        """Calls a gateway during a format 2 commit, and again as soon as that commit returns."""
+        gateway, rival_gateway = generator.choices(self.gateways, k=2)
+        branches = [{"effects": self.draw_effects(generator, self.zones)} for _ in range(3)]
+        first_kind, second_kind = generator.choices(["lookup", "abort", "commit"], [2, 1, 1], k=2)
+
+        def call_rival(kind: str, delay_seconds: float) -> None:
+            time.sleep(delay_seconds)
+            fields = {"branches": branches[2:]} if kind == "commit" else {}
+            rival_gateway.call_decision(kind, decision, **fields)
+
+        rival = self.race_pool.submit(call_rival, first_kind, generator.uniform(0, 0.2))
+        gateway.call_decision(
+            "commit", decision, branches=branches[:2], certificate_format=2, timeout_ms=3000
+        )
+        call_rival(second_kind, 0)
+        rival.result()
 
     def run_read(self, generator: random.Random) -> None:
         gateway = generator.choice(self.gateways)
