@@ -166,6 +166,43 @@ names, and calls from before the loss that saw a version beyond the external ser
 - The checker then expected a lost command among `irreversible_commands`, although it never ran. It now expects the applied
   commands, which without a restore are all of them, and the same record passes.
 
+## Parallel votes, key replacement and catch-up
+
+The load already asked for format 2, but nothing aimed at the interval between such a certificate and the home's verdict. No key changed,
+and no fault was known to cause a download of changed rows.
+
+| promise | check |
+| --- | --- |
+| The home's vote excludes rival attempts and aborts | `single_outcome`, `atomicity`, `no_alarm`. 15% of the planners' decisions race a format 2 commit with another call, and make one more as it returns. |
+| An outcome read waits for a bound decision | `durability` |
+| Format 2 only on request; both formats name the same outcome and block | `certificate_formats`, `certificates` |
+| Certificates outlive their key set, given the current cluster file and saved receipts | `certificates`, after 4 replacements in one group |
+| A retired replica exits; members that missed the changes learn them from peers; no commit or delivery is lost | `progress`, `durability` and `deliveries` in the key scenario |
+| A replica catches up from changed rows, or from the live state and then the history | `progress`, which also requires each transfer in the replica's log; `no_alarm` |
+| Skipping epochs loses no commit | all checks, under the leader faults |
+
+Three planted bugs each ran once, with 4 faults for each group:
+
+| planted bug | result |
+| --- | --- |
+| `no-outcome-barrier` | `durability` 13, `command_states` 1, `compensation_statuses` 1 |
+| `abort-while-bound`, `rival-while-bound` | The gateway reported a fork, and the run failed in its final lookups. |
+
+Seed 41 passed every scenario on `8e3c8052`, and seed 42 the restore and key scenarios on later commits. The first key run of seed 42 failed
+through an error of the checker: it waited for a log line at the start of the history's download, which the replica does not write. It now waits
+for the line at the end. Seed 43 passed every scenario on `f89ae1a1`, two at a time on 12 shared cores:
+
+| scenario | calls | committed | in 2 groups | format 2 certificates | key replacements |
+| --- | --- | --- | --- | --- | --- |
+| faults | 19,368 | 2,872 | 872 | 680 | 2 |
+| keys | 23,243 | 4,005 | 1,279 | 1,016 | 4 |
+| outage | 470 | 228 | 100 | 82 | 0 |
+| pruning | 34,511 | 5,355 | 1,663 | 1,380 | 0 |
+| restore | 19,849 | 2,427 | 653 | 531 | 0 |
+
+No scenario uses a retired key, interrupts `member rotate`, combines it with pruning or a restore, or checks which leader a group chooses.
+A history arrives within about 3 s, so few reads meet a replica that lacks it.
+
 ## Limits
 
 SIGKILL keeps the page cache, so these runs do not test syncing; that takes a power loss, with `load` and `check`. "Never early" means not
