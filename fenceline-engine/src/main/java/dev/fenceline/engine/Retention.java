@@ -52,6 +52,12 @@ final class Retention {
    */
   private long unconfirmedStartMs;
 
+  /**
+   * The time before a backward jump in that period. The jump may be wrong, so its dates stay
+   * accepted.
+   */
+  private long contradictedTimeMs;
+
   Retention(ClusterConfig config, List<Integer> consumers, RetentionState state) {
     retentionSeconds = config.getSetting(Setting.RETENTION_SECONDS);
     granularitySeconds = config.getSetting(Setting.DATE_GRANULARITY_SECONDS);
@@ -61,6 +67,7 @@ final class Retention {
     prunedSequence = state.getPrunedSequence();
     prunedBeforeDate = state.getPrunedBeforeDate();
     unconfirmedStartMs = state.getUnconfirmedStartMs();
+    contradictedTimeMs = state.getContradictedTimeMs();
     marks = new ArrayDeque<>(state.getMarksList());
     state.getParticipantsList().forEach(dates -> unsettledDates.put(dates.getGroup(), dates));
     setConsumers(consumers);
@@ -79,6 +86,7 @@ final class Retention {
   void advanceTime(long sequence, long newBlockTimeMs, ExecutionRules rules) {
     blockTimeMs = newBlockTimeMs;
     if (isStartContradicted(blockTimeMs) || (sequence == 1 && rules.isAtLeast(RulesVersion.V2))) {
+      contradictedTimeMs = Math.max(contradictedTimeMs, timeMs);
       unconfirmedStartMs = blockTimeMs;
       timeMs = blockTimeMs;
       marks.clear();
@@ -91,6 +99,7 @@ final class Retention {
     }
     if (timeMs - unconfirmedStartMs >= retentionSeconds * 1000) {
       unconfirmedStartMs = 0;
+      contradictedTimeMs = 0;
     }
   }
 
@@ -226,6 +235,7 @@ final class Retention {
         .setPrunedSequence(prunedSequence)
         .setPrunedBeforeDate(prunedBeforeDate)
         .setUnconfirmedStartMs(unconfirmedStartMs)
+        .setContradictedTimeMs(contradictedTimeMs)
         .addAllMarks(marks)
         .addAllConsumers(listConsumerPositions())
         .addAllParticipants(unsettledDates.values())
@@ -297,7 +307,8 @@ final class Retention {
   }
 
   private long getDateCeiling() {
-    return Math.max(timeMs, blockTimeMs) / 1000 + Math.max(retentionSeconds, MIN_FUTURE_SECONDS);
+    long highestTimeMs = Math.max(contradictedTimeMs, Math.max(timeMs, blockTimeMs));
+    return highestTimeMs / 1000 + Math.max(retentionSeconds, MIN_FUTURE_SECONDS);
   }
 
   private void putUnsettledDates(int participant, long firstDate, long lastDate) {

@@ -217,6 +217,21 @@ class RetentionTest {
   }
 
   @Test
+  void acceptsCurrentDatesAfterBackwardJumpInFirstRetentionPeriod() {
+    advanceTime(0);
+    Attempt attempt = cluster.createAttempt(postLine(HOME_ACCOUNT, 1));
+
+    home.clockSkewMs = -72 * HOUR_MS;
+    assertThat(cluster.commitAttempt(attempt).getReleaseReason()).isEqualTo(ReleaseReason.EXPIRED);
+    Attempt retry =
+        cluster.createAttempt(postLine(HOME_ACCOUNT, 1)).toBuilder()
+            .setDecision(attempt.getDecision())
+            .build();
+    assertThat(cluster.commitAttempt(retry).getOutcome().getKind())
+        .isEqualTo(OutcomeKind.COMMITTED);
+  }
+
+  @Test
   void keepsDateFloorAfterBackwardJumpOnceDecisionsArePruned() {
     Attempt attempt = cluster.createAttempt(postLine(HOME_ACCOUNT, 1));
     cluster.commitAttempt(attempt);
