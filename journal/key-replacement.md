@@ -75,3 +75,4 @@ and was replaced on a new address with an empty disk, while its neighbour was ki
 | After 3 replacements, `accept-restore` refused the ledger's whole record, so an older backup lost every later decision. | It reads the record twice, and imports what leads to a pin or a valid proof. It holds one hash for each expired block. |
 | `save-receipts` after a restore discarded the lost blocks, and with them the only path to their pins. | It keeps the receipts through the last pin. |
 | A rotated shard's bundle still had the empty journals of `member add`, which `rsync` would put over the real ones. | `member rotate` deletes them. |
+| Seeds 259132 and 261365: with 2 liars, replacing an honest replica's key stopped the group permanently. The pin needed the successor's vote, and `member rotate` wrote the bundle and started the successor only after the pin. | It does both before it waits, and the simulated operator starts the successor after 5 s without a pin. Requiring 6 other `ACTIVE` replicas would not help, since both liars reported `ACTIVE`. |

@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Signs membership changes in the operator's directory, and passes them to the running cluster. */
 final class OperatorSession implements AutoCloseable {
+  private static final Duration SUCCESSOR_POLL_DELAY = Duration.ofSeconds(2);
+
   private final Duration timeout;
   private final FileChannel lockChannel;
   private ClusterDirectory directory;
@@ -122,6 +124,7 @@ final class OperatorSession implements AutoCloseable {
   /** Waits until 5 replicas of every group have applied all changes. */
   void waitUntilApplied() throws IOException, InterruptedException {
     int generation = getConfig().getGeneration();
+    long startNanos = System.nanoTime();
     Map<Integer, CompletableFuture<Map<Integer, ReplicaStatus>>> pendingGroups = new TreeMap<>();
     IntStream.range(0, getConfig().groupCount())
         .forEach(group -> pendingGroups.put(group, readStatuses(group)));
@@ -132,6 +135,10 @@ final class OperatorSession implements AutoCloseable {
               .removeIf(
                   statuses ->
                       GroupStatuses.countApplied(statuses.join(), generation) >= Quorums.QUORUM);
+          if (System.nanoTime() - startNanos > SUCCESSOR_POLL_DELAY.toNanos()) {
+            // The successor of ignoredReplica may be the fifth replica of its group.
+            ignoredReplica = null;
+          }
           pendingGroups.replaceAll((group, _) -> readStatuses(group));
           return Optional.of(pendingGroups).filter(Map::isEmpty);
         },

@@ -4,6 +4,7 @@ import dev.fenceline.cli.cluster.LocalCluster;
 import dev.fenceline.cli.verify.ReceiptDownload;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.KeyReplacement;
 import dev.fenceline.protocol.config.MemberSecrets;
 import dev.fenceline.protocol.config.MembershipChanges;
@@ -29,6 +30,9 @@ final class RotateCommand extends MemberChangeCommand {
     Principal principal = getMember();
     if (principal.role() != Principal.Role.REPLICA) {
       replaceKey(session, principal);
+      if (!principal.equals(Principal.OPERATOR)) {
+        writeBundle(session.getDirectory());
+      }
     } else {
       KeyReplacement last = session.getConfig().log().findLastReplacement(principal.group());
       session.ignoreReplica(principal);
@@ -38,10 +42,19 @@ final class RotateCommand extends MemberChangeCommand {
         printLine(
             "Completing the interrupted replacement, with the key and address that it chose.");
       }
+      // The pin needs a commit, and with 2 faulty members the quorum needs the new key.
+      ClusterDirectory bundle = writeBundle(session.getDirectory());
+      if (wasRunning) {
+        try (LocalCluster cluster = LocalCluster.openDetached(session.getDirectory())) {
+          cluster.startMember(principal);
+        }
+      } else {
+        printLine(
+            "Waiting for the pin. If that takes over 5 s, start %s with the new keys now."
+                .formatted(principal));
+      }
       pinReceipt(session, principal);
-    }
-    if (!principal.equals(Principal.OPERATOR)) {
-      writeBundle(session.getDirectory());
+      bundle.withConfig(session.getConfig()).saveClusterFile();
     }
   }
 
@@ -96,7 +109,7 @@ final class RotateCommand extends MemberChangeCommand {
                 ReplacementSteps.createPin(
                     replacement, session.readStatuses(replica.group()).join()),
             () ->
-                "the key of %s is retired, but group=%d has not committed in epoch=%d; run this command again once it has a quorum"
+                "the key of %s is retired, but group=%d has not committed in epoch=%d; its quorum may need that replica, so start it with the new keys on its existing data, and run this command again"
                     .formatted(replica, replica.group(), replacement.startEpoch())),
         null);
   }

@@ -32,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -40,6 +41,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The procedures of docs/membership.md, on one group of real processes under load. */
 class MembershipIT {
   private static final String ZONE = "T02/finance";
+  private static final String PENDING_SIGTERM = "ShdPnd:\t0000000000004000";
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path root;
@@ -72,6 +74,41 @@ class MembershipIT {
         rotateAddedShard();
       } finally {
         cluster.kill(cluster.listMembers());
+      }
+    }
+  }
+
+  @Test
+  void replacesAKeyWhoseSuccessorTheQuorumNeeds() throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.initialize(root, 1, 1, 1, Map.of(Setting.MIN_FREE_DISK_BYTES, 0L))) {
+      List<Principal> replicas =
+          cluster.getDirectory().getConfig().getPrincipals(Principal.Role.REPLICA);
+      try {
+        cluster.start(replicas.subList(0, 6));
+        // A paused process blocks the command between its quorum check and the change.
+        String pid = Long.toString(cluster.getProcess(replicas.get(3)).orElseThrow().pid());
+        assertThat(new ProcessBuilder("bash", "-c", "kill -STOP " + pid).start().waitFor())
+            .isZero();
+        var rotation =
+            CompletableFuture.supplyAsync(
+                () -> runCommand("member", "rotate", "replica-0-3"), Thread.ofPlatform()::start);
+        await()
+            .atMost(CommitLoad.TIMEOUT)
+            .until(
+                () -> Files.readString(Path.of("/proc", pid, "status")).contains(PENDING_SIGTERM));
+
+        cluster.kill(List.of(replicas.get(5), replicas.get(3)));
+
+        assertThat(rotation.join().getOutput()).contains("Restarted");
+
+        assertThat(
+                ClusterDirectory.open(root.resolve("members/replica-0-3"))
+                    .getConfig()
+                    .getGeneration())
+            .isEqualTo(2);
+      } finally {
+        cluster.kill(replicas);
       }
     }
   }

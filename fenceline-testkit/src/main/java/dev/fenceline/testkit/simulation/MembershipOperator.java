@@ -31,6 +31,9 @@ import java.util.stream.Collectors;
 public final class MembershipOperator {
   private static final long POLL_INTERVAL_NANOS = 20_000_000;
 
+  /** How long an operator waits for the pin before starting the successor without it. */
+  private static final long PIN_TIMEOUT_NANOS = 5_000_000_000L;
+
   private final SimulatedCluster cluster;
   private final Membership membership;
   private final SplittableRandom random;
@@ -66,16 +69,24 @@ public final class MembershipOperator {
    */
   public CompletableFuture<Void> replaceKey(ReplicaNode replica, BooleanSupplier replacesHost) {
     Principal principal = replica.getPrincipal();
-    return repeatStep(() -> retireKey(principal))
-        .thenCompose(_ -> repeatStep(() -> pinReceipt(principal.group())))
-        .thenRun(
+    CompletableFuture<Void> pinTimeout = new CompletableFuture<>();
+    CompletableFuture<Void> pin =
+        repeatStep(() -> retireKey(principal))
+            .thenCompose(
+                _ -> {
+                  cluster.getQueue().schedule(PIN_TIMEOUT_NANOS, () -> pinTimeout.complete(null));
+                  return repeatStep(() -> pinReceipt(principal.group()));
+                });
+    return pin.runAfterEither(
+            pinTimeout,
             () -> {
               if (replacesHost.getAsBoolean()) {
                 replica.replaceHost();
               }
               replica.kill();
               cluster.getQueue().schedule(0, replica::start);
-            });
+            })
+        .thenCompose(_ -> pin);
   }
 
   /** Replaces random keys of {@code group}, one after another, while {@code isEnabled} holds. */

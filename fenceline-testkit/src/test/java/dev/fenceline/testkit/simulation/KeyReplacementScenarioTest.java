@@ -98,6 +98,17 @@ class KeyReplacementScenarioTest {
   }
 
   @Test
+  void completesAReplacementWhosePinNeedsTheSuccessor() {
+    commitAcrossGroups(0);
+    cluster.getMembership().addListener(_ -> replicas.subList(5, 7).forEach(Node::kill));
+
+    scenario.awaitResult(operator.replaceKey(replicas.get(3), () -> false));
+
+    assertThat(cluster.getMembership().getConfig().getGeneration()).isEqualTo(2);
+    commitAcrossGroups(0);
+  }
+
+  @Test
   void installsASnapshotOnAReplicaThatSleptUntilItsKeySetExpired() {
     commitAcrossGroups(0);
     replicas.get(6).kill();
