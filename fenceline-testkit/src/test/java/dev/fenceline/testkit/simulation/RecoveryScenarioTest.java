@@ -56,6 +56,32 @@ final class RecoveryScenarioTest {
     scenario.awaitSettlement();
   }
 
+  /** Each wiped replica needs 5 intact peers, and the replica with the new key is the fifth. */
+  @Test
+  void rejoinsAfterTwoDiskLossesDuringAKeyReplacement() {
+    Scenario scenario = new Scenario(ClusterPlan.createDefault(1));
+    List<ReplicaNode> replicas = scenario.cluster.listReplicas(0);
+    List<ReplicaNode> wipedReplicas = replicas.subList(5, 7);
+    scenario.commitCommands(0, 3, Duration.ofMillis(100));
+    var replacement =
+        new MembershipOperator(scenario.cluster).replaceKey(replicas.get(3), () -> false);
+    scenario.cluster.runUntil(
+        Scenario.TIMEOUT,
+        "the key is retired",
+        () -> scenario.cluster.getMembership().getConfig().getGeneration() == 1);
+
+    wipedReplicas.forEach(ReplicaNode::wipeDisk);
+    wipedReplicas.forEach(Node::start);
+
+    scenario.awaitResult(replacement);
+    scenario.cluster.runUntil(
+        Scenario.TIMEOUT,
+        "the wiped replicas rejoin",
+        () -> wipedReplicas.stream().noneMatch(ReplicaNode::isFaulty));
+    scenario.commitCommands(0, 3, Duration.ofMillis(100));
+    scenario.awaitSettlement();
+  }
+
   @Test
   void catchesUpDespiteFalseEpochHeightAndSnapshot() {
     FaultyBehavior liar = FaultyBehavior.of(Behavior.FALSE_SNAPSHOTS);
