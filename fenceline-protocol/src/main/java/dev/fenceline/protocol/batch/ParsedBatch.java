@@ -265,11 +265,12 @@ public record ParsedBatch(
   }
 
   /**
-   * The transport delivers a change before any frame that holds it, so an unknown one is forged.
+   * The transport delivers a change before any frame that holds it, so an unknown one is forged. It
+   * may also be malformed, and so is not parsed.
    */
   private void checkMembershipChanges(MembershipLog log) {
     for (SignedChange change : listMembershipChanges()) {
-      if (!change.equals(log.findChange(MembershipLog.parseChange(change).getGeneration()))) {
+      if (!log.listChangesAfter(0).contains(change)) {
         throw new IllegalArgumentException("membership_change is not in the membership log");
       }
     }

@@ -1,0 +1,35 @@
+package dev.fenceline.protocol.batch;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterGenerator;
+import dev.fenceline.protocol.config.ClusterLayout;
+import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.RequestBatch;
+import dev.fenceline.protocol.wire.SignedBatch;
+import dev.fenceline.protocol.wire.SignedChange;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ParsedBatchTest {
+  /** Any other exception would stop the follower that validates a faulty leader's block. */
+  @Test
+  void rejectsMalformedMembershipChangeAsIllegalArgument() {
+    ClusterConfig config =
+        new ClusterGenerator(ClusterLayout.createLocal(1, 1, 1, 1, 7000), Map.of()).getConfig();
+    SignedChange change = SignedChange.newBuilder().setChange(ByteString.fromHex("ff")).build();
+    RequestBatch body =
+        RequestBatch.newBuilder()
+            .setSender(Principal.ofReplica(0, 0).encode())
+            .addRequests(Request.newBuilder().setMembershipChange(change))
+            .build();
+    SignedBatch signed = SignedBatch.newBuilder().setBody(body.toByteString()).build();
+
+    assertThatThrownBy(() -> ParsedBatch.parseBatch(config, 0, signed))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("not in the membership log");
+  }
+}
