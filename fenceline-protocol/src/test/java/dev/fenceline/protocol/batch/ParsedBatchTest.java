@@ -7,6 +7,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterGenerator;
 import dev.fenceline.protocol.config.ClusterLayout;
+import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.RequestBatch;
 import dev.fenceline.protocol.wire.SignedBatch;
@@ -20,7 +21,12 @@ class ParsedBatchTest {
   void rejectsMalformedMembershipChangeAsIllegalArgument() {
     ClusterConfig config =
         new ClusterGenerator(ClusterLayout.createLocal(1, 1, 1, 1, 7000), Map.of()).getConfig();
-    SignedChange change = SignedChange.newBuilder().setChange(ByteString.fromHex("ff")).build();
+    MembershipChange.Builder builder = MembershipChange.newBuilder();
+    builder.getTerminalBuilder().setName("T01");
+    byte[] bytes = builder.build().toByteArray();
+    // Invalid UTF-8 passes the check of the limits.
+    bytes[bytes.length - 1] = (byte) 0xff;
+    SignedChange change = SignedChange.newBuilder().setChange(ByteString.copyFrom(bytes)).build();
     RequestBatch body =
         RequestBatch.newBuilder()
             .setSender(Principal.ofReplica(0, 0).encode())
