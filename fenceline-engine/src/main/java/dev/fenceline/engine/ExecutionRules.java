@@ -48,6 +48,7 @@ public final class ExecutionRules {
     return switch (version) {
       case V1 -> 3;
       case V2 -> 4;
+      case V3 -> 5;
     };
   }
 }

@@ -7,10 +7,11 @@ package dev.fenceline.protocol;
 public enum RulesVersion {
   /** The rules of release 0.1.0, whose blocks and states name no version. */
   V1(0),
-  V2(2);
+  V2(2),
+  V3(3);
 
   /** The version of every new block. */
-  public static final RulesVersion CURRENT = V2;
+  public static final RulesVersion CURRENT = V3;
 
   private final int code;
 

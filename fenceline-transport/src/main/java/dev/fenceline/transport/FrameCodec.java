@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * and are big-endian.
  */
 final class FrameCodec {
-  static final int VERSION = 2;
+  static final int VERSION = 3;
   private static final int GREETING_PREFIX_BYTES = 8;
   static final int GREETING_BYTES =
       GREETING_PREFIX_BYTES + Integer.BYTES + KeyProof.SIGNATURE_BYTES;
