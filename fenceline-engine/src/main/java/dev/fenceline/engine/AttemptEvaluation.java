@@ -1,7 +1,6 @@
 package dev.fenceline.engine;
 
 import dev.fenceline.engine.state.RowKey;
-import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.ParsedBatch;
@@ -77,7 +76,7 @@ final class AttemptEvaluation {
     ResolvedPart part = null;
     boolean isBlockedHere = false;
     if (partBytes != null) {
-      part = state.resources.resolvePart(Principal.ofCoordinator(coordinator), partBytes);
+      part = state.resources.resolvePart(attempt, partBytes);
       CandidateVote own = LeaseOrigins.findMismatch(state, attempt, part);
       if (own == null) {
         own = state.admission.assessPart(part, decisionId, coordinator, age);

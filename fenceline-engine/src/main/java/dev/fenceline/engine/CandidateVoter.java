@@ -1,7 +1,6 @@
 package dev.fenceline.engine;
 
 import dev.fenceline.engine.state.RowKey;
-import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.VoteTally;
@@ -39,10 +38,7 @@ final class CandidateVoter {
         reservedParts.add(null);
         continue;
       }
-      ResolvedPart part =
-          bytes == null
-              ? null
-              : state.resources.resolvePart(Principal.ofCoordinator(coordinator), bytes);
+      ResolvedPart part = bytes == null ? null : state.resources.resolvePart(attempt, bytes);
       CandidateVote candidate =
           part == null
               ? CandidateVote.getDefaultInstance()

@@ -186,7 +186,9 @@ final class CommitImport {
     }
     List<Effect> effects = PartCodec.decodePart(commit.part.bytes);
     return state.resources.resolveTrustedPart(
-        PartCodec.encodePart(writes.stream().map(write -> effects.get(write.index)).toList()));
+        PartCodec.encodeSubset(
+            writes.stream().map(write -> effects.get(write.index)).toList(),
+            Limits.MAX_EFFECTS_PER_BRANCH));
   }
 
   /** Selects whole chains: all writes on a resource, if {@code isSelected} holds for one. */

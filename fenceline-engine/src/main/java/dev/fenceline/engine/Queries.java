@@ -82,11 +82,15 @@ final class Queries {
   }
 
   Answer answerQuery(Principal reader, Query query) {
+    return answerQuery(reader, query, RulesVersion.CURRENT);
+  }
+
+  private Answer answerQuery(Principal reader, Query query, RulesVersion rules) {
     Answer.Builder answer = Answer.newBuilder();
     try {
       switch (query.getKindCase()) {
         case RESOURCE -> answer.setResource(readResource(query.getResource()));
-        case HISTORY -> answer.setHistory(readHistory(query.getHistory()));
+        case HISTORY -> answer.setHistory(readHistory(query.getHistory(), rules));
         case OUTCOME ->
             answer.setOutcome(readOutcome(query.getOutcome(), query.getIsDateImplicit()));
         case APPLIED_EFFECTS ->
@@ -113,7 +117,7 @@ final class Queries {
 
   /** Answers a read whose result is part of a block, so that it must replay unchanged. */
   Answer answerOrderedQuery(Principal reader, Query query) {
-    Answer answer = answerQuery(reader, query);
+    Answer answer = answerQuery(reader, query, state.rules.getVersion());
     return answer.hasHistory() && !state.rules.isAtLeast(RulesVersion.V2)
         ? answer.toBuilder()
             .setHistory(answer.getHistory().toBuilder().clearPrunedVersion())
@@ -183,7 +187,7 @@ final class Queries {
     return VisibleState.readResource(resource, query, state.backlog);
   }
 
-  private HistoryAnswer readHistory(HistoryQuery query) {
+  private HistoryAnswer readHistory(HistoryQuery query, RulesVersion rules) {
     Resource resource = state.resources.getResource(query.getResource());
     HistoryAnswer.Builder answer = HistoryAnswer.newBuilder();
     if (Long.compareUnsigned(query.getFromVersion(), resource.version) > 0) {
@@ -208,7 +212,7 @@ final class Queries {
       blockSequence = Outbox.getSequence(location);
       Outbox.LocatedResult result = state.outbox.readApplied(location);
       readBytes += isNewBlock ? result.blockByteCount() : 0;
-      HistoryRecord entry = createRecord(resource, version++, result.applied());
+      HistoryRecord entry = createRecord(resource, version++, result.applied(), rules);
       answerBytes += entry.getSerializedSize();
       answer.addRecords(entry);
     }
@@ -216,7 +220,8 @@ final class Queries {
     return answer.setHasMore(version <= resource.version).build();
   }
 
-  private static HistoryRecord createRecord(Resource resource, long version, Applied applied) {
+  private static HistoryRecord createRecord(
+      Resource resource, long version, Applied applied, RulesVersion rules) {
     String name = resource.getName();
     List<Effect> effects = new ArrayList<>();
     for (EffectCursor cursor = new EffectCursor(applied.getPart().toByteArray());
@@ -225,12 +230,15 @@ final class Queries {
         effects.add(PartCodec.decodeEffect(cursor));
       }
     }
+    // Rules version 2 has certified records that exceed the limit on effects.
+    int maxRecordCount =
+        rules.isAtLeast(RulesVersion.V3) ? Limits.MAX_EFFECTS_PER_BRANCH : Integer.MAX_VALUE;
     return HistoryRecord.newBuilder()
         .setVersion(version)
         .setDecision(applied.getDecision())
         .setBranchId(applied.getBranchId())
         .setCommitTimestamp(applied.getCommitTimestamp())
-        .setEffects(ByteString.copyFrom(PartCodec.encodePart(effects)))
+        .setEffects(ByteString.copyFrom(PartCodec.encodeSubset(effects, maxRecordCount)))
         .build();
   }
 

@@ -22,6 +22,7 @@ final class ResolvedEffect {
   int textOffset;
   int textLength;
   int nameHash;
+  boolean isPairStart;
 
   /** The cached page of the resource's calendar that most likely covers the first operand. */
   int pageIndex;
@@ -54,6 +55,7 @@ final class ResolvedEffect {
   void readEffect(EffectCursor cursor) {
     index = cursor.getIndex();
     operation = cursor.getOperation();
+    isPairStart = cursor.isPairStart();
     first = cursor.getFirstOperand();
     second = cursor.getSecondOperand();
     part = cursor.getPart();

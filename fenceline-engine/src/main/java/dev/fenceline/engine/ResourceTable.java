@@ -12,7 +12,9 @@ import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.RulesVersion;
+import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.effect.EffectCursor;
+import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.ResourceRow;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -72,7 +74,8 @@ final class ResourceTable {
   }
 
   /** Validates a part, binds its effects to their resources and checks the coordinator's grants. */
-  ResolvedPart resolvePart(Principal coordinator, byte[] bytes) throws RefusalException {
+  ResolvedPart resolvePart(ParsedAttempt attempt, byte[] bytes) throws RefusalException {
+    Principal coordinator = Principal.ofCoordinator(attempt.getCoordinator());
     // An invalid part costs as much as the largest one, since it may fail at its last effect.
     budget.addCost((long) Limits.MAX_EFFECTS_PER_BRANCH * BlockBudget.EFFECT_COST);
     ResolvedPart part = takePreparedPart(bytes);
@@ -85,7 +88,21 @@ final class ResourceTable {
     budget.addCost(
         (long) (part.effects.size() - Limits.MAX_EFFECTS_PER_BRANCH) * BlockBudget.EFFECT_COST);
     budget.addCost((long) part.countPageLookups() * BlockBudget.PAGE_COST);
+    if (rules.isAtLeast(RulesVersion.V3) && !attempt.isCompensation()) {
+      checkNoLinePair(part);
+    }
     return part;
+  }
+
+  /** The reversal of a line pair takes two records, so it may exceed the limits of a part. */
+  private static void checkNoLinePair(ResolvedPart part) throws RefusalException {
+    for (ResolvedEffect effect : part.effects) {
+      if (effect.isPairStart) {
+        throw new RefusalException(
+            ErrorCode.INVALID_ARGUMENT,
+            "effect at index " + effect.index + " is a line pair outside a compensation");
+      }
+    }
   }
 
   /** Like {@link #resolvePart}, but the next call overwrites the effects of the result. */

@@ -146,6 +146,11 @@ public final class EffectCursor {
     return index;
   }
 
+  /** Returns whether the current effect is the first line of a {@link #LINE_PAIR}. */
+  public boolean isPairStart() {
+    return isPairStart;
+  }
+
   public int getOperation() {
     return operation;
   }

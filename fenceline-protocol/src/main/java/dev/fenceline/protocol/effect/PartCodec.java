@@ -5,6 +5,7 @@ import dev.fenceline.protocol.wire.Applied;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /** Converts between effects and the encoding that {@link EffectCursor} reads. */
 public final class PartCodec {
@@ -16,24 +17,44 @@ public final class PartCodec {
    * @throws IllegalArgumentException if the part exceeds its size limit
    */
   public static byte[] encodePart(List<? extends Effect> effects) {
-    PartWriter writer = writeEffects(effects, effects.size() > Limits.MAX_EFFECTS_PER_BRANCH);
-    return (writer.exceedsSizeLimit() ? writeEffects(effects, true) : writer).createPart();
+    return writeCanonicalPart(effects).createPart();
   }
 
-  private static PartWriter writeEffects(List<? extends Effect> effects, boolean usesLinePairs) {
+  /**
+   * Encodes a selection of a valid part's effects that separates none of its line pairs. The result
+   * is that of {@link #encodePart} if that fits the size limit and {@code maxRecordCount}.
+   * Otherwise it pairs lines of any amount, as the original part may have done.
+   */
+  public static byte[] encodeSubset(List<? extends Effect> effects, int maxRecordCount) {
+    PartWriter writer = writeCanonicalPart(effects);
+    boolean isValid = !writer.exceedsSizeLimit() && writer.getRecordCount() <= maxRecordCount;
+    return (isValid ? writer : writeEffects(effects, amount -> true)).createPart();
+  }
+
+  private static PartWriter writeCanonicalPart(List<? extends Effect> effects) {
+    if (effects.size() <= Limits.MAX_EFFECTS_PER_BRANCH) {
+      PartWriter writer = writeEffects(effects, amount -> false);
+      if (!writer.exceedsSizeLimit()) {
+        return writer;
+      }
+    }
+    return writeEffects(effects, amount -> amount == Long.MAX_VALUE);
+  }
+
+  private static PartWriter writeEffects(
+      List<? extends Effect> effects, LongPredicate isPairedAmount) {
     PartWriter writer = new PartWriter();
     Effect pairEnd = null;
     for (Effect effect : effects) {
       if (effect.equals(pairEnd)) {
         writer.completeLinePair();
-      } else {
-        byte[] resource = effect.resource().getBytes(StandardCharsets.UTF_8);
-        writer.appendEffect(effect, resource, PartWriter.findZoneLength(resource));
+        pairEnd = null;
+        continue;
       }
+      byte[] resource = effect.resource().getBytes(StandardCharsets.UTF_8);
+      writer.appendEffect(effect, resource, PartWriter.findZoneLength(resource));
       pairEnd =
-          usesLinePairs
-                  && effect instanceof Effect.PostLedgerLine line
-                  && line.amount() == Long.MAX_VALUE
+          effect instanceof Effect.PostLedgerLine line && isPairedAmount.test(line.amount())
               ? new Effect.PostLedgerLine(line.resource(), 1, line.minBalance(), line.memo())
               : null;
     }

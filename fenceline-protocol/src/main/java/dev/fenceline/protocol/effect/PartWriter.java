@@ -33,6 +33,7 @@ public final class PartWriter {
 
   private int entryCount;
   private int expandedByteCount;
+  private int recordCount;
 
   /** The latest holder and its table offset. A branch's leases mostly have one holder. */
   private @Nullable String holder;
@@ -100,6 +101,10 @@ public final class PartWriter {
     effects[lastEffectOffset] = EffectCursor.LINE_PAIR;
   }
 
+  int getRecordCount() {
+    return recordCount;
+  }
+
   boolean exceedsSizeLimit() {
     return expandedByteCount > Limits.MAX_PART_BYTES;
   }
@@ -127,6 +132,7 @@ public final class PartWriter {
     tableLength = 0;
     entryCount = 0;
     expandedByteCount = 0;
+    recordCount = 0;
     holder = null;
   }
 
@@ -134,6 +140,7 @@ public final class PartWriter {
     int nameLength = resource.length - nameOffset;
     effects = ensureCapacity(effects, effectsLength + MAX_EFFECT_BYTES);
     lastEffectOffset = effectsLength;
+    recordCount++;
     LONGS.set(effects, effectsLength, header | (long) nameLength << 48);
     effectsLength += EffectCursor.HEADER_BYTES;
     System.arraycopy(resource, nameOffset, effects, effectsLength, nameLength);

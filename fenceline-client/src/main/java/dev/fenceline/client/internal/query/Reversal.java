@@ -9,7 +9,7 @@ import java.util.Iterator;
 import java.util.List;
 
 /** The effects that undo a committed part, and its commands, which nothing undoes. */
-record Reversal(int group, List<Step> steps, List<Effect.ExternalCommand> commands) {
+public record Reversal(int group, List<Step> steps, List<Effect.ExternalCommand> commands) {
   /**
    * One reversing effect.
    *
@@ -17,10 +17,10 @@ record Reversal(int group, List<Step> steps, List<Effect.ExternalCommand> comman
    * @param leaseOrigin identifies the lease to release or restore; 0 if the group has not recorded
    *     it
    */
-  record Step(Effect effect, long version, long leaseOrigin) {}
+  public record Step(Effect effect, long version, long leaseOrigin) {}
 
   /** {@code applied} covers all effects of the part. */
-  static Reversal createReversal(int group, Applied applied) {
+  public static Reversal createReversal(int group, Applied applied) {
     List<Step> steps = new ArrayList<>();
     List<Effect.ExternalCommand> commands = new ArrayList<>();
     Iterator<Long> versions = applied.getVersionsList().iterator();
@@ -60,11 +60,11 @@ record Reversal(int group, List<Step> steps, List<Effect.ExternalCommand> comman
     return new Reversal(group, steps, commands);
   }
 
-  List<Effect> listEffects() {
+  public List<Effect> listEffects() {
     return steps.stream().map(Step::effect).toList();
   }
 
-  List<Long> listLeaseOrigins() {
+  public List<Long> listLeaseOrigins() {
     return steps.stream()
         .filter(step -> isLeaseEffect(step.effect()))
         .map(Step::leaseOrigin)
