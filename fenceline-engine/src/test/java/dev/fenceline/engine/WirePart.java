@@ -68,7 +68,8 @@ final class WirePart {
         part.addString("\u0001".repeat(TEXT_LENGTHS[random.nextInt(TEXT_LENGTHS.length)]));
     int recordCount = RECORD_COUNTS[random.nextInt(RECORD_COUNTS.length)];
     int resourceCount = random.nextBoolean() ? 1 : recordCount;
-    int operationMask = 1 << random.nextInt(1, LINE_PAIR + 1) | random.nextInt() & random.nextInt();
+    int operationMask =
+        1 << random.nextInt(1, LINE_PAIR + 1) | (random.nextBoolean() ? 0 : random.nextInt());
     long amount = OPERANDS[random.nextInt(OPERANDS.length)];
     for (int index = 0; index < recordCount; index++) {
       int operation = random.nextInt(1, LINE_PAIR + 1);
@@ -111,7 +112,7 @@ final class WirePart {
 
   private static void writeNumber(ByteArrayOutputStream output, long value, int width) {
     for (int index = 0; index < width; index++) {
-      output.write((int) (value >>> index * Byte.SIZE));
+      output.write((int) (value >>> (index * Byte.SIZE)));
     }
   }
 }
