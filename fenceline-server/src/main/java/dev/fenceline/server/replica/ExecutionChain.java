@@ -214,10 +214,6 @@ final class ExecutionChain {
     return !isHistoryComplete;
   }
 
-  long countMissingHistoryBlocks() {
-    return StoredHistory.countMissingBlocks(store);
-  }
-
   /** Starts the next block in the background, or returns false. */
   boolean startExecution(Block block, ByteString hash, BlockContent content, long wallClockMs) {
     StartedBlock started = createStartedBlock(block, hash, content);

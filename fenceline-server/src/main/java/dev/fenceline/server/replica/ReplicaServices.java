@@ -131,7 +131,8 @@ final class ReplicaServices {
             speculationService,
             streamService,
             configService,
-            restoreStatus);
+            restoreStatus,
+            snapshots);
     dispatcher =
         new FrameDispatcher(
             self,

@@ -14,6 +14,7 @@ import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.StatusRequest;
 import dev.fenceline.protocol.wire.WaitingReservation;
+import dev.fenceline.server.snapshot.SnapshotTransfer;
 import java.util.Comparator;
 import java.util.List;
 
@@ -31,6 +32,7 @@ final class StatusService {
   private final Consensus consensus;
   private final ExecutionChain chain;
   private final RestoreStatus restoreStatus;
+  private final SnapshotTransfer snapshots;
   private final ProvisionalStore provisional;
   private final ForkDetector forkDetector;
   private final SubmitService submitService;
@@ -48,7 +50,9 @@ final class StatusService {
       SpeculationService speculationService,
       StreamService streamService,
       ConfigService configService,
-      RestoreStatus restoreStatus) {
+      RestoreStatus restoreStatus,
+      SnapshotTransfer snapshots) {
+    this.snapshots = snapshots;
     this.restoreStatus = restoreStatus;
     this.environment = environment;
     this.consensus = consensus;
@@ -63,7 +67,7 @@ final class StatusService {
 
   ReplicaStatus getStatus(boolean includeDetails) {
     StateMachine engine = chain.getEngine();
-    long missingBlockCount = chain.countMissingHistoryBlocks();
+    long missingBlockCount = snapshots.countMissingHistoryBlocks();
     ReplicaStatus.Builder status =
         ReplicaStatus.newBuilder()
             .setState(consensus.isActive() ? ReplicaState.ACTIVE : ReplicaState.RECOVERING)

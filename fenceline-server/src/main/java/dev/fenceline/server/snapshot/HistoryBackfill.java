@@ -31,6 +31,7 @@ final class HistoryBackfill {
   private final Scheduler scheduler;
   private final StateStore store;
   private final SnapshotPeers peers;
+  private final RetainedCheckpoints checkpoints;
   private ChunkSources sources;
   private @Nullable SnapshotDownload<StateStore.RowWriter> download;
 
@@ -42,12 +43,22 @@ final class HistoryBackfill {
   private long stallTimeoutNanos = SnapshotDownload.MIN_STALL_TIMEOUT_NANOS;
   private boolean isMovingBoundary;
 
-  HistoryBackfill(Environment environment, StateStore store, SnapshotPeers peers) {
+  HistoryBackfill(
+      Environment environment,
+      StateStore store,
+      SnapshotPeers peers,
+      RetainedCheckpoints checkpoints) {
     this.environment = environment;
     this.scheduler = environment.scheduler();
     this.store = store;
     this.peers = peers;
+    this.checkpoints = checkpoints;
     this.sources = new ChunkSources(scheduler);
+  }
+
+  /** Returns an upper bound, which is 0 only if the history is complete and durable. */
+  long countMissingBlocks() {
+    return Math.max(isMovingBoundary ? 1 : 0, StoredHistory.countMissingBlocks(store));
   }
 
   /** Starts to fetch, unless it is doing so or the history is complete. */
@@ -159,9 +170,24 @@ final class HistoryBackfill {
             StoredHistory.writeBoundary(writer, StoredHistory.COMPLETE);
           }
         },
-        () -> {
-          isMovingBoundary = false;
-          startRange();
+        this::flushIfComplete);
+  }
+
+  /** An idle group takes no checkpoint, which would flush the rows and renew the offered view. */
+  private void flushIfComplete() {
+    if (!StoredHistory.isComplete(store)) {
+      finishBoundaryMove();
+      return;
+    }
+    store.flushRows(
+        (view, sequence) -> {
+          checkpoints.addCheckpoint(sequence, view);
+          finishBoundaryMove();
         });
+  }
+
+  private void finishBoundaryMove() {
+    isMovingBoundary = false;
+    startRange();
   }
 }

@@ -23,6 +23,7 @@ final class RetainedCheckpoints {
   private final Map<Long, StateStore.View> views = new TreeMap<>();
   private final Map<Integer, Pin> pins = new TreeMap<>();
   private long firstStoredSequence;
+  private boolean hasLatestViewHistory;
 
   RetainedCheckpoints(Environment environment, StateStore store) {
     scheduler = environment.scheduler();
@@ -30,13 +31,22 @@ final class RetainedCheckpoints {
     recentLimit = environment.config().getSetting(Setting.SNAPSHOT_RETAINED_CHECKPOINTS);
   }
 
+  /** A view with the complete history replaces those without it, also at the same sequence. */
   void addCheckpoint(long sequence, StateStore.View view) {
+    boolean hasHistory = StoredHistory.isComplete(view);
+    if (hasHistory && !hasLatestViewHistory) {
+      recentSequences.removeIf(recent -> recent <= sequence);
+    }
     if (!recentSequences.isEmpty() && sequence <= recentSequences.getLast()) {
       view.close();
       return;
     }
+    hasLatestViewHistory = hasHistory;
     recentSequences.add(sequence);
-    views.put(sequence, view);
+    StateStore.View replaced = views.put(sequence, view);
+    if (replaced != null) {
+      replaced.close();
+    }
     firstStoredSequence =
         Math.max(StoredHistory.readFirstRetainedSequence(view), StoredHistory.readBoundary(view));
     if (recentSequences.size() > recentLimit) {

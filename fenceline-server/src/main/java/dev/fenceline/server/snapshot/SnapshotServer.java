@@ -1,7 +1,6 @@
 package dev.fenceline.server.snapshot;
 
 import com.google.protobuf.ByteString;
-import dev.fenceline.engine.StoredHistory;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.Setting;
@@ -57,12 +56,9 @@ final class SnapshotServer {
     bytesPerSecond = environment.config().getSetting(Setting.SNAPSHOT_BYTES_PER_SECOND);
   }
 
-  /** A recipient may discard its own history, so only a replica that has all of it makes offers. */
   void onOfferRequest(int requesterIndex) {
-    if (StoredHistory.isComplete(store)) {
-      sendIfWritable(
-          requesterIndex, SnapshotMessage.newBuilder().setOffer(checkpoints.createOffer()));
-    }
+    sendIfWritable(
+        requesterIndex, SnapshotMessage.newBuilder().setOffer(checkpoints.createOffer()));
   }
 
   void onManifestRequest(int requesterIndex, SnapshotScope scope, ByteString fromKey) {

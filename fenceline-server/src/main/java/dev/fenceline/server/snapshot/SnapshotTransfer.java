@@ -63,7 +63,7 @@ public final class SnapshotTransfer {
     peers = new SnapshotPeers(environment);
     checkpoints = new RetainedCheckpoints(environment, store);
     server = new SnapshotServer(environment, store, peers, checkpoints);
-    backfill = new HistoryBackfill(environment, store, peers);
+    backfill = new HistoryBackfill(environment, store, peers, checkpoints);
     retainDurableCheckpoint();
     backfill.resumeBackfill();
   }
@@ -82,7 +82,12 @@ public final class SnapshotTransfer {
   public void onMessage(int senderIndex, SnapshotMessage message) {
     SnapshotScope scope = SnapshotScope.fromMessage(message);
     switch (message.getKindCase()) {
-      case OFFER_REQUEST -> server.onOfferRequest(senderIndex);
+      case OFFER_REQUEST -> {
+        // A recipient may discard its own history, so only a replica that has all of it offers.
+        if (countMissingHistoryBlocks() == 0) {
+          server.onOfferRequest(senderIndex);
+        }
+      }
       case MANIFEST_REQUEST ->
           server.onManifestRequest(senderIndex, scope, message.getManifestRequest());
       case CHUNK_REQUEST -> server.onChunkRequest(senderIndex, scope, message.getChunkRequest());
@@ -120,6 +125,11 @@ public final class SnapshotTransfer {
       resendTimer.cancel();
       resendTimer = null;
     }
+  }
+
+  /** Returns an upper bound, which is 0 only if the history is complete and durable. */
+  public long countMissingHistoryBlocks() {
+    return backfill.countMissingBlocks();
   }
 
   /** Returns the sequence after which blocks must stay in the log; Long.MAX_VALUE if none. */

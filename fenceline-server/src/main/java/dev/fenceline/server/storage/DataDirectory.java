@@ -129,7 +129,7 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   private void loadIdentity() throws IOException {
-    if (Files.exists(path.resolve(IDENTITY_FILE))) {
+    if (DurableFiles.isPresent(path.resolve(IDENTITY_FILE))) {
       isNew = "true".equals(checkIdentity(path, clusterId, replica).getProperty("is_new"));
     } else if (hasData(path)) {
       throw createError(path, "has files but no identity file; empty it to rebuild it from peers");

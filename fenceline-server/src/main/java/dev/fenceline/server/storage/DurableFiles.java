@@ -11,7 +11,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -54,6 +56,16 @@ public final class DurableFiles {
     }
   }
 
+  /** Like {@link Files#exists}, but an I/O or permission error throws instead of giving false. */
+  public static boolean isPresent(Path path) throws IOException {
+    try {
+      Files.readAttributes(path, BasicFileAttributes.class);
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
   /** Deletes a file or a directory tree, if it exists. The deletion is not synced. */
   public static void deleteRecursively(Path path) throws IOException {
     if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
@@ -71,9 +83,13 @@ public final class DurableFiles {
     }
   }
 
+  public static Path getDamagedPath(Path path) {
+    return path.resolveSibling(path.getFileName() + ".damaged");
+  }
+
   /** Renames {@code path} to its name plus ".damaged", replacing an earlier one, and returns it. */
   public static Path setAside(Path path) throws IOException {
-    Path damaged = path.resolveSibling(path.getFileName() + ".damaged");
+    Path damaged = getDamagedPath(path);
     deleteRecursively(damaged);
     renameFile(path, damaged);
     return damaged;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +111,19 @@ public final class MemoryStateStore implements StateStore {
   @Override
   public void awaitCheckpoints() {
     visible = latest;
+  }
+
+  @Override
+  public void flushRows(ObjLongConsumer<View> onDurable) {
+    Version version = latest;
+    pendingCheckpoints.add(
+        new PendingCheckpoint(
+            version,
+            view -> {
+              durable = selectLater(durable, version);
+              onDurable.accept(view, version.sequence);
+            }));
+    scheduleUnlessCrashed(MAX_VISIBILITY_DELAY_NANOS, this::publishCheckpoint);
   }
 
   @Override

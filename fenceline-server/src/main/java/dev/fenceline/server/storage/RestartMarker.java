@@ -25,7 +25,7 @@ public final class RestartMarker {
   /** Returns 0 if no restart of the group has filled this directory. */
   public static long readEpoch(DataDirectory data) throws IOException {
     Path file = data.getPath().resolve(FILE_NAME);
-    if (!Files.exists(file)) {
+    if (!DurableFiles.isPresent(file)) {
       return 0;
     }
     Matcher matcher = CONTENT.matcher(Files.readString(file, StandardCharsets.ISO_8859_1));

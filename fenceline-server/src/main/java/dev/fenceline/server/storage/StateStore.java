@@ -3,6 +3,7 @@ package dev.fenceline.server.storage;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.StateReader;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /** A replica's committed state at its last checkpoint. Callbacks run on the scheduler thread. */
 public interface StateStore extends StateReader {
@@ -33,6 +34,12 @@ public interface StateStore extends StateReader {
   /** Blocks until reads return the rows of every checkpoint passed so far. */
   void awaitCheckpoints();
 
+  /**
+   * Makes every checkpoint passed so far, and the rows of every closed writer, durable in the
+   * background. Then passes a view of them, which must be closed, with its checkpoint's sequence.
+   */
+  void flushRows(ObjLongConsumer<View> onDurable);
+
   /** Returns the sequence of the last checkpoint that survives a power loss, or 0. */
   long getDurableSequence();
 
@@ -45,7 +52,7 @@ public interface StateStore extends StateReader {
   /**
    * Returns a writer to the current state, for background work on rows that no checkpoint puts.
    * Reads return its changes once it is closed. They become durable in order, with a later
-   * checkpoint.
+   * checkpoint or {@link #flushRows}.
    */
   RowWriter openWriter();
 

@@ -4,6 +4,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import dev.fenceline.consensus.ConsensusEncoding;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.BlockData;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
@@ -31,6 +33,8 @@ public final class StorageFixture implements Executor {
   public static final ByteString CLUSTER_ID = ByteString.copyFromUtf8("0123456789abcdef");
   public static final Principal REPLICA = Principal.ofReplica(3, 5);
   public static final int SEGMENT_BYTES = 16 << 10;
+
+  private static final List<ByteString> BLOCK_HASHES = new ArrayList<>(List.of(ByteString.EMPTY));
 
   public final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
@@ -51,11 +55,40 @@ public final class StorageFixture implements Executor {
     return BytesValue.of(ByteString.copyFrom(bytes));
   }
 
+  /** Returns the block at {@code sequence} of one fixed chain. */
   public static LogRecord createBlockRecord(long sequence) {
-    Block block = Block.newBuilder().setSequence(sequence).build();
-    return LogRecord.newBuilder()
-        .setBlock(BlockData.newBuilder().setBlock(block.toByteString()))
-        .build();
+    ByteString block = createBlock(sequence, getBlockHash(sequence - 1));
+    return LogRecord.newBuilder().setBlock(BlockData.newBuilder().setBlock(block)).build();
+  }
+
+  public static LogRecord createCertificateRecord(long epoch, long sequence) {
+    LogRecord.Builder record = LogRecord.newBuilder();
+    record
+        .getPrepareCertificateBuilder()
+        .getBlockBuilder()
+        .setEpoch(epoch)
+        .setSequence(sequence)
+        .setHash(getBlockHash(sequence));
+    return record.build();
+  }
+
+  public static synchronized ByteString getBlockHash(long sequence) {
+    while (BLOCK_HASHES.size() <= sequence) {
+      ByteString parentHash = BLOCK_HASHES.getLast();
+      ByteString block = createBlock(BLOCK_HASHES.size(), parentHash);
+      BLOCK_HASHES.add(
+          ConsensusEncoding.computeBlockHash(
+              parentHash, ConsensusEncoding.computeBlockDigest(block)));
+    }
+    return BLOCK_HASHES.get((int) sequence);
+  }
+
+  private static ByteString createBlock(long sequence, ByteString parentHash) {
+    return Block.newBuilder()
+        .setSequence(sequence)
+        .setParentHash(parentHash)
+        .build()
+        .toByteString();
   }
 
   public static NavigableMap<Long, ByteString> replayLog(FileLog log) {

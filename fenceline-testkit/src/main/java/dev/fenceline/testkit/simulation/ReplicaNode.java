@@ -174,6 +174,12 @@ public final class ReplicaNode extends Node {
     store = null;
   }
 
+  /** Stops the replica and deletes its database. It keeps its log. */
+  public void deleteState() {
+    kill();
+    store = null;
+  }
+
   public DiskImage copyDisk() {
     return new DiskImage(log.copyDurableRecords(), getStore().copyDurableState(getProcess()));
   }

@@ -346,6 +346,60 @@ final class CatchUpScenarioTest {
     assertThat(scenario.cluster.getMonitor().getSnapshotCount()).isOne();
   }
 
+  @Test
+  void keepsTheHistoryThatItHasReportedAsCompleteAcrossAPowerLoss() {
+    startGroup(PLAN, 60);
+    completeBackfillInIdleGroup();
+
+    recipient.cutPower();
+    dropHistory(_ -> true);
+    recipient.start();
+
+    assertThat(recipient.getStatus().getMissingHistoryBlockCount()).isZero();
+  }
+
+  @Test
+  void servesChangesAfterABackfillInAnIdleGroup() {
+    startGroup(PLAN, 20);
+    List<ReplicaNode> replicas = scenario.cluster.listReplicas(0);
+    replicas.get(6).kill();
+    scenario.commitCommands(0, 40, PAUSE);
+    List<Runnable> backfillStarts = new ArrayList<>();
+    for (ReplicaNode replica : replicas.subList(4, 6)) {
+      recipient = replica;
+      backfillStarts.add(dropHistory(_ -> true));
+      recipient.deleteState();
+      recipient.start();
+      waitUntilActive(recipient);
+    }
+    Runnable resumeAgreement = scenario.dropFrames((_, _, frame) -> frame.hasConsensus());
+    backfillStarts.forEach(Runnable::run);
+    scenario.cluster.runFor(Duration.ofSeconds(30));
+    replicas.subList(2, 4).forEach(Node::kill);
+    resumeAgreement.run();
+
+    replicas.get(6).start();
+
+    waitUntilActive(replicas.get(6));
+  }
+
+  private void completeBackfillInIdleGroup() {
+    Runnable stopDropping = rejoinWithoutHistory();
+    scenario.cluster.runFor(Duration.ofSeconds(10));
+    stopDropping.run();
+    scenario.cluster.runUntil(
+        Scenario.TIMEOUT,
+        "the history is complete",
+        () -> recipient.getStatus().getMissingHistoryBlockCount() == 0);
+  }
+
+  private void waitUntilActive(ReplicaNode replica) {
+    scenario.cluster.runUntil(
+        Scenario.TIMEOUT,
+        replica.getPrincipal() + " votes",
+        () -> replica.getStatus().getState() == ReplicaState.ACTIVE);
+  }
+
   private static ClusterPlan addLiars(ClusterPlan plan) {
     FaultyBehavior liar = FaultyBehavior.of(Behavior.FALSE_SNAPSHOTS);
     return plan.withLiar(Principal.ofReplica(0, 3), liar).withLiar(Principal.ofReplica(0, 4), liar);
@@ -376,10 +430,7 @@ final class CatchUpScenarioTest {
   private void rejoinOnEmptyDisk() {
     recipient.wipeDisk();
     recipient.start();
-    scenario.cluster.runUntil(
-        Scenario.TIMEOUT,
-        "the recipient votes",
-        () -> recipient.getStatus().getState() == ReplicaState.ACTIVE);
+    waitUntilActive(recipient);
     // The clients replace the connections that the power loss has left open.
     scenario.commitCommands(0, 40, PAUSE);
   }

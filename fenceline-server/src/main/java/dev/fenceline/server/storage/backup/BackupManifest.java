@@ -6,7 +6,6 @@ import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.json.Json;
 import dev.fenceline.server.storage.DurableFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 
@@ -35,7 +34,7 @@ public record BackupManifest(
   public static BackupManifest readManifest(Path directory, ByteString clusterId)
       throws IOException {
     Path file = directory.resolve(FILE_NAME);
-    if (!Files.exists(file)) {
+    if (!DurableFiles.isPresent(file)) {
       throw new IOException(directory + " is not a complete backup: it has no " + FILE_NAME);
     }
     int version = Json.MAPPER.readTree(file.toFile()).path("format_version").asInt();

@@ -52,9 +52,16 @@ public final class Backups {
    * @param commitTimeout how long to wait for the commit of the replica's prepared blocks. The
    *     backup then ends with a commit proof. After the timeout it keeps them, since the group may
    *     have committed them.
+   * @param allowsLostVotes whether to accept a replica that has lost data and not rejoined since
+   * @throws IncompleteReplicaException if the replica has yet to fetch data from its peers
    */
   public static BackupManifest createBackup(
-      Path dataPath, ByteString clusterId, Principal replica, Path output, Duration commitTimeout)
+      Path dataPath,
+      ByteString clusterId,
+      Principal replica,
+      Path output,
+      Duration commitTimeout,
+      boolean allowsLostVotes)
       throws IOException, InterruptedException {
     DataDirectory.checkIdentity(dataPath, clusterId, replica);
     DurableFiles.createDirectories(output);
@@ -66,17 +73,28 @@ public final class Backups {
       if (lock.tryLock() == null) {
         throw new IOException("another backup of " + dataPath + " is running");
       }
-      return writeBackup(dataPath, clusterId, replica, output, commitTimeout);
+      return writeBackup(dataPath, clusterId, replica, output, commitTimeout, allowsLostVotes);
     }
   }
 
   /** The staging directory has a fixed name, so that a backup removes what a killed one left. */
   private static BackupManifest writeBackup(
-      Path dataPath, ByteString clusterId, Principal replica, Path output, Duration commitTimeout)
+      Path dataPath,
+      ByteString clusterId,
+      Principal replica,
+      Path output,
+      Duration commitTimeout,
+      boolean allowsLostVotes)
       throws IOException, InterruptedException {
     Path staging = dataPath.resolve(STAGING_DIRECTORY);
     try {
-      captureReplica(dataPath, staging);
+      DurableFiles.deleteRecursively(staging);
+      boolean hasLostVotes = captureReplica(dataPath, staging);
+      if (hasLostVotes && !allowsLostVotes) {
+        throw new IncompleteReplicaException(
+            "data directory %s may lack certified blocks, because its replica has lost data and has not rejoined; back up another replica, or pass --allow-lost-votes if the group has no intact one"
+                .formatted(dataPath));
+      }
       Path stagedLog = staging.resolve(DataDirectory.LOG_DIRECTORY);
       if (LogSummary.readSummary(stagedLog).hasPreparedBlocks()
           && PreparedBlocks.waitForCommit(
@@ -86,6 +104,11 @@ public final class Backups {
       }
       Map<String, String> digests = copyData(staging, output);
       LogSummary log = BackupVerifier.verifyCopy(output, "data directory " + dataPath, staging);
+      if (hasLostVotes && log.certified().getSequence() == 0) {
+        throw new IncompleteReplicaException(
+            "data directory %s has lost its data, and holds no certified block yet"
+                .formatted(dataPath));
+      }
       BackupManifest manifest =
           new BackupManifest(
               BackupManifest.FORMAT_VERSION,
@@ -153,21 +176,29 @@ public final class Backups {
 
   /** Throws if a restore would replace data. */
   public static void checkEmpty(DataDirectory data) throws IOException {
-    if (Files.exists(data.getLogPath()) || Files.exists(data.getStatePath())) {
+    if (DurableFiles.isPresent(data.getLogPath()) || DurableFiles.isPresent(data.getStatePath())) {
       throw new IOException(
           "data directory " + data.getPath() + " holds data; move it away before a restore");
     }
   }
 
-  /** The log's start is fixed before the state and its end after, so the log covers the state. */
-  private static void captureReplica(Path dataPath, Path staging) throws IOException {
+  /**
+   * The log's start is fixed before the state and its end after, so the log covers the state.
+   *
+   * @return whether the source's log has the lost-votes marker
+   */
+  private static boolean captureReplica(Path dataPath, Path staging) throws IOException {
+    String problem = "";
     for (int attempt = 0; attempt < MAX_CAPTURE_ATTEMPTS; attempt++) {
       try (LogReader log = new LogReader(dataPath.resolve(DataDirectory.LOG_DIRECTORY))) {
-        if (StateFiles.linkState(
-                dataPath.resolve(DataDirectory.STATE_DIRECTORY),
-                staging.resolve(DataDirectory.STATE_DIRECTORY))
-            && log.copyRecords(staging.resolve(DataDirectory.LOG_DIRECTORY))) {
-          return;
+        if (!StateFiles.linkState(
+            dataPath.resolve(DataDirectory.STATE_DIRECTORY),
+            staging.resolve(DataDirectory.STATE_DIRECTORY))) {
+          problem = "its database changed or lacked a file";
+        } else if (!log.copyRecords(staging.resolve(DataDirectory.LOG_DIRECTORY))) {
+          problem = "a synced log record was invalid";
+        } else {
+          return log.mayHaveLostRecords();
         }
       } catch (DamagedLogException exception) {
         throw new IOException(
@@ -176,8 +207,8 @@ public final class Backups {
       }
     }
     throw new IOException(
-        "data directory %s is damaged: in each of %d attempts to capture it, a file was missing or a synced log record was invalid"
-            .formatted(dataPath, MAX_CAPTURE_ATTEMPTS));
+        "data directory %s is damaged or changes too fast: in the last of %d attempts to capture it, %s"
+            .formatted(dataPath, MAX_CAPTURE_ATTEMPTS, problem));
   }
 
   private static void enterEpoch(DataDirectory data, long epoch) throws IOException {

@@ -4,10 +4,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.fenceline.consensus.WriteAheadLog;
 import dev.fenceline.server.storage.DataDirectory;
+import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.server.storage.StorageException;
 import dev.fenceline.server.storage.StorageThread;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -55,6 +55,7 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
   private final RecordCodec codec;
   private final StorageThread syncThread;
   private final StorageThread segmentThread;
+  private final IdleMarkSync markSync;
   private final Deque<Waiter> waiters = new ArrayDeque<>();
 
   /** The first record of each segment; only these can become the start of the log. */
@@ -91,6 +92,7 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
     submittedBuffer = new RecordBuffer(codec, durablePosition);
     syncThread = new StorageThread("log-sync", onFailure);
     segmentThread = new StorageThread("log-segments", onFailure);
+    markSync = new IdleMarkSync(directory, segments, onFailure);
   }
 
   /**
@@ -102,7 +104,7 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
       DataDirectory data, Options options, Executor scheduler, Consumer<Throwable> onFailure)
       throws IOException {
     Path directory = data.getLogPath();
-    if (data.isNew() && !Files.exists(directory.resolve(LogManifest.FILE_NAME))) {
+    if (data.isNew() && !DurableFiles.isPresent(directory.resolve(LogManifest.FILE_NAME))) {
       Segments.createLog(directory, options.segmentBytes, false);
     }
     data.markUsed();
@@ -212,6 +214,7 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
   public void close() throws IOException {
     syncThread.close();
     segmentThread.close();
+    markSync.close();
     segments.close();
   }
 
@@ -286,6 +289,7 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
       segments.writeBytes(buffer.getStartPosition(), buffer.getPaddedContent());
       segments.syncRange(buffer.getStartPosition(), buffer.getEndPosition());
       segments.writeSyncMark(buffer.getEndPosition());
+      markSync.onMarkWritten();
     } catch (IOException exception) {
       throw new StorageException("write log " + directory, exception);
     }

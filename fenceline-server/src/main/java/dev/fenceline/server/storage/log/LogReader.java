@@ -30,6 +30,10 @@ public final class LogReader implements AutoCloseable {
     syncedPosition = SyncMark.readPosition(directory, manifest.salt());
   }
 
+  public boolean mayHaveLostRecords() {
+    return manifest.mayHaveLostRecords();
+  }
+
   /** Visits the valid records, and returns whether they include all that are known as synced. */
   public boolean visitRecords(WriteAheadLog.Visitor visitor) throws IOException {
     RecordCodec codec = new RecordCodec(manifest.salt());

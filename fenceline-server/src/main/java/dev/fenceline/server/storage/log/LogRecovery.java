@@ -3,7 +3,6 @@ package dev.fenceline.server.storage.log;
 import dev.fenceline.server.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.slf4j.Logger;
@@ -26,7 +25,7 @@ final class LogRecovery {
   }
 
   static RecoveredLog recoverLog(Path directory, int segmentBytes) throws IOException {
-    if (!Files.exists(directory)) {
+    if (!DurableFiles.isPresent(directory)) {
       LOGGER.warn("log {} is missing; this replica rejoins from its peers", directory);
       Segments.createLog(directory, segmentBytes, true);
     }
@@ -70,6 +69,12 @@ final class LogRecovery {
           "the record at position=%d is invalid, but the log was synced up to position=%d"
               .formatted(endPosition, syncedPosition));
     }
+    if (!laterHeaders.isEmpty()) {
+      LOGGER.warn(
+          "the log ends with an incomplete write at position={}; dropping {} records that are not known as synced",
+          endPosition,
+          laterHeaders.size());
+    }
     // A surviving part of the torn write must not join the records that are appended next.
     for (long position : laterHeaders.keySet()) {
       segments.writeBytes(position, ByteBuffer.allocate(RecordCodec.HEADER_BYTES));
@@ -77,6 +82,7 @@ final class LogRecovery {
     rewriteRange(syncedPosition, endPosition);
     segments.syncRange(syncedPosition, manifest.allocatedPosition());
     segments.writeSyncMark(endPosition);
+    segments.persistSyncMark();
     return endPosition;
   }
 

@@ -47,10 +47,10 @@ final class Segments implements RecordCodec.Source, AutoCloseable {
   Segments(Path directory) throws IOException {
     this.directory = directory;
     manifest = LogManifest.readManifest(directory);
-    // A process may have stopped between the manifest's rename and its directory sync.
-    DurableFiles.syncFile(directory);
     segmentBytes = manifest.segmentBytes();
     syncMark = new SyncMark(directory, manifest.salt());
+    // A process may have stopped between the manifest's rename and its directory sync.
+    DurableFiles.syncFile(directory);
     Set<Path> unlistedFiles = new HashSet<>(DurableFiles.listFiles(directory));
     for (long index = getIndex(manifest.startPosition()); index < getEndIndex(); index++) {
       if (unlistedFiles.remove(getPath(index))) {
@@ -83,6 +83,10 @@ final class Segments implements RecordCodec.Source, AutoCloseable {
 
   void writeSyncMark(long position) throws IOException {
     syncMark.writePosition(position);
+  }
+
+  void persistSyncMark() throws IOException {
+    syncMark.syncPosition();
   }
 
   /** Throws unless every segment of the manifest exists and has its full size. */

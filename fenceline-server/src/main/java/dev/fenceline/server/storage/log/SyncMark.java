@@ -11,8 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * A lower bound of the durable position, rewritten after each sync and never synced itself. It is
- * exact after a process crash, and so tells damage to the last synced records from a torn write.
+ * A lower bound of the durable position, which tells damage to the last synced records from a torn
+ * write. It is rewritten after each sync, and synced itself only when the log is idle.
  */
 final class SyncMark implements AutoCloseable {
   static final String FILE_NAME = "sync-mark";
@@ -31,7 +31,8 @@ final class SyncMark implements AutoCloseable {
   /** Returns the position, or 0 if the file is missing or invalid. */
   static long readPosition(Path directory, long salt) throws IOException {
     Path file = directory.resolve(FILE_NAME);
-    ByteBuffer bytes = ByteBuffer.wrap(Files.exists(file) ? Files.readAllBytes(file) : new byte[0]);
+    ByteBuffer bytes =
+        ByteBuffer.wrap(DurableFiles.isPresent(file) ? Files.readAllBytes(file) : new byte[0]);
     boolean isValid = bytes.limit() >= SIZE && bytes.getLong(8) == computeChecksum(bytes, salt);
     return isValid ? bytes.getLong(0) : 0;
   }
@@ -39,6 +40,10 @@ final class SyncMark implements AutoCloseable {
   void writePosition(long position) throws IOException {
     content.clear().putLong(0, position);
     DurableFiles.writeFully(channel, content.putLong(8, computeChecksum(content, salt)), 0);
+  }
+
+  void syncPosition() throws IOException {
+    channel.force(false);
   }
 
   @Override

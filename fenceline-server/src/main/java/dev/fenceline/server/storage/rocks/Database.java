@@ -5,7 +5,6 @@ import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.server.storage.StorageException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,11 +79,17 @@ final class Database {
   }
 
   /** Throws if a live file is missing. RocksDB itself opens a blob file only on its first read. */
-  void checkFiles() throws RocksDBException {
-    for (String name : rocks.getLiveFiles(false).files) {
-      if (!Files.exists(Path.of(path + name))) {
-        throw new RocksDBException(path + name + " does not exist");
+  void checkFiles() throws IOException, RocksDBException {
+    // A compaction starts with the database, and would delete files of the list during the loop.
+    rocks.disableFileDeletions();
+    try {
+      for (String name : rocks.getLiveFiles(false).files) {
+        if (!DurableFiles.isPresent(Path.of(path + name))) {
+          throw new RocksDBException(path + name + " does not exist");
+        }
       }
+    } finally {
+      rocks.enableFileDeletions();
     }
     readSequence();
   }

@@ -22,6 +22,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -196,12 +197,24 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   }
 
   @Override
+  public void flushRows(ObjLongConsumer<View> onDurable) {
+    checkpointThread.execute(
+        () -> {
+          flushDatabase();
+          long sequence = writtenSequence;
+          View view = new RocksView(database, backgroundThread, openViews);
+          scheduler.execute(() -> onDurable.accept(view, sequence));
+        });
+  }
+
+  @Override
   public long getDurableSequence() {
     return durableSequence;
   }
 
   @Override
   public Replacement createReplacement() {
+    backgroundThread.execute(this::reclaimDamagedState);
     try {
       return trackWriter(new RocksReplacement(directory.createDatabase()));
     } catch (RocksDBException exception) {
@@ -290,6 +303,14 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     checkpointWriter.close();
     database.releaseReference();
     rocksOptions.close();
+  }
+
+  private void reclaimDamagedState() {
+    try {
+      directory.reclaimDamagedState(getFreeDiskBytes() - options.minFreeDiskBytes);
+    } catch (IOException exception) {
+      throw new StorageException("delete the damaged copy of " + directory.getPath(), exception);
+    }
   }
 
   private BatchWriter createCheckpointWriter() {

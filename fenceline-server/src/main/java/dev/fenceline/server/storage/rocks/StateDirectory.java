@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import org.slf4j.Logger;
@@ -34,7 +35,9 @@ final class StateDirectory {
   static boolean isDamage(RocksDBException exception) {
     Status status = exception.getStatus();
     String message = String.valueOf(exception.getMessage());
-    return (status != null && status.getCode() == Status.Code.Corruption)
+    // RocksDB also reports a file whose size it cannot read as corruption, with the I/O error.
+    boolean isCorruption = status != null && status.getCode() == Status.Code.Corruption;
+    return (isCorruption && !message.contains("IO error"))
         || message.contains("No such file or directory")
         || message.contains("does not exist")
         || message.contains("Column family not found");
@@ -51,7 +54,7 @@ final class StateDirectory {
 
   /** Opens the current database, or an empty one if it is missing or damaged. */
   Database openDatabase() throws IOException, RocksDBException {
-    if (Files.exists(path.resolve(CURRENT_FILE))) {
+    if (DurableFiles.isPresent(path.resolve(CURRENT_FILE))) {
       try {
         return openCurrentGeneration();
       } catch (RocksDBException exception) {
@@ -60,13 +63,30 @@ final class StateDirectory {
         }
         setAside(String.valueOf(exception.getMessage()));
       }
-    } else if (Files.exists(path)) {
+    } else if (DurableFiles.isPresent(path)) {
       setAside("the file 'current' is missing");
     }
-    DurableFiles.createDirectories(path);
-    Database database = createDatabase();
-    selectDatabase(database);
-    return database;
+    createInitialState();
+    return openCurrentGeneration();
+  }
+
+  /**
+   * Deletes the state that was set aside, unless {@code spareBytes} suffice for a second one of its
+   * size. Call it only once 3 peers have vouched for a replacement.
+   */
+  void reclaimDamagedState(long spareBytes) throws IOException {
+    Path damaged = DurableFiles.getDamagedPath(path);
+    if (!DurableFiles.isPresent(damaged)) {
+      return;
+    }
+    long byteCount;
+    try (Stream<Path> files = Files.walk(damaged)) {
+      byteCount = files.mapToLong(file -> file.toFile().length()).sum();
+    }
+    if (byteCount > spareBytes) {
+      LOGGER.warn("deleting {}, because the rebuild needs its {} bytes", damaged, byteCount);
+      DurableFiles.deleteRecursively(damaged);
+    }
   }
 
   synchronized Database createDatabase() throws RocksDBException {
@@ -88,6 +108,18 @@ final class StateDirectory {
         database.getPath().getFileName().toString().getBytes(StandardCharsets.UTF_8));
   }
 
+  /** Atomic, so that an interrupted start leaves nothing that the next one takes for damage. */
+  private void createInitialState() throws IOException, RocksDBException {
+    StateDirectory initial =
+        new StateDirectory(path.resolveSibling(path.getFileName() + ".tmp"), options);
+    DurableFiles.deleteRecursively(initial.path);
+    DurableFiles.createDirectories(initial.path);
+    Database database = initial.createDatabase();
+    database.releaseReference();
+    initial.selectDatabase(database);
+    DurableFiles.renameFile(initial.path, path);
+  }
+
   private Database openCurrentGeneration() throws IOException, RocksDBException {
     Path currentFile = path.resolve(CURRENT_FILE);
     String name = Files.readString(currentFile, StandardCharsets.ISO_8859_1).strip();
@@ -95,15 +127,19 @@ final class StateDirectory {
       throw createCorruption("the file 'current' has invalid content");
     }
     Path databasePath = path.resolve(name);
-    if (Files.exists(databasePath.resolve(DAMAGE_FILE))) {
+    if (DurableFiles.isPresent(databasePath.resolve(DAMAGE_FILE))) {
       throw createCorruption("an earlier process found corrupt data");
+    }
+    // RocksDB reports a failed lookup of this file as "does not exist".
+    if (!DurableFiles.isPresent(databasePath.resolve("CURRENT"))) {
+      throw createCorruption("the database has no CURRENT file");
     }
     lastGeneration = Long.parseLong(name.substring(GENERATION_PREFIX.length()));
     Database database = new Database(databasePath, options, false);
     try {
       database.checkFiles();
       StagedBatches.recoverDatabase(database);
-    } catch (RocksDBException exception) {
+    } catch (IOException | RocksDBException exception) {
       database.releaseReference();
       throw exception;
     }

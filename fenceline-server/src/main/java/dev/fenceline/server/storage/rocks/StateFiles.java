@@ -1,11 +1,15 @@
 package dev.fenceline.server.storage.rocks;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+
 import dev.fenceline.server.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
 
 /** Captures the last flushed state of a store, which another process may be using. */
 public final class StateFiles {
@@ -15,15 +19,18 @@ public final class StateFiles {
 
   /**
    * Builds a state directory at {@code target}, on the same file system, from hard links to the
-   * immutable files. It shares those files with the source, so it must be copied, never opened.
+   * immutable files. It shares those files with the source, so it must be copied, never opened. The
+   * links of an earlier call stay, so a retry takes only as long as listing the directories.
    *
    * @return false if a flush or a compaction interfered; the caller may try again
    */
   public static boolean linkState(Path source, Path target) throws IOException {
-    DurableFiles.deleteRecursively(target);
     String generation = readGeneration(source);
+    if (!DurableFiles.isPresent(target.resolve(generation))) {
+      DurableFiles.deleteRecursively(target);
+    }
     Path database = source.resolve(generation);
-    if (Files.exists(database.resolve(StateDirectory.DAMAGE_FILE))) {
+    if (DurableFiles.isPresent(database.resolve(StateDirectory.DAMAGE_FILE))) {
       throw new IOException("state " + source + " is damaged");
     }
     Path copy = Files.createDirectories(target.resolve(generation));
@@ -34,12 +41,20 @@ public final class StateFiles {
         throw new IOException("database " + database + " is damaged: its CURRENT file is invalid");
       }
       Path manifest = database.resolve(current.strip());
-      Path manifestCopy = Files.copy(manifest, copy.resolve(manifest.getFileName()));
-      Files.writeString(copy.resolve("CURRENT"), current);
+      Set<Path> obsoleteFiles = new HashSet<>(DurableFiles.listFiles(copy));
+      Path manifestCopy =
+          Files.copy(manifest, copy.resolve(manifest.getFileName()), REPLACE_EXISTING);
+      obsoleteFiles.remove(manifestCopy);
+      obsoleteFiles.remove(Files.writeString(copy.resolve("CURRENT"), current));
       for (Path file : DurableFiles.listFiles(database)) {
-        if (file.toString().endsWith(".sst") || file.toString().endsWith(".blob")) {
-          Files.createLink(copy.resolve(file.getFileName()), file);
+        Path link = copy.resolve(file.getFileName());
+        if ((file.toString().endsWith(".sst") || file.toString().endsWith(".blob"))
+            && !obsoleteFiles.remove(link)) {
+          linkUnlessDeleted(link, file);
         }
+      }
+      for (Path file : obsoleteFiles) {
+        Files.delete(file);
       }
       // RocksDB appends to its manifest before it deletes a file that the manifest names.
       return Files.size(manifest) == Files.size(manifestCopy)
@@ -47,6 +62,15 @@ public final class StateFiles {
           && readGeneration(source).equals(generation);
     } catch (NoSuchFileException exception) {
       return false;
+    }
+  }
+
+  /** The caller's check of the manifest shows whether a deleted file was needed. */
+  private static void linkUnlessDeleted(Path link, Path file) throws IOException {
+    try {
+      Files.createLink(link, file);
+    } catch (NoSuchFileException _) {
+      // A compaction has deleted the file since it was listed.
     }
   }
 

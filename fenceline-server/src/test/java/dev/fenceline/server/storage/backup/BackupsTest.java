@@ -14,6 +14,7 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.engine.StoredHistory;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.BlockId;
 import dev.fenceline.protocol.wire.LogRecord;
 import dev.fenceline.server.storage.DataDirectory;
@@ -23,6 +24,7 @@ import dev.fenceline.server.storage.StateStore;
 import dev.fenceline.server.storage.StorageFixture;
 import dev.fenceline.server.storage.log.FileLog;
 import dev.fenceline.server.storage.rocks.RocksStateStore;
+import dev.fenceline.server.storage.rocks.StateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -38,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupsTest {
   private static final byte[] KEY = StateReader.createSequenceKey(StateReader.OUTBOX_SPACE, 5);
@@ -59,15 +62,13 @@ class BackupsTest {
         log.append(StorageFixture.createBlockRecord(sequence));
         fixture.syncLog(log);
       }
-      LogRecord.Builder record = LogRecord.newBuilder();
-      record.getPrepareCertificateBuilder().getBlockBuilder().setEpoch(2).setSequence(8);
-      log.append(record.build());
+      log.append(StorageFixture.createCertificateRecord(2, 8));
       fixture.syncLog(log);
       Checkpoint checkpoint = new Checkpoint(5);
       checkpoint.addChange(writer -> writer.put(KEY, VALUE));
       store.storeCheckpoint(checkpoint, StateStore.View::close);
       store.awaitCheckpoints();
-      Backups.createBackup(data.getPath(), CLUSTER_ID, REPLICA, backup, Duration.ZERO);
+      Backups.createBackup(data.getPath(), CLUSTER_ID, REPLICA, backup, Duration.ZERO, false);
     }
     manifest = BackupManifest.readManifest(backup, CLUSTER_ID);
   }
@@ -100,7 +101,7 @@ class BackupsTest {
           .isEqualTo(
               new LogSummary(
                   1000,
-                  BlockId.newBuilder().setEpoch(2).setSequence(8).build(),
+                  StorageFixture.createCertificateRecord(2, 8).getPrepareCertificate().getBlock(),
                   BlockId.getDefaultInstance()));
       assertThat(RestartMarker.readEpoch(data)).isEqualTo(1000);
       try (FileLog log = fixture.openLog(data)) {
@@ -156,7 +157,7 @@ class BackupsTest {
         FileChannel.open(findFile(path.resolve("source"), "MANIFEST-"), StandardOpenOption.WRITE)) {
       channel.truncate(channel.size() - 1);
     }
-    assertBackupFails("the log lacks the certified block with sequence=1");
+    assertBackupFails("the log lacks the certified block with sequence=5");
   }
 
   @ParameterizedTest
@@ -187,6 +188,72 @@ class BackupsTest {
   }
 
   @Test
+  void refusesAReplacedBlockInPlaceOfTheCertifiedOne() throws IOException {
+    LogRecord.Builder replaced = LogRecord.newBuilder();
+    replaced.getBlockBuilder().setBlock(Block.newBuilder().setSequence(9).build().toByteString());
+    try (DataDirectory data = openDirectory(path.resolve("source"));
+        FileLog log = fixture.openLog(data)) {
+      log.append(replaced.build());
+      log.append(StorageFixture.createBlockRecord(10));
+      log.append(StorageFixture.createCertificateRecord(2, 10));
+      fixture.syncLog(log);
+    }
+
+    assertBackupFails("the log lacks the certified block with sequence=9");
+  }
+
+  @Test
+  void backsUpAReplicaWithLostVotesOnlyOnRequest() throws Exception {
+    Path source = path.resolve("source");
+    try (DataDirectory data = openDirectory(source);
+        FileLog log = fixture.openLog(data)) {
+      log.setMayHaveLostRecords(true);
+    }
+
+    assertBackupFails("has lost data and has not rejoined");
+    assertThat(
+            Backups.createBackup(
+                    source, CLUSTER_ID, REPLICA, path.resolve("b"), Duration.ZERO, true)
+                .certifiedSequence())
+        .isEqualTo(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAReplicaThatIsDownloadingItsState(boolean allowsLostVotes) throws IOException {
+    Path output = path.resolve("second-backup");
+    try (DataDirectory data = openDirectory(path.resolve("empty"));
+        FileLog _ = fixture.openLog(data);
+        RocksStateStore _ = fixture.openStore(data, 0)) {
+      assertThatThrownBy(
+              () ->
+                  Backups.createBackup(
+                      data.getPath(), CLUSTER_ID, REPLICA, output, Duration.ZERO, allowsLostVotes))
+          .isInstanceOf(IncompleteReplicaException.class);
+    }
+    assertThat(output).isEmptyDirectory();
+  }
+
+  @Test
+  void linksOnlyTheChangedFilesInALaterAttempt() throws IOException {
+    Path state = path.resolve("source/state");
+    Path links = path.resolve("links");
+    Path deleted = Files.createFile(state.resolve("generation-1/900.sst"));
+    assertThat(StateFiles.linkState(state, links)).isTrue();
+    Path kept = findFile(links, ".blob");
+    Files.delete(kept);
+    Files.writeString(kept, "not linked again");
+    Files.delete(deleted);
+    Files.createFile(state.resolve("generation-1/901.sst"));
+
+    assertThat(StateFiles.linkState(state, links)).isTrue();
+
+    assertThat(kept).hasContent("not linked again");
+    assertThat(links.resolve("generation-1/900.sst")).doesNotExist();
+    assertThat(links.resolve("generation-1/901.sst")).exists();
+  }
+
+  @Test
   void rejectsAManifestThatDisagreesWithTheLog() throws IOException {
     Path file = backup.resolve("backup.json");
     Files.writeString(file, Files.readString(file).replace("_sequence\" : 8", "_sequence\" : 9"));
@@ -198,7 +265,7 @@ class BackupsTest {
     assertThatThrownBy(
             () ->
                 Backups.createBackup(
-                    path.resolve("source"), CLUSTER_ID, REPLICA, output, Duration.ZERO))
+                    path.resolve("source"), CLUSTER_ID, REPLICA, output, Duration.ZERO, false))
         .isInstanceOf(IOException.class)
         .hasMessageContaining(expectedMessage);
     assertThat(output).isEmptyDirectory();

@@ -59,7 +59,8 @@ class OnlineBackupTest {
           long expectedSequence = syncedSequence;
           Path backup = path.resolve("backup-" + index);
           BackupManifest manifest =
-              Backups.createBackup(data.getPath(), CLUSTER_ID, REPLICA, backup, Duration.ZERO);
+              Backups.createBackup(
+                  data.getPath(), CLUSTER_ID, REPLICA, backup, Duration.ZERO, false);
           assertThat(manifest.certifiedSequence()).isGreaterThanOrEqualTo(expectedSequence);
           assertRestores(backup, manifest);
         }
@@ -82,7 +83,7 @@ class OnlineBackupTest {
           new FutureTask<>(
               () ->
                   Backups.createBackup(
-                      data.getPath(), CLUSTER_ID, REPLICA, backup, Duration.ofMinutes(1)));
+                      data.getPath(), CLUSTER_ID, REPLICA, backup, Duration.ofMinutes(1), false));
       Thread thread = Thread.ofPlatform().start(task);
       await().until(() -> task.isDone() || thread.getState() == Thread.State.TIMED_WAITING);
 
@@ -94,7 +95,13 @@ class OnlineBackupTest {
       LogRecord.Builder proof = LogRecord.newBuilder();
       proof
           .getCommitProofBuilder()
-          .addReceipts(Receipt.newBuilder().setEpoch(1).setSequence(1).build().toByteString());
+          .addReceipts(
+              Receipt.newBuilder()
+                  .setEpoch(1)
+                  .setSequence(1)
+                  .setBlockHash(StorageFixture.getBlockHash(1))
+                  .build()
+                  .toByteString());
       log.append(proof.build());
       fixture.syncLog(log);
 
@@ -106,18 +113,16 @@ class OnlineBackupTest {
   }
 
   private static void appendPreparedBlock(FileLog log, long epoch, long sequence) {
-    LogRecord.Builder record = LogRecord.newBuilder();
-    record.getPrepareCertificateBuilder().getBlockBuilder().setEpoch(epoch).setSequence(sequence);
     log.append(StorageFixture.createBlockRecord(sequence));
-    log.append(record.build());
+    log.append(StorageFixture.createCertificateRecord(epoch, sequence));
   }
 
   private void writeBlocks(FileLog log, StateStore store) {
     Map<Long, Long> positions = new HashMap<>();
     for (long sequence = 1; !isStopped; sequence++) {
       LogRecord.Builder record =
-          LogRecord.newBuilder().setBlockDigest(ByteString.copyFrom(new byte[2000]));
-      record.getPrepareCertificateBuilder().getBlockBuilder().setSequence(sequence);
+          StorageFixture.createCertificateRecord(0, sequence).toBuilder()
+              .setBlockDigest(ByteString.copyFrom(new byte[2000]));
       positions.put(sequence, log.append(StorageFixture.createBlockRecord(sequence)));
       log.append(record.build());
       fixture.syncLog(log);

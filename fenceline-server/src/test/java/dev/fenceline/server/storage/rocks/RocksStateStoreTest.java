@@ -18,6 +18,7 @@ import dev.fenceline.server.storage.StorageFixture;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -159,6 +160,57 @@ class RocksStateStoreTest {
     }
 
     assertRestartsAt(3);
+  }
+
+  @Test
+  void flushesTheRowsOfAWriterOnRequest() throws IOException {
+    try (RocksStateStore store = fixture.openStore(data, NO_TIMED_FLUSH)) {
+      store.storeCheckpoint(new Checkpoint(3), StateStore.View::close);
+      try (StateStore.RowWriter writer = store.openWriter()) {
+        writeRows(writer, 3);
+      }
+      Map<Long, Map<String, String>> durableRows = new TreeMap<>();
+      store.flushRows((view, sequence) -> durableRows.put(sequence, readRows(view)));
+      fixture.runUntil(() -> !durableRows.isEmpty());
+      assertThat(durableRows).isEqualTo(Map.of(3L, listRows(3)));
+    }
+
+    assertRestartsAt(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"current", "CURRENT", ".sst", ".blob"})
+  void keepsAStateWhoseFileLookupFails(String suffix) throws IOException {
+    try (RocksStateStore store = fixture.openStore(data, 0)) {
+      storeRows(store, 1);
+    }
+    Path file = findFiles(data.getStatePath(), suffix).getFirst();
+    Path moved = Files.move(file, path.resolve("moved"));
+    // A lookup of this link fails with ELOOP, also for root.
+    Files.createSymbolicLink(file, file);
+
+    assertThatThrownBy(() -> fixture.openStore(data, 0).close()).isInstanceOf(IOException.class);
+
+    Files.move(moved, file, StandardCopyOption.REPLACE_EXISTING);
+    assertRestartsAt(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletesTheDamagedStateOnlyIfADownloadNeedsItsSpace(boolean isDiskFull) throws IOException {
+    try (RocksStateStore store = fixture.openStore(data, 0)) {
+      storeRows(store, 1);
+    }
+    Files.delete(data.getStatePath().resolve("current"));
+    RocksStateStore.Options options =
+        new RocksStateStore.Options(1 << 20, 0, isDiskFull ? Long.MAX_VALUE : 0, 1, 0, 1 << 30);
+
+    try (RocksStateStore store = RocksStateStore.open(data, options, fixture, _ -> {})) {
+      assertThat(path.resolve("state.damaged")).isNotEmptyDirectory();
+      store.createReplacement().close();
+    }
+
+    assertThat(Files.exists(path.resolve("state.damaged"))).isEqualTo(!isDiskFull);
   }
 
   @Test

@@ -54,7 +54,8 @@ class StagedBatchesTest {
               StorageFixture.CLUSTER_ID,
               StorageFixture.REPLICA,
               backup,
-              Duration.ZERO);
+              Duration.ZERO,
+              false);
       Backups.restoreBackup(backup, manifest, restored, OptionalLong.empty(), true);
       for (DataDirectory copy : List.of(data, restored)) {
         try (RocksStateStore store = fixture.openStore(copy, Long.MAX_VALUE)) {

@@ -4,6 +4,7 @@ import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.server.storage.StateStore;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Passes each state that a replica stores or installs to a listener. */
@@ -28,6 +29,15 @@ public final class MonitoredStateStore implements StateStore {
         view -> {
           listener.onState(checkpoint.getSequence(), view, false);
           onStored.accept(view);
+        });
+  }
+
+  @Override
+  public void flushRows(ObjLongConsumer<View> onDurable) {
+    store.flushRows(
+        (view, sequence) -> {
+          listener.onState(sequence, view, false);
+          onDurable.accept(view, sequence);
         });
   }
 
