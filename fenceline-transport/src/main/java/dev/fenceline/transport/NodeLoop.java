@@ -9,6 +9,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +41,10 @@ final class NodeLoop implements Scheduler {
 
   private final EventLoop eventLoop;
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+
+  /** Other threads' tasks. They precede each task that the loop's own thread submits later. */
+  private final Queue<Runnable> externalTasks = new ConcurrentLinkedQueue<>();
+
   private final ArrayDeque<Session> unflushedSessions = new ArrayDeque<>();
 
   /** The deadline of each session that has deferred frames, earliest first. */
@@ -78,13 +84,16 @@ final class NodeLoop implements Scheduler {
   @Override
   public void execute(Runnable task) {
     if (eventLoop.inEventLoop()) {
+      takeExternalTasks();
       tasks.add(task);
       requestFinish();
       return;
     }
+    externalTasks.add(task);
     try {
-      eventLoop.execute(() -> execute(task));
+      eventLoop.execute(this::takeExternalTasks);
     } catch (RejectedExecutionException exception) {
+      externalTasks.remove(task);
       LOGGER.debug("Dropped a task because the node is closed");
     }
   }
@@ -154,6 +163,13 @@ final class NodeLoop implements Scheduler {
       callback.run();
     } catch (Throwable failure) {
       reportFailure(failure);
+    }
+  }
+
+  private void takeExternalTasks() {
+    for (Runnable task = externalTasks.poll(); task != null; task = externalTasks.poll()) {
+      tasks.add(task);
+      requestFinish();
     }
   }
 

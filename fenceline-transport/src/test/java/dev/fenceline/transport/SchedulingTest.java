@@ -138,6 +138,21 @@ class SchedulingTest extends TransportFixture {
     assertThat(delivered).filteredOn(Frame::hasStatus).isEqualTo(costly);
   }
 
+  @Test
+  void runsAnotherThreadsEarlierTaskBeforeACallbacksTask() {
+    NettyNode node = startNode(COORDINATOR).node();
+    List<String> events = new CopyOnWriteArrayList<>();
+
+    node.execute(
+        () -> {
+          CompletableFuture.runAsync(() -> node.execute(() -> events.add("earlier"))).join();
+          node.execute(() -> events.add("later"));
+        });
+
+    waitUntil(() -> events.size() == 2);
+    assertThat(events).containsExactly("earlier", "later");
+  }
+
   private static void submitRepeatedly(Scheduler scheduler) {
     scheduler.execute(() -> submitRepeatedly(scheduler));
   }
