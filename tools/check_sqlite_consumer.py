@@ -19,6 +19,7 @@ COMMAND_LOG = Path("commands.jsonl")
 CONSUMER = [
     sys.argv[1],
     "-XX:TieredStopAtLevel=1",
+    "-Dfile.encoding=US-ASCII",  # As without a UTF-8 locale.
     "-jar",
     sys.argv[2],
     "cluster",
@@ -127,6 +128,17 @@ def check_crashes_under_load() -> None:
     assert count_effects("command_state = 'UNKNOWN'") <= kill_count + 1
 
 
+def check_non_ascii_command() -> None:
+    effect = {"op": "external_command", "resource": "T01/quay-1/kran-ö", "command": "höj"}
+    branches = Path("branches.json")
+    branches.write_text(json.dumps({"branches": [{"effects": [effect]}]}))
+    run_fenceline("decision", "commit", "--home=T01/quay-1", "--name=non-ascii", str(branches))
+    wait_until(lambda: effect["resource"] in (row[1] for row in read_ledger_effects()))
+    run_until_equal_to_ledger()
+    commands = map(json.loads, COMMAND_LOG.read_text(encoding="utf-8").splitlines())
+    assert any(effect.items() <= command.items() for command in commands), "the text was altered"
+
+
 def check_lost_database() -> None:
     executed_ids = read_executed_ids()
     with DATABASE.open("r+b") as file:
@@ -142,6 +154,7 @@ def check_lost_database() -> None:
 def main() -> None:
     subprocess.check_call([*CONSUMER, "init", "execute-commands"])
     check_crashes_under_load()
+    check_non_ascii_command()
     check_lost_database()
     print(f"Saved {count_effects()} effects and ran {len(read_executed_ids())} commands.")
 

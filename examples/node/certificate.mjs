@@ -65,6 +65,13 @@ export function verifyDocument(cluster, json) {
       `${name} disagrees with the certificate`,
     );
   }
+  // A history line omits is_compensation if it is false.
+  if ((json.home ?? json.date ?? json.name ?? json.is_compensation ?? null) !== null) {
+    checkCondition(
+      (json.is_compensation ?? false) === (certified.is_compensation ?? false),
+      "is_compensation disagrees with the certificate",
+    );
+  }
   return fields;
 }
 

@@ -56,6 +56,16 @@ test("checks the claims of an enclosing response", () => {
   assert.throws(() => verifyDocument(cluster, { decision, certificate }), /decision disagrees/);
 });
 
+test("checks whether a history line is of a compensation", () => {
+  const { decision, bytes } = vectors.valid.committed;
+  const line = { home: decision.home, name: decision.name, certificate: bytes };
+  assert.equal(verifyDocument(cluster, line).outcome, "COMMITTED");
+  assert.throws(
+    () => verifyDocument(cluster, { ...line, is_compensation: true }),
+    /is_compensation disagrees/,
+  );
+});
+
 test("parses 64-bit integers exactly, and rejects a duplicate key", () => {
   const text = '{"a":9007199254740993,"b":9007199254740992,"b_exact":"9007199254740993","c":"1:2"}';
   assert.deepEqual(parseJson(text), { a: 9007199254740993n, b: 9007199254740993n, c: "1:2" });

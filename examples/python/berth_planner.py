@@ -86,6 +86,12 @@ def commit_best_booking(
     return ranking[int(outcome["branch_index"])][1] if outcome["outcome"] == "COMMITTED" else None
 
 
+def holds_lease(gateway: GatewayClient, booking: Booking, vessel: str) -> bool:
+    query = {"from": booking.start, "to": booking.start + 1}
+    state = gateway.get_json(f"/v1/resources/{quote(booking.berth)}", query)
+    return any(lease["holder"] == vessel for lease in state["leases"])
+
+
 def wait_for_command(gateway: GatewayClient, decision: JsonObject, crane: str) -> JsonObject:
     deadline = time.monotonic() + COMMAND_TIMEOUT_SECONDS
     while True:
@@ -107,6 +113,10 @@ def plan_call(gateway: GatewayClient, terminal: str, vessel: str, arrival: datet
     booking = commit_best_booking(gateway, decision, bookings, branches)
     if booking is None:
         print("None of this run's branches won.")
+        return False
+    # A repeated commit returns the first outcome, even after a compensation has reversed it.
+    if not holds_lease(gateway, booking, vessel):
+        print("This call's booking was cancelled. A new booking needs a new name.")
         return False
     print(f"{vessel} has {booking.berth} from {datetime.fromtimestamp(booking.start, UTC)}")
     answer = wait_for_command(gateway, decision, booking.crane)

@@ -110,6 +110,11 @@ public final class BerthPlanner {
     if (outcome instanceof Outcome.Committed committed) {
       client.awaitApplied(committed).join();
       Slot slot = rankedSlots.get(committed.branchIndex().orElseThrow());
+      // A repeated commit returns the first outcome, even after a compensation has reversed it.
+      if (!holdsLease(client, slot, committed.decision().name())) {
+        System.out.println("This call's booking was cancelled. A new booking needs a new name.");
+        return false;
+      }
       System.out.printf(
           "COMMITTED in epoch %d: %s; the balance is %d%n",
           committed.epoch(), formatSlot(slot), client.readResource(ACCOUNT).join().balance());
@@ -126,6 +131,12 @@ public final class BerthPlanner {
       System.out.println("ABORTED");
     }
     return false;
+  }
+
+  private static boolean holdsLease(FencelineClient client, Slot slot, String call) {
+    TimeWindow firstSecond = new TimeWindow(slot.start(), slot.start() + 1);
+    return client.readResource(slot.berth(), firstSecond, 1).join().leases().stream()
+        .anyMatch(lease -> lease.holder().equals(call));
   }
 
   private static boolean cancelBooking(FencelineClient client, DecisionId id) {

@@ -7,7 +7,11 @@ import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.Subscription;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.json.EffectJson;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -27,6 +31,11 @@ import java.util.stream.Collectors;
 public final class SqliteConsumer {
   private static final String USAGE =
       "Usage: sqlite-consumer CLUSTER_DIRECTORY CONSUMER_INDEX DATABASE (run | init execute-commands | init skip-commands)";
+
+  /** {@code System.out} writes {@code ?} for each character that the locale's encoding lacks. */
+  private static final PrintStream OUTPUT =
+      new PrintStream(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8);
+
   private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(30);
   private static final long RETRY_INTERVAL_MS = 5_000;
 
@@ -116,10 +125,10 @@ public final class SqliteConsumer {
 
   /** Stands in for a call to a crane or a gate. */
   private static void executeCommand(EffectStore.Command command) throws IOException {
-    System.out.println(
+    OUTPUT.println(
         EffectJson.formatEffect(new Effect.ExternalCommand(command.resource(), command.text()))
             .put("id", command.id()));
-    if (System.out.checkError()) {
+    if (OUTPUT.checkError()) {
       throw new IOException("cannot write command id=" + command.id() + " to standard output");
     }
   }

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,6 +36,7 @@ import picocli.CommandLine.Spec;
     synopsisSubcommandLabel = "COMMAND")
 public final class CertificateCommand {
   private static final String CERTIFICATE_FIELD = "certificate";
+  private static final String COMPENSATION_FIELD = "is_compensation";
   private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(1);
 
   @Spec CommandSpec spec;
@@ -71,7 +73,17 @@ public final class CertificateCommand {
         SignedJson.checkField(field, claims, json);
       }
     }
+    // A history line omits is_compensation if it is false.
+    if (Stream.of("home", "date", "name", COMPENSATION_FIELD).anyMatch(json::hasNonNull)) {
+      SignedJson.checkField(
+          COMPENSATION_FIELD, addCompensationDefault(claims), addCompensationDefault(json));
+    }
     return certificate;
+  }
+
+  private static ObjectNode addCompensationDefault(JsonNode object) {
+    ObjectNode copy = object.deepCopy();
+    return copy.hasNonNull(COMPENSATION_FIELD) ? copy : copy.put(COMPENSATION_FIELD, false);
   }
 
   @Command(

@@ -140,6 +140,17 @@ final class CertificateVectorsTest {
         .contains("outcome");
   }
 
+  @Test
+  void checksWhetherAHistoryLineIsOfACompensation() throws IOException {
+    ObjectNode line = vectors.at("/valid/committed/decision").deepCopy();
+    line.set("certificate", vectors.at("/valid/committed/bytes"));
+    line.remove("is_compensation");
+    assertThat(verifyText(line.toString()).exitCode()).isZero();
+    assertThat(verifyText(line.put("is_compensation", true).toString()).output())
+        .startsWith("INVALID")
+        .contains("is_compensation");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
