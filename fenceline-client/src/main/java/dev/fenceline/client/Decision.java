@@ -27,10 +27,12 @@ public interface Decision extends AutoCloseable {
    */
   CompletableFuture<List<Speculation>> awaitSpeculations();
 
-  /** Launches one more branch, ranked last. */
+  /**
+   * Launches one more branch, ranked last. An equal branch keeps its rank, and is not added again.
+   */
   BranchId addBranch(Branch branch);
 
-  /** Removes a branch and its provisional effects. */
+  /** Removes every branch with this id, and its provisional effects. */
   void withdrawBranch(BranchId branchId);
 
   /** Commits the first feasible branch in launch order. */

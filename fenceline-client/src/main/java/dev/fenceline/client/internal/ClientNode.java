@@ -67,7 +67,9 @@ public final class ClientNode implements ClientEndpoint {
     this.sessions = new GroupSessions(environment, ticker, onFork.andThen(reportEvidence));
     this.encoder =
         new BranchEncoder(environment.membership(), environment.keyring().getPrincipal());
-    this.coordinator = new Coordinator(environment, options, ticker, dispatcher, sessions, encoder);
+    this.coordinator =
+        new Coordinator(
+            environment, options, ticker, dispatcher, sessions, encoder, this::readFirstLease);
     this.operations = new Operations(environment, dispatcher, sessions);
     this.queries = new Queries(coordinator, encoder, operations);
     this.onClose = onClose;
@@ -205,10 +207,15 @@ public final class ClientNode implements ClientEndpoint {
     sessions.onDisconnected(connection);
   }
 
+  private CompletableFuture<ResourceState> readFirstLease(String resource, TimeWindow window) {
+    return queries.readResource(resource, window, 1);
+  }
+
   /**
    * Reads share the allowance of an overloaded group, which they would otherwise keep overloaded.
    */
   private void admitRead(String zoneOrResource) {
+    dispatcher.checkOpen();
     sessions.admitCall(encoder.routeRead(zoneOrResource));
   }
 }

@@ -19,6 +19,14 @@ public final class Batches {
 
   private Batches() {}
 
+  /** Returns whether a replica on a nearly full disk refuses each batch with {@code request}. */
+  public static boolean isNewWork(Request request) {
+    return request.hasReserve()
+        || request.hasRead()
+        || request.hasAbort()
+        || (request.hasCommit() && request.getCommit().getVotesCount() == 0);
+  }
+
   /** Creates an unsigned batch of {@code replica} for its own group. */
   public static SignedBatch wrapResults(Principal replica, List<CertifiedResults> results) {
     RequestBatch.Builder batch =

@@ -2,6 +2,7 @@ package dev.fenceline.server.replica;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.wire.Request;
@@ -71,11 +72,7 @@ final class PendingBatch {
   /** Returns whether it starts new work, unlike requests that settle attempts or prune. */
   boolean hasNewWork() {
     for (ParsedBatch.ParsedRequest parsed : batch.requests()) {
-      Request request = parsed.request();
-      if (request.hasReserve()
-          || request.hasRead()
-          || request.hasAbort()
-          || (request.hasCommit() && parsed.getVotes().isEmpty())) {
+      if (Batches.isNewWork(parsed.request())) {
         return true;
       }
     }

@@ -18,7 +18,7 @@ public final class Dispatcher {
   private final Permits requestPermits;
   private final Permits waitPermits;
   private final Set<PendingCall<?>> calls = new LinkedHashSet<>();
-  private boolean isClosed;
+  private volatile boolean isClosed;
 
   public Dispatcher(Scheduler scheduler, Ticker ticker, ClientOptions options) {
     this.scheduler = scheduler;
@@ -114,7 +114,8 @@ public final class Dispatcher {
     return !calls.isEmpty();
   }
 
-  private void checkOpen() {
+  /** Throws {@code CLOSED} after {@link #close}. */
+  public void checkOpen() {
     if (isClosed) {
       throw createClosedFailure();
     }

@@ -12,7 +12,7 @@ public final class Listeners {
   public static void notifyListener(Runnable notification) {
     try {
       notification.run();
-    } catch (RuntimeException exception) {
+    } catch (RuntimeException | Error exception) {
       LOGGER.error("A listener failed", exception);
     }
   }

@@ -39,6 +39,7 @@ final class CommitCall extends PendingCall<Outcome>
 
   private final Attempts attempts;
   private final Verdicts verdicts;
+  private final ReleaseCheck releaseCheck;
   private final LiveDecision decision;
   private final List<EncodedBranch> ranking;
   private final CertificateFormat format;
@@ -77,15 +78,19 @@ final class CommitCall extends PendingCall<Outcome>
   /** Set once every branch has failed, and none because of an ambiguous release. */
   private boolean areReleasesChecked;
 
+  private boolean isReadingLeases;
+
   CommitCall(
       Attempts attempts,
       Verdicts verdicts,
+      ReleaseCheck releaseCheck,
       LiveDecision decision,
       List<EncodedBranch> ranking,
       CertificateFormat format) {
     this.format = format;
     this.attempts = attempts;
     this.verdicts = verdicts;
+    this.releaseCheck = releaseCheck;
     this.decision = decision;
     this.ranking = ranking;
     // A rejection is final, and would make the original decision irreversible.
@@ -130,6 +135,9 @@ final class CommitCall extends PendingCall<Outcome>
 
   @Override
   protected String describeWait() {
+    if (isReadingLeases) {
+      return "the leases of the releases with an ambiguous name or time";
+    }
     if (awaitedWindow != null) {
       return "group=" + lastWindowGroup + " to answer this client's earlier commits";
     }
@@ -149,6 +157,7 @@ final class CommitCall extends PendingCall<Outcome>
         || attempt != null
         || backoffTimer != null
         || decidedKey != null
+        || isReadingLeases
         || awaitedWindow != null) {
       return;
     }
@@ -218,9 +227,15 @@ final class CommitCall extends PendingCall<Outcome>
   public void onReleased(Release release, Certificate certificate) {
     AttemptRun ended = takeAttempt();
     lastRelease = release;
+    int firstFailedIndex = firstOpenIndex;
     addFailures(release.getFailuresList());
+    int lastFailedIndex = firstOpenIndex - 1;
+    boolean needsLeases = lastFailedIndex >= firstFailedIndex && needsReleaseCheck(lastFailedIndex);
     if (endCallOnFailures()) {
       return;
+    }
+    if (needsLeases) {
+      readLeases(ranking.get(lastFailedIndex));
     }
     switch (release.getReason()) {
       case CANDIDATES_EXHAUSTED -> {
@@ -314,6 +329,26 @@ final class CommitCall extends PendingCall<Outcome>
    */
   private boolean needsReleaseCheck(int index) {
     return ranking.get(index).hasAmbiguousRelease && !areReleasesChecked;
+  }
+
+  /** Delays the next attempt until the releases of {@code failed} are known to have leases. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void readLeases(EncodedBranch failed) {
+    isReadingLeases = true;
+    releaseCheck
+        .checkReleases(failed)
+        .whenComplete(
+            (ignored, failure) -> {
+              isReadingLeases = false;
+              if (failure == null) {
+                startAttemptIfReady();
+              } else {
+                fail(
+                    failure.getCause() instanceof RuntimeException cause
+                        ? cause
+                        : new IllegalStateException(failure));
+              }
+            });
   }
 
   private List<EncodedBranch> listEligibleBranches() {

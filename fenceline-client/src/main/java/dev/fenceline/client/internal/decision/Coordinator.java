@@ -7,6 +7,8 @@ import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.DecisionListener;
 import dev.fenceline.client.Outcome;
+import dev.fenceline.client.ResourceState;
+import dev.fenceline.client.TimeWindow;
 import dev.fenceline.client.internal.call.Dispatcher;
 import dev.fenceline.client.internal.call.Permits;
 import dev.fenceline.client.internal.call.Ticker;
@@ -24,6 +26,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /**
  * Validates, admits and starts a client's decisions. Any thread may call it, except where noted.
@@ -43,6 +46,7 @@ public final class Coordinator {
   private final Launchers launchers;
   private final Attempts attempts;
   private final Verdicts verdicts;
+  private final ReleaseCheck releaseCheck;
   private final Permits decisionPermits;
 
   public Coordinator(
@@ -51,7 +55,9 @@ public final class Coordinator {
       Ticker ticker,
       Dispatcher dispatcher,
       GroupSessions sessions,
-      BranchEncoder encoder) {
+      BranchEncoder encoder,
+      BiFunction<String, TimeWindow, CompletableFuture<ResourceState>> resourceReader) {
+    this.releaseCheck = new ReleaseCheck(resourceReader);
     this.options = options;
     this.dispatcher = dispatcher;
     this.sessions = sessions;
@@ -104,6 +110,7 @@ public final class Coordinator {
             DecisionListener.NONE,
             /* isSpeculationEnabled= */ false);
     decision.leaseOrigins = leaseOrigins;
+    dispatcher.checkOpen();
     sessions.admitCall(decision.homeGroup);
     return startCommit(
         decision,
@@ -148,7 +155,7 @@ public final class Coordinator {
       Duration timeout,
       CertificateFormat format) {
     return dispatcher.startCall(
-        new CommitCall(attempts, verdicts, decision, ranking, format), timeout);
+        new CommitCall(attempts, verdicts, releaseCheck, decision, ranking, format), timeout);
   }
 
   private static Progress describeProgress(LiveDecision decision) {
@@ -172,6 +179,7 @@ public final class Coordinator {
 
   private List<EncodedBranch> encodeBranches(LiveDecision decision, List<Branch> branches) {
     DecisionHandle.checkBranchCount(branches.size());
+    dispatcher.checkOpen();
     sessions.admitCall(decision.homeGroup);
     List<EncodedBranch> encoded = new ArrayList<>(branches.size());
     for (Branch branch : branches) {

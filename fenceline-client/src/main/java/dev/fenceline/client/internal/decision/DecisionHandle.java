@@ -77,19 +77,23 @@ final class DecisionHandle implements Decision {
   @Override
   public synchronized BranchId addBranch(Branch branch) {
     checkSpeculating();
-    checkBranchCount(branches.size() + 1);
     EncodedBranch encoded = encoder.encodeBranch(decision.key, decision.homeGroup, branch);
-    dispatcher.execute(() -> decision.addBranches(List.of(encoded)));
-    branches.add(encoded);
+    if (!getBranchIds().contains(encoded.id)) {
+      checkBranchCount(branches.size() + 1);
+      dispatcher.execute(() -> decision.addBranches(List.of(encoded)));
+      branches.add(encoded);
+    }
     return encoded.id;
   }
 
   @Override
   public synchronized void withdrawBranch(BranchId branchId) {
     checkSpeculating();
-    EncodedBranch branch = findBranch(branchId);
-    dispatcher.execute(() -> decision.withdrawBranch(branch));
-    branches.remove(branch);
+    BranchId launchedId = findBranch(branchId).id;
+    List<EncodedBranch> copies =
+        branches.stream().filter(branch -> branch.id.equals(launchedId)).toList();
+    dispatcher.execute(() -> copies.forEach(decision::withdrawBranch));
+    branches.removeAll(copies);
   }
 
   @Override

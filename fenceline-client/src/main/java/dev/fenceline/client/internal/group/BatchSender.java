@@ -18,6 +18,7 @@ import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Submit;
 import dev.fenceline.protocol.wire.SubmitReply;
 import java.util.List;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -108,13 +109,17 @@ final class BatchSender {
     return batch;
   }
 
-  /** Returns the results that {@code reply} certifies, or none if it answers no batch. */
-  List<Result> onReply(int replicaIndex, SubmitReply reply) {
+  /**
+   * Returns the results that {@code reply} certifies, or none if it answers no batch. {@code
+   * resubmitter} gets the requests that were refused only for the others in their batch.
+   */
+  List<Result> onReply(
+      int replicaIndex, SubmitReply reply, Consumer<List<Submission>> resubmitter) {
     if (!(requests.findRequest(reply.getBatchDigest()) instanceof SentBatch batch)) {
       return List.of();
     }
     if (reply.hasRefusal()) {
-      onRefusal(replicaIndex, batch, reply.getRefusal());
+      onRefusal(replicaIndex, batch, reply.getRefusal(), resubmitter);
       return List.of();
     }
     var trip =
@@ -172,7 +177,8 @@ final class BatchSender {
     warnedReplicaMask |= 1 << replicaIndex;
   }
 
-  private void onRefusal(int replicaIndex, SentBatch batch, Refusal refusal) {
+  private void onRefusal(
+      int replicaIndex, SentBatch batch, Refusal refusal, Consumer<List<Submission>> resubmitter) {
     if (refusal.getCode() == ErrorCode.MISSING_PARTS
         && (batch.partRecipientMask & 1 << replicaIndex) == 0) {
       batch.sendToReplica(replicaIndex);
@@ -182,7 +188,15 @@ final class BatchSender {
       }
     } else if (batch.refusals.addRefusal(replicaIndex, refusal)) {
       requests.removeRequest(batch.signed.digest());
-      batch.failSubmissions(RefusalTally.createFailure(group, refusal));
+      FencelineException failure = RefusalTally.createFailure(group, refusal);
+      List<Submission> newWork =
+          batch.submissions.stream().filter(each -> Batches.isNewWork(each.request)).toList();
+      if (refusal.getCode() == ErrorCode.DISK_FULL && !newWork.isEmpty()) {
+        newWork.forEach(submission -> submission.fail(failure, false));
+        resubmitter.accept(batch.submissions);
+      } else {
+        batch.failSubmissions(failure);
+      }
     } else {
       batch.switchToDirectRoute();
     }

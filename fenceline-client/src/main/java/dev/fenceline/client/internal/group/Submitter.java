@@ -97,6 +97,10 @@ public final class Submitter implements Batcher.Queue {
             .build();
     hasUrgentRequest = false;
 
+    sendSubmissions(queue, pacing);
+  }
+
+  private void sendSubmissions(ArrayDeque<Submission> queue, Submit pacing) {
     queue.removeIf(submission -> !submission.isPending());
     while (!queue.isEmpty()) {
       List<Submission> submissions = pollBatch(queue);
@@ -106,8 +110,13 @@ public final class Submitter implements Batcher.Queue {
     sender.flushToLeader();
   }
 
+  /** Sends those of {@code submissions} that are pending, apart from all queued requests. */
+  private void resubmitRequests(List<Submission> submissions) {
+    sendSubmissions(new ArrayDeque<>(submissions), Submit.getDefaultInstance());
+  }
+
   void onReply(int replicaIndex, SubmitReply reply) {
-    for (Result result : sender.onReply(replicaIndex, reply)) {
+    for (Result result : sender.onReply(replicaIndex, reply, this::resubmitRequests)) {
       if (timestampProof != null
           && timestampProof.getTimestamp() <= IssuedTimestamps.getIssuedTimestamp(result)) {
         timestampProof = null;

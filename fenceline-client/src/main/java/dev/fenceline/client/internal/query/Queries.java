@@ -87,10 +87,12 @@ public final class Queries {
     if (minimumLength.isNegative()) {
       throw new IllegalArgumentException("minimumLength=" + minimumLength + " is negative");
     }
+    long minimumSeconds = minimumLength.toSeconds();
+    if (minimumLength.toNanosPart() > 0 && minimumSeconds < Long.MAX_VALUE) {
+      minimumSeconds++;
+    }
     return new FreeWindowSearch(
-            rest -> readResource(resource, rest, Limits.MAX_PAGE_SIZE),
-            minimumLength.toSeconds(),
-            limit)
+            rest -> readResource(resource, rest, Limits.MAX_PAGE_SIZE), minimumSeconds, limit)
         .searchWindow(window);
   }
 

@@ -117,6 +117,7 @@ final class AmbiguousInputTest extends ScriptedTestBase {
     var outcome = startCommit(AMBIGUOUS_RELEASE);
 
     assertThat(failCandidate(FailureReason.LEASE_OVERLAP).getIsLast()).isFalse();
+    answerLeaseRead("holder");
     assertThat(getAttempt(home.takeBatch()).attempt().getIsLast()).isTrue();
     assertThat(outcome).isNotDone();
   }
@@ -141,6 +142,26 @@ final class AmbiguousInputTest extends ScriptedTestBase {
                 attempt, ReleaseReason.CANDIDATES_EXHAUSTED, REMOTE_FAILURE));
 
     assertThat(getFailureCode(outcome)).isEqualTo(FencelineException.Code.INVALID_ARGUMENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void refusesAnAmbiguousReleaseWhoseFailureAnotherEffectHides(int branchCount) {
+    Branch[] ranking = {AMBIGUOUS_RELEASE, createBranch("berth", 0)};
+    var outcome = startCommit(Arrays.copyOf(ranking, branchCount));
+
+    failCandidate(FailureReason.LEASE_OVERLAP);
+    assertThat(home.takeBatches(0)).isEmpty();
+    answerLeaseRead("another holder");
+
+    assertThat(getFailureCode(outcome)).isEqualTo(FencelineException.Code.INVALID_ARGUMENT);
+    assertThatThrownBy(outcome::join).hasMessageContaining("U+0020 at index 12");
+  }
+
+  private void answerLeaseRead(String holder) {
+    Answer.Builder answer = Answer.newBuilder();
+    answer.getResourceBuilder().setVersion(1).addLeasesBuilder().setEnd(10).setHolder(holder);
+    home.answerReads(answer, 0, 1, 2, 3, 4, 5, 6);
   }
 
   /** Starts a commit whose participant votes that the lease is not held. */

@@ -293,6 +293,24 @@ final class CommitTest extends ScriptedTestBase {
   }
 
   @Test
+  void resubmitsAResolveThatAFullDiskRefusedBesideNewWork() {
+    var outcome = startCommit(createBranch("a", 0));
+    refuseAdmission(
+        home.takeBatch(),
+        () -> assertThat(client.abort(new DecisionId("T01/g0", 0, "neighbor"))).isNotDone());
+    ParsedBatch mixed = home.takeBatch();
+    assertThat(listKinds(mixed)).hasSize(2).contains(RESOLVE);
+
+    refuseAdmission(mixed, () -> {});
+
+    assertThat(
+            listKinds(
+                home.answerBatch(attempt -> createReleased(attempt, ReleaseReason.CANCELLED))))
+        .containsExactly(RESOLVE);
+    assertThat(getFailureCode(outcome)).isEqualTo(FencelineException.Code.DISK_FULL);
+  }
+
+  @Test
   void failsARefusedCommitOnlyOnceItIsReleased() {
     var outcome = startCommit(createBranch("a", 0));
     assertThat(listKinds(refuseBatch(home, ErrorCode.DISK_FULL))).containsExactly(COMMIT);
@@ -341,6 +359,21 @@ final class CommitTest extends ScriptedTestBase {
     client.close();
     cluster.scheduler.advance(0);
     assertThat(getResult(outcome)).isInstanceOf(Outcome.Unknown.class);
+  }
+
+  /** Runs {@code beforeLastRefusal} in the same flush as the third replica's {@code DISK_FULL}. */
+  private void refuseAdmission(ParsedBatch batch, Runnable beforeLastRefusal) {
+    Frame.Builder frame = Frame.newBuilder();
+    frame
+        .getSubmitReplyBuilder()
+        .setBatchDigest(batch.digest())
+        .getRefusalBuilder()
+        .setCode(ErrorCode.DISK_FULL);
+    home.deliver(0, frame);
+    home.deliver(1, frame);
+    home.takeBatches(0); // The copies that the first refusal caused.
+    beforeLastRefusal.run();
+    client.onFrame(home.replicas.get(2), frame.build());
   }
 
   /** Certifies a refusal of the only request in the leader's batch. */

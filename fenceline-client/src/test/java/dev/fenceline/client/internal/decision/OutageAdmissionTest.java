@@ -3,12 +3,14 @@ package dev.fenceline.client.internal.decision;
 import static dev.fenceline.client.internal.decision.ScriptedCluster.createBranch;
 import static dev.fenceline.client.internal.decision.ScriptedGroup.QUORUM;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,6 +33,27 @@ final class OutageAdmissionTest extends ScriptedTestBase {
       cluster.scheduler.advance(500);
     }
     assertThat(decisionCount).isGreaterThan(3 * 64);
+  }
+
+  @Test
+  void reportsAClosedClientInsteadOfItsFullWindow() {
+    for (int count = 0; count < 100; count++) {
+      assertThat(commitDecision(0)).isNotDone();
+    }
+    cluster.scheduler.advance(3000);
+    assertThatThrownBy(
+            () -> {
+              for (int count = 0; count < 100; count++) {
+                assertThat(commitDecision(0)).isNotDone();
+              }
+            })
+        .hasMessageContaining("overloaded");
+
+    client.close();
+
+    assertThatThrownBy(() -> commitDecision(0).join()).hasMessageContaining("client is closed");
+    assertThatThrownBy(() -> client.readResource("T01/g0/a").join())
+        .hasMessageContaining("client is closed");
   }
 
   /** The first of {@code groups} is the home group. */

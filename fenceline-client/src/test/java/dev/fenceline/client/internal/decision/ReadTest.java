@@ -123,6 +123,16 @@ final class ReadTest extends ScriptedTestBase {
     assertThat(getResult(windows)).containsExactly(new TimeWindow(30, 50), new TimeWindow(60, 100));
   }
 
+  @Test
+  void omitsAFreeWindowThatIsAFractionOfASecondTooShort() {
+    var page = client.findFreeWindows("T01/g0/a", new TimeWindow(0, 1), Duration.ofMillis(1500), 1);
+    Answer.Builder answer = Answer.newBuilder();
+    answer.getResourceBuilder().setVersion(1);
+    home.answerReads(answer, 0, 1, 2, 3, 4, 5, 6);
+
+    assertThat(getResult(page).windows()).isEmpty();
+  }
+
   private boolean isDigestOnly(int index) {
     cluster.scheduler.advance(0);
     return home.replicas.get(index).frames.get(0).getRead().getDigestOnly();

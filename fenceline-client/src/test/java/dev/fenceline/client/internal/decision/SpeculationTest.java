@@ -268,6 +268,24 @@ final class SpeculationTest extends ScriptedTestBase {
     assertThat(countLaunches()).isEqualTo(2000);
   }
 
+  @Test
+  void addsAnEqualBranchOnceAndWithdrawsEveryCopy() {
+    Branch repeated = createBranch("repeated", 0);
+    Decision decision = client.launch(ID, List.of(repeated, repeated, createBranch("kept", 0)));
+    List<BranchId> ids = decision.getBranchIds();
+
+    assertThat(decision.addBranch(repeated)).isEqualTo(ids.get(0));
+    assertThat(decision.getBranchIds()).isEqualTo(ids);
+    decision.withdrawBranch(ids.get(1));
+
+    var speculations = decision.awaitSpeculations();
+    home.acknowledge(QUORUM);
+    assertThat(decision.getBranchIds()).containsExactly(ids.get(2));
+    assertThat(getResult(speculations))
+        .extracting(Speculation::branchId)
+        .containsExactly(ids.get(2));
+  }
+
   private void refuseOneLaunch() {
     var outcome = client.commit(ID, List.of(createBranch("a", 0)));
     home.answerLaunches(

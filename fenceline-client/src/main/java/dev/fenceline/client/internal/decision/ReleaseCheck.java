@@ -1,0 +1,52 @@
+package dev.fenceline.client.internal.decision;
+
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.Infeasibility;
+import dev.fenceline.client.ResourceState;
+import dev.fenceline.client.TimeWindow;
+import dev.fenceline.protocol.InputRules;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.FailureReason;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/** Reads the leases of a branch's ambiguous releases, whose failure another effect's can hide. */
+final class ReleaseCheck {
+  private final BiFunction<String, TimeWindow, CompletableFuture<ResourceState>> resourceReader;
+
+  ReleaseCheck(BiFunction<String, TimeWindow, CompletableFuture<ResourceState>> resourceReader) {
+    this.resourceReader = resourceReader;
+  }
+
+  /** Fails with {@code INVALID_ARGUMENT} if an ambiguous release of {@code branch} has no lease. */
+  CompletableFuture<Void> checkReleases(EncodedBranch branch) {
+    CompletableFuture<Void> check = CompletableFuture.completedFuture(null);
+    List<Effect> effects = branch.getEffects();
+    for (int index = 0; index < effects.size(); index++) {
+      if (effects.get(index) instanceof Effect.ReleaseLease release
+          && InputRules.describeRelease(release).isPresent()) {
+        var failure = new Infeasibility(branch.id, index, release, FailureReason.LEASE_NOT_HELD);
+        check = check.thenCompose(ignored -> checkLease(release, failure));
+      }
+    }
+    return check;
+  }
+
+  private CompletableFuture<Void> checkLease(Effect.ReleaseLease release, Infeasibility failure) {
+    long start = Math.min(release.start(), Long.MAX_VALUE - 1);
+    return resourceReader
+        .apply(release.resource(), new TimeWindow(start, start + 1))
+        .thenAccept(
+            state -> {
+              if (state.leases().stream()
+                  .noneMatch(
+                      lease ->
+                          lease.start() == release.start()
+                              && lease.holder().equals(release.holder()))) {
+                throw new FencelineException(
+                    FencelineException.Code.INVALID_ARGUMENT, failure.formatMessage());
+              }
+            });
+  }
+}
