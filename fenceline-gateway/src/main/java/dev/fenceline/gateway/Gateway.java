@@ -33,7 +33,7 @@ import java.util.function.Supplier;
 public final class Gateway implements AutoCloseable {
   private static final int MIN_TOKEN_LENGTH = 16;
 
-  /** In a larger cluster only one terminal is connected, for /readyz, and the rest on first use. */
+  /** In a larger cluster terminals are connected only as /readyz needs them, or on first use. */
   private static final int MAX_PRECONNECTED_GROUPS = 16;
 
   private final FencelineClient client;
@@ -77,10 +77,10 @@ public final class Gateway implements AutoCloseable {
     effectRoutes.addRoutes(router);
     new MonitoringRoutes(client.getOperations(), registry).addRoutes(router);
     addDocument("/openapi.json", "application/json", readOpenApi());
-    client.connect(
-        config.groupCount() <= MAX_PRECONNECTED_GROUPS
-            ? terminals
-            : terminals.stream().sorted().limit(1).toList());
+    if (config.groupCount() <= MAX_PRECONNECTED_GROUPS) {
+      client.connect(terminals);
+    }
+    node.execute(new TerminalConnector(client, coordinator, node)::connectUntilReady);
     try {
       server = new HttpServer(node.getEventLoop(), address, router);
     } catch (IOException exception) {
@@ -105,6 +105,7 @@ public final class Gateway implements AutoCloseable {
   /** Running commits are answered with {@code UNKNOWN}. */
   @Override
   public void close() {
+    router.markStopping();
     server.close();
     closeClients();
   }

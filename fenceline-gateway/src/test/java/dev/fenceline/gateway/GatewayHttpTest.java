@@ -1,6 +1,7 @@
 package dev.fenceline.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fenceline.gateway.http.HttpServer;
@@ -22,6 +23,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,15 +48,28 @@ class GatewayHttpTest {
   private static final String BRANCHES =
       "\"branches\":[{\"effects\":[{\"op\":\"post_ledger_line\",\"resource\":\"T01/finance/a\",\"amount\":1}]}]";
 
+  private static final Principal COORDINATOR = Principal.ofCoordinator(0);
   private static final List<ServerSocket> SILENT_MEMBERS = new ArrayList<>();
   private static Gateway gateway;
   private static String token;
 
   @BeforeAll
   static void startGateway(@TempDir Path root) throws IOException {
-    Principal coordinator = Principal.ofCoordinator(0);
-    ClusterLayout layout =
-        ClusterLayout.createLocal(1, 2, 1, 1, 7000).withGrants(coordinator, List.of("T01"));
+    ClusterDirectory directory =
+        createCluster(
+            root,
+            ClusterLayout.createLocal(1, 2, 1, 1, 7000).withGrants(COORDINATOR, List.of("T01")));
+    token = Files.readString(directory.getGatewayTokenFile(COORDINATOR)).strip();
+    gateway = createGateway(directory);
+  }
+
+  private static Gateway createGateway(ClusterDirectory directory) throws IOException {
+    return new Gateway(
+        directory, COORDINATOR, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+  }
+
+  private static ClusterDirectory createCluster(Path root, ClusterLayout layout)
+      throws IOException {
     for (var entry : layout.members().entrySet()) {
       var socket = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
       SILENT_MEMBERS.add(socket);
@@ -68,11 +83,7 @@ class GatewayHttpTest {
               member.grantedTerminals(),
               member.consumedGroups()));
     }
-    ClusterDirectory directory = new ClusterGenerator(layout, Map.of()).writeTo(root);
-    token = Files.readString(directory.getGatewayTokenFile(coordinator)).strip();
-    gateway =
-        new Gateway(
-            directory, coordinator, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    return new ClusterGenerator(layout, Map.of()).writeTo(root);
   }
 
   @AfterAll
@@ -116,6 +127,10 @@ class GatewayHttpTest {
       /v1/nothing          |                                                    | 404 | /v1/nothing
       /v1/decisions?home=T01/a&home=T01/b               |                       | 400 | repeats
       /v1/resources/T01/a/b?limit=1001                  |                       | 400 | limit=1001
+      /v1/resources/T01/a/b?from=20300131               |                       | 400 | field from must be
+      /v1/resources/T01/a/b/free-windows?from=0&to=203001310800 |               | 400 | field to must be
+      /v1/decisions?home=T01/a&name=n&date=20300131     |                       | 400 | field date must be
+      /v1/decisions/abort  | {"home":"T02/a","date":"1893542400","name":"n"}    | 403 | T02
       /v1/resources/T01/a/b%2Fc                         |                       | 400 | terminal/zone/name
       /v1/resources/T01/a/b/free-windows?from=5&to=5    |                       | 400 | window is empty
       /v1/resources/T01/a/fee-%C4                       |                       | 400 | not valid UTF-8
@@ -240,6 +255,57 @@ class GatewayHttpTest {
         .isSubsetOf(documented);
   }
 
+  @Test
+  void connectsFurtherTerminalsWhileNoGroupHasAQuorum(@TempDir Path root) throws Exception {
+    ClusterDirectory directory = createCluster(root, ClusterLayout.createLocal(17, 17, 1, 1, 7000));
+    String authorization =
+        "Bearer " + Files.readString(directory.getGatewayTokenFile(COORDINATOR)).strip();
+    Map<String, ClusterConfig.Terminal> terminals = directory.getConfig().terminals();
+    int laterGroup =
+        terminals.get("T03").groups().stream()
+            .filter(group -> !terminals.get("T01").groups().contains(group))
+            .findFirst()
+            .orElseThrow();
+
+    try (Gateway large = createGateway(directory)) {
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(
+              () ->
+                  assertThat(sendRequest(large, "/metrics", null, authorization).body())
+                      .asString()
+                      .contains("active_replicas{group=\"" + laterGroup + "\"}"));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"GET /v1/resources/T01/a/b, 503", "POST /v1/decisions/commit, 504"})
+  void answersNoFinalRefusalWhenItStops(String route, int expectedStatus, @TempDir Path root)
+      throws Exception {
+    ClusterDirectory directory = createCluster(root, ClusterLayout.createLocal(1, 1, 1, 1, 7000));
+    String body = "{%s,\"branch_ids\":[\"%s\"]}".formatted(decision, "0".repeat(64));
+    String request =
+        "%s HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(
+                route,
+                Files.readString(directory.getGatewayTokenFile(COORDINATOR)).strip(),
+                body.length(),
+                body);
+    Gateway stopping = createGateway(directory);
+    try (var socket =
+        new Socket(InetAddress.getLoopbackAddress(), stopping.getAddress().getPort())) {
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+      // One thread serves both connections, so the first request is running after this response.
+      sendRequest(stopping, "/livez", null, "");
+
+      stopping.close();
+
+      assertThat(socket.getInputStream().readAllBytes())
+          .asString()
+          .startsWith("HTTP/1.1 " + expectedStatus);
+    }
+  }
+
   private static void assertProblem(
       HttpResponse<byte[]> response, int expectedStatus, String expectedDetail) {
     JsonNode problem = Json.parseValue(response.body());
@@ -252,9 +318,14 @@ class GatewayHttpTest {
 
   private static HttpResponse<byte[]> sendRequest(String path, String body, String authorization)
       throws Exception {
+    return sendRequest(gateway, path, body, authorization);
+  }
+
+  private static HttpResponse<byte[]> sendRequest(
+      Gateway target, String path, String body, String authorization) throws Exception {
     var request =
         HttpRequest.newBuilder(
-            URI.create("http://127.0.0.1:" + gateway.getAddress().getPort() + path));
+            URI.create("http://127.0.0.1:" + target.getAddress().getPort() + path));
     if (!authorization.isEmpty()) {
       request.header("Authorization", authorization);
     }

@@ -1,11 +1,9 @@
 package dev.fenceline.cli.decision;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.gateway.api.RequestJson;
 import dev.fenceline.protocol.json.EffectJson;
 import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.json.JsonFields;
-import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Gives dates and times on the command line the spellings that they have in JSON. */
@@ -21,8 +19,6 @@ final class TimeArguments {
   }
 
   private static JsonFields createFields(String name, String text) {
-    ObjectNode object = Json.MAPPER.createObjectNode();
-    return new JsonFields(
-        text.matches("-?[0-9]+") ? object.put(name, new BigInteger(text)) : object.put(name, text));
+    return new JsonFields(Json.MAPPER.createObjectNode().put(name, text));
   }
 }

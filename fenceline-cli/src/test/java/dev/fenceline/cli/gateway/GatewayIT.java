@@ -170,6 +170,35 @@ class GatewayIT {
   }
 
   @Test
+  void commitsALaunchWithTheKindOfDateThatTheCommitHas() throws Exception {
+    String yesterday = LocalDate.parse(today).minusDays(1).toString();
+    for (String commitDate : List.of("today", today)) {
+      String name = "fee-" + commitDate;
+      ObjectNode fee =
+          Json.MAPPER
+              .createObjectNode()
+              .put("op", "post_ledger_line")
+              .put("resource", "T01/quay-1/" + name)
+              .put("amount", 1);
+      ObjectNode launch = addBranch(createDecision(name), fee);
+      gateway.postJson("/v1/decisions/commit", launch.put("date", yesterday), 200);
+      boolean isImplicit = commitDate.equals("today");
+      launch.put("date", isImplicit ? today : "today");
+      JsonNode launched = gateway.postJson("/v1/decisions/launch", launch, 200);
+      ObjectNode commit = createDecision(name).put("date", commitDate);
+      commit.putArray("branch_ids").add(launched.at("/branches/0/branch_id"));
+
+      gateway.postJson("/v1/decisions/commit", commit, 200);
+
+      assertThat(gateway.getJson("/v1/resources/T01/quay-1/" + name).get("balance").asLong())
+          .as("fees after a commit with date=%s", commitDate)
+          .isEqualTo(isImplicit ? 1 : 2);
+      // The other decision's outcome must not have closed the launch.
+      gateway.postJson("/v1/decisions/commit", commit.put("date", today), 200);
+    }
+  }
+
+  @Test
   void keepsNonAsciiArgumentsAndOutputInTheCLocale() throws Exception {
     Path branches =
         Files.writeString(
@@ -199,6 +228,11 @@ class GatewayIT {
     CommandResult read = runCommand("resource", "read", "--directory", root, "T01/quay-1/paged ");
     assertThat(read.exitCode()).isEqualTo(2);
     assertThat(read.errors()).contains("U+0020 at index 16 is a trailing space");
+    assertThat(
+            runCommand(
+                    "resource", "read", "--directory", root, "T01/quay-1/paged", "--from=20300131")
+                .exitCode())
+        .isEqualTo(2);
   }
 
   @Test
@@ -207,6 +241,7 @@ class GatewayIT {
         addBranch(createDecision("revised"), createLease("T01/quay-1/berth-b", 0, 10));
     JsonNode firstId =
         gateway.postJson("/v1/decisions/launch", launch, 200).at("/branches/0/branch_id");
+    gateway.postJson("/v1/decisions/launch", launch, 200);
     ObjectNode addition = createDecision("revised");
     addition.putObject("branch").putArray("effects").add(createLease("T01/quay-2/berth-b", 0, 10));
     JsonNode secondId =
@@ -219,6 +254,13 @@ class GatewayIT {
             200);
 
     assertThat(remaining.get("branches").findValues("branch_id")).containsExactly(secondId);
+    gateway.postJson("/v1/decisions/add-branch", addition, 200);
+    JsonNode repeated =
+        gateway.postJson(
+            "/v1/decisions/withdraw-branch",
+            createDecision("revised").set("branch_id", firstId),
+            200);
+    assertThat(repeated.get("branches").findValues("branch_id")).containsExactly(secondId);
     ObjectNode commit = createDecision("revised");
     commit.putArray("branch_ids").add(firstId);
     assertThat(gateway.postJson("/v1/decisions/commit", commit, 409).get("code").asText())
@@ -322,6 +364,7 @@ class GatewayIT {
 
     assertThat(runPlanner("borealis", 1))
         .contains("T03/quay-2/berth-2", "REFUSED", "hydraulics", "REVERSED");
+    assertThat(runPlanner("borealis", 1)).contains("was cancelled").doesNotContain("borealis has");
 
     assertThat(gateway.getJson("/v1/resources/T03/quay-2/berth-2").get("leases")).isEmpty();
     assertThat(gateway.getJson("/v1/resources/T03/finance/carrier-1").get("balance").asLong())

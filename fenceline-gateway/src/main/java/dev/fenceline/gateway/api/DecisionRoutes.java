@@ -11,6 +11,7 @@ import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Outcome;
+import dev.fenceline.client.Speculation;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.gateway.http.Request;
@@ -40,7 +41,7 @@ public final class DecisionRoutes {
     this.branchLog = branchLog;
     this.client = client;
     this.ledger = ledger;
-    launches = new LaunchRegistry(scheduler);
+    launches = new LaunchRegistry(scheduler, Runtime.getRuntime().maxMemory() / 4);
   }
 
   public void addRoutes(Router router) {
@@ -54,7 +55,7 @@ public final class DecisionRoutes {
     router.addRoute(
         "GET",
         "/v1/decisions/branches",
-        request -> awaitSpeculations(getLaunch(parseQueryId(request), List.of())));
+        request -> awaitSpeculations(getLaunch(parseQueryId(request))));
     router.addRoute("GET", "/v1/decisions/explanation", this::explainDecision);
     router.addRoute("GET", "/v1/decisions/commands", this::readCommands);
   }
@@ -68,10 +69,11 @@ public final class DecisionRoutes {
 
   private CompletableFuture<Response> launchDecision(Request request) {
     JsonFields body = request.parseBody();
+    DecisionId id = parseDecisionId(client, body, "branches");
+    List<Branch> branches = RequestJson.parseBranches(body);
     Decision launch =
-        client.launch(
-            parseDecisionId(client, body, "branches"), RequestJson.parseBranches(body), branchLog);
-    launches.addLaunch(launch);
+        launches.addLaunch(
+            request.getBodyByteCount(), () -> client.launch(id, branches, branchLog));
     branchLog.addLaunch(launch);
     return awaitSpeculations(launch)
         .whenComplete(
@@ -86,25 +88,50 @@ public final class DecisionRoutes {
     JsonFields body = request.parseBody();
     DecisionId id = parseDecisionId(client, body, "branch");
     Branch branch = RequestJson.parseBranch(body.getValue("branch"));
-    Decision launch = getLaunch(id, List.of());
-    BranchId branchId = launch.addBranch(branch);
-    branchLog.addBranch(launch, branchId);
-    return launch
-        .awaitSpeculations()
-        .thenApply(
-            speculations ->
-                Response.ofJson(
-                    200,
-                    ResultJson.formatSpeculations(id, speculations)
-                        .put("branch_id", branchId.toString())));
+    Decision launch = getLaunch(id);
+    List<BranchId> earlierIds = launch.getBranchIds();
+    BranchId branchId = launches.addBranch(launch, branch, request.getBodyByteCount());
+    return CompletableFuture.completedFuture(launch)
+        .thenCompose(
+            _ -> {
+              branchLog.addBranch(launch, branchId);
+              return launch.awaitSpeculations();
+            })
+        .thenApply(speculations -> formatAddition(id, branchId, speculations))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null
+                  && !earlierIds.contains(branchId)
+                  && launch.getBranchIds().contains(branchId)) {
+                launches.discardBranch(launch, branchId);
+              }
+            });
   }
 
+  private static Response formatAddition(
+      DecisionId id, BranchId branchId, List<Speculation> speculations) {
+    if (speculations.stream().noneMatch(speculation -> speculation.branchId().equals(branchId))) {
+      throw Problem.fromCode(
+          "UNAVAILABLE",
+          "a concurrent request has removed branch " + branchId + " from the launch");
+    }
+    return Response.ofJson(
+        200, ResultJson.formatSpeculations(id, speculations).put("branch_id", branchId.toString()));
+  }
+
+  /** Removes the branch from every launch of the decision. A repeated request changes nothing. */
   private CompletableFuture<Response> withdrawBranch(Request request) {
     JsonFields body = request.parseBody();
     DecisionId id = parseDecisionId(client, body, "branch_id");
     BranchId branchId = RequestJson.parseBranchId(body.getValue("branch_id"));
-    Decision launch = getLaunch(id, List.of(branchId));
-    launch.withdrawBranch(branchId);
+    Decision launch = launches.findLaunch(id, List.of(branchId)).orElse(null);
+    if (launch == null) {
+      return awaitSpeculations(getLaunch(id));
+    }
+    launches.withdrawBranch(launch, branchId);
+    launches.listLaunches(id).stream()
+        .filter(other -> other.getBranchIds().contains(branchId))
+        .forEach(other -> launches.discardBranch(other, branchId));
     branchLog.addWithdrawal(launch.getId(), branchId);
     return awaitSpeculations(launch);
   }
@@ -132,10 +159,17 @@ public final class DecisionRoutes {
     if (ranking.isEmpty()) {
       throw new IllegalArgumentException("branch_ids is empty");
     }
-    return launches
-        .findLaunch(id, ranking)
-        .map(launch -> launch.commit(ranking, timeout, format))
-        .orElseGet(() -> readEarlierOutcome(id, ranking, timeout));
+    Decision launch = launches.findLaunch(id, ranking).orElse(null);
+    if (launch == null) {
+      return readEarlierOutcome(id, ranking, timeout);
+    }
+    // A launch commits with its own kind of date, but that of the request names the decision.
+    CompletableFuture<Outcome> outcome =
+        launch.getId().isDateImplicit() == id.isDateImplicit()
+            ? launch.commit(ranking, timeout, format)
+            : client.commit(
+                id, ranking.stream().map(launch::getBranch).toList(), timeout, format, branchLog);
+    return outcome.whenComplete((_, _) -> launches.markEvictable(launch));
   }
 
   /** Answers the retry of a commit whose launch has ended. The first call may have succeeded. */
@@ -150,7 +184,9 @@ public final class DecisionRoutes {
                     id, ranking, outcome.orElseThrow(DecisionRoutes::createMissingLaunchProblem)))
         .exceptionallyCompose(
             failure ->
-                failure.getCause() instanceof FencelineException cause && cause.isRetryable()
+                failure.getCause() instanceof FencelineException cause
+                        && (cause.isRetryable()
+                            || cause.getCode() == FencelineException.Code.CLOSED)
                     ? CompletableFuture.completedFuture(unknown)
                     : CompletableFuture.failedFuture(failure))
         .completeOnTimeout(unknown, timeout.toMillis(), TimeUnit.MILLISECONDS);
@@ -177,7 +213,7 @@ public final class DecisionRoutes {
 
   private Response finishDecision(DecisionId id, Outcome outcome) {
     if (outcome instanceof Outcome.Certified) {
-      launches.closeLaunches(id);
+      launches.closeLaunches(id, outcome.decision());
     }
     int status =
         switch (outcome) {
@@ -216,7 +252,7 @@ public final class DecisionRoutes {
   }
 
   private CompletableFuture<Response> readCommands(Request request) {
-    JsonFields query = request.parseQuery("date");
+    JsonFields query = request.parseQuery();
     DecisionId id = parseDecisionId(client, query, "resource");
     String resource = query.getText("resource");
     Names.checkResource(resource);
@@ -245,9 +281,9 @@ public final class DecisionRoutes {
             });
   }
 
-  private Decision getLaunch(DecisionId id, List<BranchId> branchIds) {
+  private Decision getLaunch(DecisionId id) {
     return launches
-        .findLaunch(id, branchIds)
+        .findLaunch(id, List.of())
         .orElseThrow(DecisionRoutes::createMissingLaunchProblem);
   }
 
@@ -268,6 +304,6 @@ public final class DecisionRoutes {
   }
 
   private DecisionId parseQueryId(Request request) {
-    return parseDecisionId(client, request.parseQuery("date"));
+    return parseDecisionId(client, request.parseQuery());
   }
 }

@@ -1,16 +1,25 @@
 package dev.fenceline.gateway.api;
 
+import dev.fenceline.client.Branch;
 import dev.fenceline.client.BranchId;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.protocol.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -26,35 +35,94 @@ final class LaunchRegistry {
   /** Replaces an implicit date in a key, so that a request after midnight finds the launch. */
   private static final long IMPLICIT_DATE = -1;
 
+  /** The heap that a launch needs besides its branches, which their JSON form bounds. */
+  private static final int LAUNCH_OVERHEAD_BYTES = 2048;
+
   private static final class Entry {
     final ArrayDeque<Decision> launches = new ArrayDeque<>(1);
     long lastUseNanos;
   }
 
+  /** What one launch counts against the budget. */
+  private record Usage(long launchBytes, Map<BranchId, Integer> addedBranchBytes) {}
+
   private final Scheduler scheduler;
+  private final long maxBytes;
 
   /** Least recently used first. */
   private final LinkedHashMap<DecisionId, Entry> entries = new LinkedHashMap<>();
 
-  LaunchRegistry(Scheduler scheduler) {
+  private final Map<Decision, Usage> usages = new HashMap<>();
+
+  /** The launches whose commit has ended without an outcome, oldest first. */
+  private final LinkedHashSet<Decision> evictableLaunches = new LinkedHashSet<>();
+
+  private long usedBytes;
+
+  LaunchRegistry(Scheduler scheduler, long maxBytes) {
     this.scheduler = scheduler;
+    this.maxBytes = maxBytes;
     scheduler.execute(this::expireIdleLaunches);
   }
 
-  void addLaunch(Decision launch) {
+  /** Starts and keeps a launch. Throws {@link Problem} if the budget has no room for it. */
+  Decision addLaunch(int requestBytes, Supplier<Decision> launcher) {
+    var usage = new Usage((long) requestBytes + LAUNCH_OVERHEAD_BYTES, new HashMap<>());
+    ensureCapacity(usage.launchBytes());
+    Decision launch = launcher.get();
+    usages.put(launch, usage);
+    usedBytes += usage.launchBytes();
     Entry entry = entries.computeIfAbsent(getKey(launch), id -> new Entry());
     markUsed(getKey(launch), entry);
     entry.launches.addFirst(launch);
     if (entry.launches.size() > MAX_LAUNCHES_PER_DECISION) {
-      entry.launches.removeLast().close();
+      closeLaunch(entry.launches.getLast());
+    }
+    return launch;
+  }
+
+  /** Throws {@link Problem} if the budget has no room for the branch. */
+  BranchId addBranch(Decision launch, Branch branch, int requestBytes) {
+    ensureCapacity(requestBytes);
+    BranchId branchId = launch.addBranch(branch);
+    if (getUsage(launch).addedBranchBytes().putIfAbsent(branchId, requestBytes) == null) {
+      usedBytes += requestBytes;
+    }
+    return branchId;
+  }
+
+  /** Throws {@link FencelineException} if a commit of {@code launch} has started. */
+  void withdrawBranch(Decision launch, BranchId branchId) {
+    launch.withdrawBranch(branchId);
+    usedBytes -=
+        Objects.requireNonNullElse(getUsage(launch).addedBranchBytes().remove(branchId), 0);
+  }
+
+  /** Withdraws a branch, or ends its launch if a commit has fixed that launch's branches. */
+  void discardBranch(Decision launch, BranchId branchId) {
+    try {
+      withdrawBranch(launch, branchId);
+    } catch (FencelineException exception) {
+      closeLaunch(launch);
     }
   }
 
-  /** Returns the newest launch of {@code id} that has all of {@code branchIds}. */
+  /** Lets new launches replace one that is kept only for the retry of its commit. */
+  void markEvictable(Decision launch) {
+    if (usages.containsKey(launch)) {
+      evictableLaunches.addLast(launch);
+    }
+  }
+
+  /**
+   * Returns the newest launch of {@code id} that has all of {@code branchIds}, and prefers one with
+   * the same kind of date.
+   */
   Optional<Decision> findLaunch(DecisionId id, List<BranchId> branchIds) {
     return listLaunches(id).stream()
         .filter(launch -> launch.getBranchIds().containsAll(branchIds))
-        .findFirst();
+        .min(
+            Comparator.comparing(launch -> launch.getId().isDateImplicit() != id.isDateImplicit()));
   }
 
   /** Returns the branches of all launches of {@code id}, without delaying their expiry. */
@@ -68,6 +136,12 @@ final class LaunchRegistry {
 
   void closeLaunch(Decision launch) {
     launch.close();
+    evictableLaunches.remove(launch);
+    Usage usage = usages.remove(launch);
+    if (usage != null) {
+      usedBytes -= usage.launchBytes();
+      usage.addedBranchBytes().values().forEach(byteCount -> usedBytes -= byteCount);
+    }
     entries.computeIfPresent(
         getKey(launch),
         (id, entry) -> {
@@ -76,12 +150,15 @@ final class LaunchRegistry {
         });
   }
 
-  void closeLaunches(DecisionId id) {
-    listLaunches(id).forEach(this::closeLaunch);
+  /** Closes the launches of {@code id} that the outcome of {@code decidedId} settles. */
+  void closeLaunches(DecisionId id, DecisionId decidedId) {
+    listLaunches(id).stream()
+        .filter(launch -> launch.getId().isDateImplicit() || launch.getId().equals(decidedId))
+        .forEach(this::closeLaunch);
   }
 
   /** Counts as a use of each launch. */
-  private List<Decision> listLaunches(DecisionId id) {
+  List<Decision> listLaunches(DecisionId id) {
     List<Decision> launches = new ArrayList<>();
     for (DecisionId key : List.of(id, id.withDate(IMPLICIT_DATE))) {
       Entry entry = entries.get(key);
@@ -92,6 +169,21 @@ final class LaunchRegistry {
     }
     launches.removeIf(launch -> !id.isDateImplicit() && !launch.getId().equals(id));
     return launches;
+  }
+
+  private Usage getUsage(Decision launch) {
+    return Objects.requireNonNull(usages.get(launch));
+  }
+
+  private void ensureCapacity(long byteCount) {
+    while (usedBytes + byteCount > maxBytes) {
+      if (evictableLaunches.isEmpty()) {
+        throw Problem.fromCode(
+            "RESOURCE_EXHAUSTED",
+            "the gateway holds its limit of " + maxBytes + " bytes of live launches");
+      }
+      closeLaunch(evictableLaunches.getFirst());
+    }
   }
 
   private static DecisionId getKey(Decision launch) {
@@ -109,7 +201,7 @@ final class LaunchRegistry {
     long oldestUseNanos = scheduler.getMonotonicNanos() - IDLE_TIMEOUT.toNanos();
     while (!entries.isEmpty()
         && entries.firstEntry().getValue().lastUseNanos - oldestUseNanos < 0) {
-      entries.pollFirstEntry().getValue().launches.forEach(Decision::close);
+      entries.pollFirstEntry().getValue().launches.forEach(this::closeLaunch);
     }
   }
 }

@@ -46,7 +46,7 @@ public final class RequestJson {
   /** Parses a UTC day ({@code 2030-01-31}), Unix seconds or an ISO 8601 time. */
   public static long parseDate(JsonFields fields) {
     JsonNode date = fields.getValue("date");
-    if (!date.isTextual() || date.textValue().contains(":")) {
+    if (!date.isTextual() || date.textValue().matches("(?s)-?[0-9]+|.*:.*")) {
       return EffectJson.parseIsoTime(fields, "date");
     }
     try {

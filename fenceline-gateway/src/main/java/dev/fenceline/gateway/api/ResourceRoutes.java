@@ -52,8 +52,7 @@ public final class ResourceRoutes {
   }
 
   private CompletableFuture<Response> readResource(Request request) {
-    JsonFields query =
-        request.parseQuery("from", "to", "limit").checkNames(List.of("from", "to", "limit"));
+    JsonFields query = request.parseQuery("limit").checkNames(List.of("from", "to", "limit"));
     int limit =
         (int) parseBoundedLong(query, "limit", Limits.MAX_PAGE_SIZE, 0, Limits.MAX_PAGE_SIZE);
     return client
@@ -75,7 +74,7 @@ public final class ResourceRoutes {
   private CompletableFuture<Response> findFreeWindows(Request request) {
     JsonFields query =
         request
-            .parseQuery("from", "to", "min_seconds", "limit")
+            .parseQuery("min_seconds", "limit")
             .checkNames(List.of("from", "to", "min_seconds", "limit"));
     var window =
         new TimeWindow(

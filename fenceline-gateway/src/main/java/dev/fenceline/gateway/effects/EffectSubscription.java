@@ -1,6 +1,5 @@
 package dev.fenceline.gateway.effects;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import dev.fenceline.client.delivery.DeliveredBlock;
 import dev.fenceline.client.delivery.DeliveredBranch;
@@ -14,6 +13,7 @@ import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.json.EffectJson;
 import dev.fenceline.protocol.json.Json;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /** Sends one terminal's committed effects to one HTTP client. */
 final class EffectSubscription {
   private static final Duration POSITION_INTERVAL = Duration.ofSeconds(10);
+
+  /** A block's JSON can be hundreds of times its encoding, so it leaves in pieces of this size. */
+  private static final int FLUSH_BYTES = 64 << 10;
 
   private final String terminal;
   private final EventStream output;
@@ -37,11 +40,12 @@ final class EffectSubscription {
   private record PendingWrite(long startNanos, CompletableFuture<Void> completion) {}
 
   private volatile @Nullable PendingWrite pendingWrite;
+  private volatile boolean isConnectionClosed;
 
   EffectSubscription(String terminal, EventStream output) {
     this.terminal = terminal;
     this.output = output;
-    output.addCloseListener(() -> endSubscription(null));
+    output.addCloseListener(this::onConnectionClosed);
   }
 
   /** Blocks until the connection closes. Throws {@link CompletionException} if delivery fails. */
@@ -56,15 +60,22 @@ final class EffectSubscription {
               .whenComplete((_, failure) -> endSubscription(failure));
     }
     while (!termination
-        .thenApply(_ -> true)
+        .handle((_, _) -> true)
         .completeOnTimeout(false, POSITION_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
         .join()) {
       sendPosition();
     }
+    // Another group's event must be complete before the caller sends an error.
+    synchronized (this) {
+      termination.join();
+    }
   }
 
-  /** Returns for how long the client has not taken the pending events. */
+  /** Returns for how long the client has not taken the pending events. Use the socket's thread. */
   Duration getBlockedTime() {
+    if (output.isReaderUnreachable()) {
+      return ChronoUnit.FOREVER.getDuration();
+    }
     PendingWrite write = pendingWrite;
     return Duration.ofNanos(write == null ? 0 : System.nanoTime() - write.startNanos());
   }
@@ -72,7 +83,7 @@ final class EffectSubscription {
   /** Closes the connection without a further event. */
   void abortConnection() {
     output.abortConnection();
-    endSubscription(null);
+    onConnectionClosed();
   }
 
   private void endSubscription(@Nullable Throwable failure) {
@@ -81,6 +92,11 @@ final class EffectSubscription {
     } else {
       termination.completeExceptionally(failure);
     }
+  }
+
+  private void onConnectionClosed() {
+    isConnectionClosed = true;
+    endSubscription(null);
     PendingWrite write = pendingWrite;
     if (write != null) {
       write.completion().complete(null);
@@ -89,56 +105,77 @@ final class EffectSubscription {
 
   /** Also keeps the connection alive, and advances the cursor past other terminals' blocks. */
   private synchronized void sendPosition() {
+    if (termination.isDone()) {
+      return;
+    }
     output.addEvent(
         "position", Cursor.formatCursor(positions.values()), Json.MAPPER.createObjectNode());
     writeEvents();
   }
 
-  private synchronized void sendDelivery(Delivery delivery) {
+  synchronized void sendDelivery(Delivery delivery) {
     int group = delivery.position().getGroup();
     for (DeliveredBlock block : delivery.blocks()) {
-      ArrayNode branches = formatBranches(block);
-      positions.put(group, block.getPosition());
-      if (!branches.isEmpty()) {
-        output.addEvent(
-            "effects",
-            Cursor.formatCursor(positions.values()),
-            Json.MAPPER
-                .createObjectNode()
-                .put("group", group)
-                .put("sequence", block.getSequence())
-                .set("branches", branches));
+      if (termination.isDone()) {
+        return;
       }
+      positions.put(group, block.getPosition());
+      addBlockEvent(group, block);
     }
     writeEvents();
+  }
+
+  private void addBlockEvent(int group, DeliveredBlock block) {
+    boolean hasBranch = false;
+    for (DeliveredBranch branch : block.listBranches()) {
+      ArrayNode effects = formatEffects(branch);
+      if (effects.isEmpty()) {
+        continue;
+      }
+      if (hasBranch) {
+        output.appendData(",");
+      } else {
+        hasBranch = true;
+        output.beginEvent("effects", Cursor.formatCursor(positions.values()));
+        output.appendData(
+            "{\"group\":" + group + ",\"sequence\":" + block.getSequence() + ",\"branches\":[");
+      }
+      output.appendData(
+          Json.formatLine(
+              ResultJson.formatBranch(
+                      branch.decision(), branch.branchId(), branch.commitTimestamp())
+                  .set("effects", effects)));
+      if (output.getPendingByteCount() >= FLUSH_BYTES) {
+        writeEvents();
+      }
+      if (isConnectionClosed) {
+        return;
+      }
+    }
+    if (hasBranch) {
+      output.appendData("]}");
+      output.endEvent();
+    }
   }
 
   /** Blocks until the client has taken the events, which stops the consumer from reading ahead. */
   private void writeEvents() {
     PendingWrite write = new PendingWrite(System.nanoTime(), new CompletableFuture<>());
     pendingWrite = write;
-    if (!termination.isDone()) {
+    if (!isConnectionClosed) {
       output.flush(() -> write.completion().complete(null));
       write.completion().join();
     }
     pendingWrite = null;
   }
 
-  private ArrayNode formatBranches(DeliveredBlock block) {
-    ArrayNode branches = Json.MAPPER.createArrayNode();
-    for (DeliveredBranch branch : block.listBranches()) {
-      ArrayNode effects = Json.MAPPER.createArrayNode();
-      for (DeliveredEffect effect : branch.effects()) {
-        if (Names.getTerminal(effect.effect().resource()).equals(terminal)) {
-          effects.add(EffectJson.formatEffect(effect.effect()).put("version", effect.version()));
-        }
-      }
-      if (!effects.isEmpty()) {
-        branches.add(
-            ResultJson.formatBranch(branch.decision(), branch.branchId(), branch.commitTimestamp())
-                .<JsonNode>set("effects", effects));
+  private ArrayNode formatEffects(DeliveredBranch branch) {
+    ArrayNode effects = Json.MAPPER.createArrayNode();
+    for (DeliveredEffect effect : branch.effects()) {
+      if (Names.getTerminal(effect.effect().resource()).equals(terminal)) {
+        effects.add(EffectJson.formatEffect(effect.effect()).put("version", effect.version()));
       }
     }
-    return branches;
+    return effects;
   }
 }

@@ -9,7 +9,10 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Limits the number of effect streams. A reader that has stopped yields its slot to a new one. */
+/**
+ * Limits the number of effect streams. A reader that has stopped or is unreachable yields its slot
+ * to a new one.
+ */
 final class StreamSlots {
   /** A replica serves one stream on each connection, so each slot has its own connections. */
   private static final int MAX_STREAMS = 8;

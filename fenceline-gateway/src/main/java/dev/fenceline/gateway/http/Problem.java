@@ -72,6 +72,10 @@ public final class Problem extends RuntimeException {
         .put("retryable", isRetryable());
   }
 
+  String getCode() {
+    return code;
+  }
+
   Response.Complete toResponse() {
     Response.Complete response = Response.ofJson(status, "application/problem+json", formatJson());
     if (status == 401) {

@@ -67,6 +67,10 @@ public final class Request {
     return headers.get(name);
   }
 
+  public int getBodyByteCount() {
+    return body.length;
+  }
+
   public JsonFields parseBody() {
     return new JsonFields(Json.parseValue(body));
   }

@@ -30,6 +30,8 @@ public final class Router {
   private final Histogram durations;
   private final List<Route> routes = new ArrayList<>();
 
+  private volatile boolean isStopping;
+
   public Router(String token, PrometheusRegistry registry) {
     this.token = token.getBytes(StandardCharsets.UTF_8);
     durations =
@@ -50,6 +52,11 @@ public final class Router {
   /** Adds a GET route that needs no token. It must reveal nothing about the cluster. */
   public void addPublicRoute(String template, Handler handler) {
     routes.add(new Route("GET", template, compileTemplate(template), true, handler));
+  }
+
+  /** From now on, {@code CLOSED} means that the gateway stops, so the request can be repeated. */
+  public void markStopping() {
+    isStopping = true;
   }
 
   /** Returns each route as its method, a space and its template. */
@@ -87,13 +94,20 @@ public final class Router {
     }
     return future.handle(
         (result, failure) -> {
-          Response response = failure == null ? result : Problem.fromFailure(failure).toResponse();
+          Response response = failure == null ? result : createProblem(failure).toResponse();
           int status = response instanceof Response.Complete complete ? complete.status() : 200;
           durations
               .labelValues(routeLabel, Integer.toString(status))
               .observe(Unit.nanosToSeconds(System.nanoTime() - startNanos));
           return response;
         });
+  }
+
+  private Problem createProblem(Throwable failure) {
+    Problem problem = Problem.fromFailure(failure);
+    return isStopping && problem.getCode().equals("CLOSED")
+        ? Problem.fromCode("UNAVAILABLE", "the gateway is stopping")
+        : problem;
   }
 
   private static CompletableFuture<Response> refuseRoute(

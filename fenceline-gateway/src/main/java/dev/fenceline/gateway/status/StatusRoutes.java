@@ -69,7 +69,7 @@ public final class StatusRoutes implements AutoCloseable {
   }
 
   private CompletableFuture<Response> readDecision(Request request) {
-    DecisionId id = RequestJson.parseDecisionId(client, request.parseQuery("date"));
+    DecisionId id = RequestJson.parseDecisionId(client, request.parseQuery());
     return client
         .explainDecision(id)
         .thenApply(
