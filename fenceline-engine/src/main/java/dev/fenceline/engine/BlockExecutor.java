@@ -82,7 +82,13 @@ final class BlockExecutor {
     this.home = new HomeRequests(state, parallelAttempts);
     this.participant = new ParticipantRequests(state, parallelAttempts);
     this.foreignResults = new ForeignResults(state, settlements, parallelAttempts);
-    this.restores = new RestoreRequests(state, queries, settlements, parallelAttempts);
+    this.restores =
+        new RestoreRequests(
+            state,
+            queries,
+            settlements,
+            parallelAttempts,
+            (sender, attempt) -> resolveAttempt(sender, attempt, List.of()));
   }
 
   ResultList executeRequests(StateMachine.BlockInput block) {
@@ -257,9 +263,8 @@ final class BlockExecutor {
               sender, request.getReserve(), Objects.requireNonNull(attempt), parts);
 
       case RESOLVE ->
-          Objects.requireNonNull(attempt).isParallel() && attempt.homeGroup() != state.group
-              ? participant.resolveVote(sender, attempt)
-              : home.resolveAttempt(sender, attempt, request.getResolve().getVotesList());
+          resolveAttempt(
+              sender, Objects.requireNonNull(attempt), request.getResolve().getVotesList());
       case ABORT -> home.abortDecision(sender, request.getAbort());
 
       case GET_WATERMARK ->
@@ -321,6 +326,13 @@ final class BlockExecutor {
       resultBytes += result.size();
       results.setReply(deferred.resultIndex, result);
     }
+  }
+
+  private ByteString resolveAttempt(
+      Principal sender, ParsedAttempt attempt, List<Certificate> votes) throws RefusalException {
+    return attempt.isParallel() && attempt.homeGroup() != state.group
+        ? participant.resolveVote(sender, attempt)
+        : home.resolveAttempt(sender, attempt, votes);
   }
 
   private ByteString answerRead(Principal reader, OrderedRead read) throws RefusalException {

@@ -269,7 +269,7 @@ final class GroupState {
     outbox.captureChanges(checkpoint);
     if (redoLog.captureChanges(checkpoint, clock.getNowMs())) {
       // Only now does the redo log need no block.
-      retention.pruneRows(checkpoint);
+      retention.pruneRows(checkpoint, rules.isAtLeast(RulesVersion.V3) ? clock.getTimestamp() : 0);
     }
     EngineRow row =
         EngineRow.newBuilder()

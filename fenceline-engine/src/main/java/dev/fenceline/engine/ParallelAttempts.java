@@ -220,7 +220,7 @@ final class ParallelAttempts {
     }
   }
 
-  private void recordVerdict(ReservedAttempt bound, Verdict verdict) {
+  void recordVerdict(ReservedAttempt bound, Verdict verdict) {
     RowKey decisionId = bound.decisionId();
     if (verdict.hasOutcome()) {
       DecisionOutcome outcome = verdict.getOutcome();

@@ -2,34 +2,34 @@ package dev.fenceline.engine;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.state.RowKey;
-import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.RulesVersion;
+import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.AttemptSettlement;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.DecisionRow;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.PartReference;
-import dev.fenceline.protocol.wire.QueuedCommitRow;
 import dev.fenceline.protocol.wire.ReinstatedResult;
 import dev.fenceline.protocol.wire.RestoreAnswer;
-import dev.fenceline.protocol.wire.RestoreInspection;
 import dev.fenceline.protocol.wire.RestoreProgress;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
-import dev.fenceline.protocol.wire.WinnerPart;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the steps of the operator's acceptance of a restore. See docs/restore.md. */
 final class RestoreRequests {
+  /** Executes a Resolve request without votes, and returns its serialized result. */
+  interface AttemptResolver {
+    ByteString resolveAttempt(Principal sender, ParsedAttempt attempt) throws RefusalException;
+  }
+
   private static final int MAX_SIGNATURE_BYTES = 64;
   private static final long MAX_TIMESTAMP = 1L << 53;
 
@@ -37,12 +37,17 @@ final class RestoreRequests {
   private final CommitImport commits;
   private final Settlements settlements;
   private final ParallelAttempts parallelAttempts;
+  private final RestoreInspector inspector;
+  private final AttemptResolver resolver;
 
   RestoreRequests(
       GroupState state,
       Queries queries,
       Settlements settlements,
-      ParallelAttempts parallelAttempts) {
+      ParallelAttempts parallelAttempts,
+      AttemptResolver resolver) {
+    this.resolver = resolver;
+    this.inspector = new RestoreInspector(state, settlements, parallelAttempts);
     this.settlements = settlements;
     this.parallelAttempts = parallelAttempts;
     this.state = state;
@@ -62,14 +67,21 @@ final class RestoreRequests {
     state.budget.checkRoom(sender);
     switch (request.getStepCase()) {
       case INSPECT -> {
-        return encodeAnswer(request, inspectState(request.getInspect()));
+        return encodeAnswer(request, inspector.inspectState(request.getInspect()));
       }
       case VOID_LOST_BLOCKS -> {
-        state.restores.voidLostBlocks(state.authorizer.verifyProof(request.getVoidLostBlocks()));
+        state.restores.voidLostBlocks(
+            state.authorizer.verifyProof(request.getVoidLostBlocks()), state.rules);
         parallelAttempts.removeLostVotes();
       }
       case COMPLETE_ATTEMPT -> {
         return completeAttempt(request);
+      }
+      case RESOLVE_ATTEMPT -> {
+        return encodeAnswer(
+            request,
+            RestoreAnswer.newBuilder()
+                .setResolution(resolveAttempt(sender, request.getResolveAttempt().getAttempt())));
       }
       case ACCEPT -> {
         int byteCount = request.getAccept().size();
@@ -99,6 +111,7 @@ final class RestoreRequests {
       }
       case REINSTATE_RESULT -> reinstateResult(request.getReinstateResult());
       case COMPLETE_COMMIT -> completeCommit(request.getCompleteCommit());
+      case SETTLE_ATTEMPT -> settleAttempt(request.getSettleAttempt());
       case MARK_MISSING_PART -> markMissingPart(request.getMarkMissingPart());
       case RESUME_AFTER_TIMESTAMP -> {
         checkTimestamp(request.getResumeAfterTimestamp());
@@ -123,54 +136,46 @@ final class RestoreRequests {
             verdict.toBuilder().setAttemptId(Restores.computeRequestDigest(request)));
   }
 
-  private RestoreAnswer.Builder inspectState(RestoreInspection inspection) throws RefusalException {
-    RestoreAnswer.Builder answer = RestoreAnswer.newBuilder();
-    for (WinnerPart part : inspection.getPartsList()) {
-      DecisionKey decision = part.getDecision();
-      state.authorizer.checkDecision(decision);
-      RowKey decisionId = DecisionIndex.createDecisionId(decision);
-      answer.addHasPart(
-          settlements.hasWinningReservation(decisionId, part)
-              || state.commitOrder.isQueued(decisionId)
-              || state.decisions.getRow(decisionId).getAppliedLocationsCount() > 0);
+  private ByteString resolveAttempt(Principal sender, ByteString attempt) throws RefusalException {
+    state.restores.checkNotSuspended();
+    ParsedAttempt parsed;
+    try {
+      parsed = ParsedAttempt.parseAttempt(state.config, attempt);
+    } catch (IllegalArgumentException exception) {
+      throw new RefusalException(exception);
     }
-    answer.addAllVotedCommits(parallelAttempts.listVotedCommits(inspection.getHomeGroup()));
-    List<WinnerPart> queued = new ArrayList<>();
-    for (Commit commit : state.commitOrder.listQueuedCommits()) {
-      if (commit.timestamp > inspection.getAfterTimestamp()
-          && state.authorizer.checkDecision(commit.parseDecision()) == inspection.getHomeGroup()) {
-        queued.add(describePart(commit.createRow()));
-      }
-    }
-    for (ReservedAttempt bound : state.reservations.listAttemptsOfHome(state.group)) {
-      answer.addBoundDecisions(
-          Restores.computeFingerprint(bound.attempt().attempt().getDecision()));
-    }
-    for (RowKey key :
-        state.backlog.listCommitKeys(
-            inspection.getHomeGroup(),
-            inspection.getAfterTimestamp(),
-            Limits.MAX_REQUESTS_PER_BATCH)) {
-      queued.add(describePart(state.backlog.readRow(key)));
-    }
-    queued.stream()
-        .sorted(Comparator.comparingLong(WinnerPart::getCommitTimestamp))
-        .limit(Limits.MAX_REQUESTS_PER_BATCH)
-        .forEach(answer::addQueuedParts);
-    return answer.setReservationCount(
-        state.reservations.listAttemptsOfHome(inspection.getHomeGroup()).size());
+    return resolver.resolveAttempt(sender, parsed);
   }
 
-  private WinnerPart describePart(QueuedCommitRow commit) {
-    return WinnerPart.newBuilder()
-        .setDecision(commit.getDecision())
-        .setBranchId(commit.getBranchId())
-        .setCommitTimestamp(commit.getCommitTimestamp())
-        .setPart(
-            PartReference.newBuilder()
-                .setGroup(state.group)
-                .setDigest(Digests.computeDigest(Digests.Domain.PART, commit.getPart())))
-        .build();
+  private void settleAttempt(AttemptSettlement settlement) throws RefusalException {
+    state.authorizer.checkDecision(settlement.getDecision());
+    RowKey decisionId = DecisionIndex.createDecisionId(settlement.getDecision());
+    ReservedAttempt reserved =
+        state.reservations.findAttempt(decisionId, settlement.getAttemptId());
+    if (reserved == null) {
+      return;
+    }
+    boolean isHome = reserved.attempt().homeGroup() == state.group;
+    DecisionOutcome outcome = settlement.getOutcome();
+    checkArgument(
+        !isHome || state.decisions.getRow(decisionId).getOutcome().equals(outcome),
+        "the settlement differs from the decision's recorded outcome");
+    checkTimestamp(outcome.getCommitTimestamp());
+    if (settlement.hasOutcome()) {
+      DecisionOutcome identified = settlements.identifyAttempt(decisionId, outcome);
+      if (settlements.commitsReservedPart(decisionId, identified)) {
+        recordCompletion(outcome.getCommitTimestamp());
+      }
+      settlements.applyOutcome(decisionId, identified);
+      return;
+    }
+    Verdict release =
+        Results.startVerdict(reserved.attempt()).setRelease(Settlements.CANCELLED).build();
+    if (isHome) {
+      parallelAttempts.recordVerdict(reserved, release);
+    } else {
+      settlements.releaseAttempt(decisionId, release);
+    }
   }
 
   private @Nullable ByteString importOutcome(RestoreRequest request) throws RefusalException {
@@ -224,16 +229,34 @@ final class RestoreRequests {
     }
     if (result.getIndex() == progress.getReinstatedCount()) {
       checkArgument(
-          progress.getCompletedTimestamp() == 0,
+          progress.getCompletedTimestamp() == 0 || followsCompletion(result.getApplied(), progress),
           "an earlier run has imported commits that follow every reinstated result");
       commits.reinstateResult(result.getApplied());
       state.restores.updateProgress().setReinstatedCount(result.getIndex() + 1);
     }
   }
 
+  /**
+   * A backup from the end of an import holds completed commits. The record of its own history
+   * repeats them, and continues after them.
+   */
+  private static boolean followsCompletion(Applied applied, RestoreProgress progress) {
+    return progress.getCompletedRestartEpoch() != 0
+        && applied.getOriginsList().stream()
+            .anyMatch(origin -> origin.getRestartEpoch() == progress.getCompletedRestartEpoch());
+  }
+
+  private void recordCompletion(long timestamp) {
+    RestoreProgress.Builder progress = state.restores.updateProgress();
+    progress.setCompletedTimestamp(Math.max(progress.getCompletedTimestamp(), timestamp));
+    if (state.rules.isAtLeast(RulesVersion.V3)) {
+      progress.setCompletedRestartEpoch(Restores.getRestartEpoch(state.lastReceipt));
+    }
+  }
+
   private void completeCommit(Applied applied) throws RefusalException {
     if (commits.completeCommit(applied, state.restores.getProgress().getCompletedTimestamp() + 1)) {
-      state.restores.updateProgress().setCompletedTimestamp(applied.getCommitTimestamp());
+      recordCompletion(applied.getCommitTimestamp());
     }
   }
 

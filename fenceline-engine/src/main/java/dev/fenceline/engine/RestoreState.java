@@ -5,6 +5,7 @@ import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -130,18 +131,28 @@ final class RestoreState {
   }
 
   /** From now on, refuses the certificates of the blocks that {@code head} declares as lost. */
-  void voidLostBlocks(Receipt head) {
+  void voidLostBlocks(Receipt head, ExecutionRules rules) {
     for (Restore restore : head.getRestoresList()) {
       RestoreRow.VoidedBlocks voided =
           RestoreRow.VoidedBlocks.newBuilder()
               .setGroup(head.getGroup())
               .setRestore(restore.toBuilder().clearKeptReceiptHash().clearOperatorSignature())
+              .setAwaitsAcceptance(
+                  rules.isAtLeast(RulesVersion.V3) && restore.getOperatorSignature().isEmpty())
               .build();
       if (!row.getVoidedBlocksList().contains(voided)) {
         row.addVoidedBlocks(voided);
         isRowChanged = true;
       }
     }
+  }
+
+  /** Lists the restores of {@code otherGroup} after which it may have resumed. */
+  List<Restore> listAcceptedRestores(int otherGroup) {
+    return row.getVoidedBlocksList().stream()
+        .filter(voided -> voided.getGroup() == otherGroup && !voided.getAwaitsAcceptance())
+        .map(RestoreRow.VoidedBlocks::getRestore)
+        .toList();
   }
 
   /** Returns whether a restore of its group has discarded the block of {@code receipt}. */

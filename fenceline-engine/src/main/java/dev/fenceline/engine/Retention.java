@@ -44,6 +44,7 @@ final class Retention {
   private long blockTimeMs;
   private long pausedAtSequence;
   private long prunedSequence;
+  private long prunedTimestamp;
   private long prunedBeforeDate;
 
   /**
@@ -65,6 +66,7 @@ final class Retention {
     timeMs = state.getTimeMs();
     pausedAtSequence = state.getPausedAtSequence();
     prunedSequence = state.getPrunedSequence();
+    prunedTimestamp = state.getPrunedTimestamp();
     prunedBeforeDate = state.getPrunedBeforeDate();
     unconfirmedStartMs = state.getUnconfirmedStartMs();
     contradictedTimeMs = state.getContradictedTimeMs();
@@ -167,6 +169,17 @@ final class Retention {
     return prunedSequence;
   }
 
+  /** Returns an upper bound of the hybrid clock at the last pruned block. */
+  long findPrunedTimestamp(long currentTimestamp) {
+    return prunedSequence == 0 || prunedTimestamp != 0
+        ? prunedTimestamp
+        : marks.stream()
+            .mapToLong(RetentionMark::getTimestamp)
+            .filter(timestamp -> timestamp != 0)
+            .findFirst()
+            .orElse(currentTimestamp);
+  }
+
   /** Returns the blocks in one interval of the change index, which is pruned as a whole. */
   long getChangeIntervalBlockCount() {
     return Math.ceilDiv(retentionSeconds, RETENTION_SECONDS_PER_INDEXED_BLOCK);
@@ -220,11 +233,11 @@ final class Retention {
   }
 
   /** Adds the deletions that are due. They must follow the checkpoint's other changes. */
-  void pruneRows(Checkpoint checkpoint) {
+  void pruneRows(Checkpoint checkpoint, long markTimestamp) {
     if (pausedAtSequence == 0 && !acknowledgedSequences.isEmpty()) {
       pruneDecisions(checkpoint);
       pruneBlocks(checkpoint);
-      addMark(checkpoint.getSequence());
+      addMark(checkpoint.getSequence(), markTimestamp);
     }
   }
 
@@ -233,6 +246,7 @@ final class Retention {
         .setTimeMs(timeMs)
         .setPausedAtSequence(pausedAtSequence)
         .setPrunedSequence(prunedSequence)
+        .setPrunedTimestamp(prunedTimestamp)
         .setPrunedBeforeDate(prunedBeforeDate)
         .setUnconfirmedStartMs(unconfirmedStartMs)
         .setContradictedTimeMs(contradictedTimeMs)
@@ -261,6 +275,7 @@ final class Retention {
     while (!marks.isEmpty()
         && marks.getFirst().getSequence() <= acknowledgedSequence
         && marks.getFirst().getTimeMs() <= timeMs - retentionSeconds * 1000) {
+      prunedTimestamp = marks.getFirst().getTimestamp();
       prunedSequence = marks.removeFirst().getSequence();
     }
     if (prunedSequence >= fromSequence) {
@@ -277,13 +292,18 @@ final class Retention {
     }
   }
 
-  private void addMark(long sequence) {
+  private void addMark(long sequence, long timestamp) {
     long intervalMs = retentionSeconds * 1000 / MARKS_PER_RETENTION;
     if (marks.isEmpty() || timeMs - marks.getLast().getTimeMs() >= intervalMs) {
       if (marks.size() == MAX_MARK_COUNT) {
         marks.removeLast();
       }
-      marks.add(RetentionMark.newBuilder().setSequence(sequence).setTimeMs(timeMs).build());
+      marks.add(
+          RetentionMark.newBuilder()
+              .setSequence(sequence)
+              .setTimeMs(timeMs)
+              .setTimestamp(timestamp)
+              .build());
     }
   }
 

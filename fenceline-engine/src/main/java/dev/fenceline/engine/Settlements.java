@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.engine.state.ExpiringRecords;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
@@ -75,10 +76,11 @@ final class Settlements {
     }
     for (ReservedAttempt reserved : decision.attempts) {
       int index = Restores.findReconstructedWinner(outcome, reserved.attempt());
+      ResolvedPart part = index < 0 ? null : reserved.parts().get(index);
       // A rival that was reserved after the winner's Finalize has a higher proposal.
-      if (index >= 0
-          && reserved.parts().get(index) != null
-          && reserved.proposedTimestamp() <= outcome.getCommitTimestamp()) {
+      if (part != null
+          && reserved.proposedTimestamp() <= outcome.getCommitTimestamp()
+          && !isOvertaken(part)) {
         return outcome.toBuilder()
             .setAttemptId(reserved.attempt().id())
             .setCandidateIndex(index)
@@ -88,9 +90,19 @@ final class Settlements {
     return outcome;
   }
 
+  /** Reinstated results pass a reservation that the lost blocks had released. */
+  private boolean isOvertaken(ResolvedPart part) {
+    return state.rules.isAtLeast(RulesVersion.V3) && Feasibility.findFailure(part) != null;
+  }
+
+  boolean commitsReservedPart(RowKey decisionId, DecisionOutcome outcome) {
+    ReservedAttempt winner = state.reservations.findAttempt(decisionId, outcome.getAttemptId());
+    return winner != null && findWinningPart(winner, outcome) != null;
+  }
+
   private void settleDecision(RowKey decisionId, DecisionOutcome outcome) throws RefusalException {
     ReservedAttempt winner = state.reservations.findAttempt(decisionId, outcome.getAttemptId());
-    if (winner != null && findWinningPart(winner, outcome) != null) {
+    if (commitsReservedPart(decisionId, outcome)) {
       state.restores.checkNotSuspended();
     }
     applyOutcome(decisionId, outcome);

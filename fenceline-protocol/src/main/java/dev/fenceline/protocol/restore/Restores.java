@@ -11,6 +11,8 @@ import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.PartReference;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.Restore;
@@ -22,6 +24,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -132,6 +135,23 @@ public final class Restores {
       }
     }
     return -1;
+  }
+
+  /**
+   * Returns whether {@code outcome} commits a branch and lists only some of its parts, as one that
+   * was reconstructed from the surviving parts can. The others may be in any group.
+   */
+  public static boolean isBranchIncomplete(DecisionKey decision, DecisionOutcome outcome) {
+    return outcome.getKind() == OutcomeKind.COMMITTED
+        && outcome.getAttemptId().isEmpty()
+        && !Digests.computeBranchId(decision, outcome.getBranch()).equals(outcome.getBranchId());
+  }
+
+  /** Returns the part in {@code group} that {@code outcome} lists. */
+  public static Optional<PartReference> findPart(DecisionOutcome outcome, int group) {
+    return outcome.getBranch().getPartsList().stream()
+        .filter(part -> part.getGroup() == group)
+        .findFirst();
   }
 
   /** Returns the digest by which a {@code RestoreAnswer} names its request. */

@@ -1,0 +1,137 @@
+package dev.fenceline.engine;
+
+import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.RulesVersion;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.Candidate;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.DecisionRow;
+import dev.fenceline.protocol.wire.InspectedReservation;
+import dev.fenceline.protocol.wire.PartReference;
+import dev.fenceline.protocol.wire.QueuedCommitRow;
+import dev.fenceline.protocol.wire.RestoreAnswer;
+import dev.fenceline.protocol.wire.RestoreInspection;
+import dev.fenceline.protocol.wire.WinnerPart;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Answers the operator's inspections during the acceptance of a restore. It changes nothing. */
+final class RestoreInspector {
+  /** A page ends with the reservation that reaches this size. */
+  private static final int RESERVATION_PAGE_BYTES = 64 << 10;
+
+  private final GroupState state;
+  private final Settlements settlements;
+  private final ParallelAttempts parallelAttempts;
+
+  RestoreInspector(GroupState state, Settlements settlements, ParallelAttempts parallelAttempts) {
+    this.state = state;
+    this.settlements = settlements;
+    this.parallelAttempts = parallelAttempts;
+  }
+
+  RestoreAnswer.Builder inspectState(RestoreInspection inspection) throws RefusalException {
+    RestoreAnswer.Builder answer = RestoreAnswer.newBuilder();
+    for (WinnerPart part : inspection.getPartsList()) {
+      DecisionKey decision = part.getDecision();
+      state.authorizer.checkDecision(decision);
+      RowKey decisionId = DecisionIndex.createDecisionId(decision);
+      answer.addHasPart(
+          settlements.hasWinningReservation(decisionId, part)
+              || state.commitOrder.isQueued(decisionId)
+              || state.decisions.getRow(decisionId).getAppliedLocationsCount() > 0);
+    }
+    answer.addAllVotedCommits(parallelAttempts.listVotedCommits(inspection.getHomeGroup()));
+    List<WinnerPart> queued = new ArrayList<>();
+    for (Commit commit : state.commitOrder.listQueuedCommits()) {
+      if (commit.timestamp > inspection.getAfterTimestamp()
+          && state.authorizer.checkDecision(commit.parseDecision()) == inspection.getHomeGroup()) {
+        queued.add(describePart(commit.createRow()));
+      }
+    }
+    for (ReservedAttempt bound : state.reservations.listAttemptsOfHome(state.group)) {
+      answer.addBoundDecisions(
+          Restores.computeFingerprint(bound.attempt().attempt().getDecision()));
+    }
+    for (RowKey key :
+        state.backlog.listCommitKeys(
+            inspection.getHomeGroup(),
+            inspection.getAfterTimestamp(),
+            Limits.MAX_REQUESTS_PER_BATCH)) {
+      queued.add(describePart(state.backlog.readRow(key)));
+    }
+    queued.stream()
+        .sorted(Comparator.comparingLong(WinnerPart::getCommitTimestamp))
+        .limit(Limits.MAX_REQUESTS_PER_BATCH)
+        .forEach(answer::addQueuedParts);
+    if (state.rules.isAtLeast(RulesVersion.V3)) {
+      addBounds(inspection, answer);
+      inspection.getPartsList().forEach(part -> answer.addBranches(findBranch(part)));
+    }
+    if (inspection.getListsReservations()) {
+      addReservations(inspection.getAfterTimestamp(), answer);
+    }
+    return answer.setReservationCount(
+        state.reservations.listAttemptsOfHome(inspection.getHomeGroup()).size());
+  }
+
+  /** Adds what shows whether a search of the holders can be complete. */
+  private void addBounds(RestoreInspection inspection, RestoreAnswer.Builder answer) {
+    answer
+        .setPrunedTimestamp(state.retention.findPrunedTimestamp(state.clock.getTimestamp()))
+        .setLowestBoundTimestamp(
+            state.reservations.listAttemptsOfHome(state.group).stream()
+                .mapToLong(ReservedAttempt::proposedTimestamp)
+                .min()
+                .orElse(0))
+        .addAllVoidedRestores(state.restores.listAcceptedRestores(inspection.getHomeGroup()));
+  }
+
+  private Candidate findBranch(WinnerPart part) {
+    ReservedDecision decision =
+        state.reservations.findDecision(DecisionIndex.createDecisionId(part.getDecision()));
+    for (ReservedAttempt reserved :
+        decision == null ? List.<ReservedAttempt>of() : decision.attempts) {
+      int index = reserved.attempt().branchIds().indexOf(part.getBranchId());
+      if (index >= 0) {
+        return reserved.attempt().attempt().getCandidates(index);
+      }
+    }
+    return Candidate.getDefaultInstance();
+  }
+
+  private void addReservations(long afterTimestamp, RestoreAnswer.Builder answer) {
+    int byteCount = 0;
+    for (ReservedAttempt reserved : state.reservations.listAttempts()) {
+      if (reserved.proposedTimestamp() > afterTimestamp && byteCount < RESERVATION_PAGE_BYTES) {
+        InspectedReservation.Builder inspected =
+            answer
+                .addReservationsBuilder()
+                .setAttempt(reserved.attempt().bytes())
+                .setProposedTimestamp(reserved.proposedTimestamp())
+                .setVote(reserved.vote());
+        DecisionRow row = state.decisions.getRow(reserved.decisionId());
+        if (DecisionIndex.isDecided(row)) {
+          inspected.setOutcome(row.getOutcome());
+        }
+        byteCount += inspected.build().getSerializedSize();
+      }
+    }
+  }
+
+  private WinnerPart describePart(QueuedCommitRow commit) {
+    return WinnerPart.newBuilder()
+        .setDecision(commit.getDecision())
+        .setBranchId(commit.getBranchId())
+        .setCommitTimestamp(commit.getCommitTimestamp())
+        .setPart(
+            PartReference.newBuilder()
+                .setGroup(state.group)
+                .setDigest(Digests.computeDigest(Digests.Domain.PART, commit.getPart())))
+        .build();
+  }
+}
