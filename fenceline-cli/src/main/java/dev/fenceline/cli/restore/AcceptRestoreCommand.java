@@ -4,10 +4,8 @@ import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.cli.restore.RestoreSession.Inspection;
 import dev.fenceline.cli.verify.CertificateFiles;
 import dev.fenceline.protocol.config.ClusterDirectory;
-import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Restore;
-import dev.fenceline.protocol.wire.RestoreRequest;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -37,7 +35,7 @@ public final class AcceptRestoreCommand implements Callable<Integer> {
   @Option(
       names = "--ignore-unreachable",
       description =
-          "Resume even if a group or a consumer cannot be asked. A decision that only it holds can then get a second winner, and such a consumer stops.")
+          "Resume even if a group or a consumer cannot be read completely. A decision that only it holds can then get a second winner, and such a consumer stops.")
   boolean ignoresUnreachable;
 
   @Option(
@@ -59,70 +57,42 @@ public final class AcceptRestoreCommand implements Callable<Integer> {
           spec.commandLine(), "--timeout-ms=" + timeoutMs + " is not positive");
     }
     PrintWriter output = spec.commandLine().getOut();
-    try (RestoreSession session = new RestoreSession(directory, Duration.ofMillis(timeoutMs))) {
+    try (var access = new NetworkHolderAccess(directory, Duration.ofMillis(timeoutMs))) {
+      RestoreSession session = new RestoreSession(access);
       Inspection restored = session.inspectGroup(group);
       if (restored.receipt().getRestoresCount() == 0) {
         throw new IOException("group=" + group + " has not been restored from a backup");
       }
       output.println(Restores.describeRestore(group, restored.getRestore()));
+      RestoreAcceptance acceptance = new RestoreAcceptance(session, restored);
       if (restored.receipt().getIsSuspended()) {
-        acceptLoss(directory, session, restored);
+        acceptLoss(directory, acceptance, restored.getRestore());
         output.printf("Accepted the restore. Group %d has resumed.%n", group);
       } else {
-        repeatAcceptance(session, restored);
+        if (!files.isEmpty()) {
+          spec.commandLine()
+              .getErr()
+              .println(
+                  "warning: the files are not imported, because the group has already resumed");
+        }
+        acceptance.repeatAcceptance();
         output.printf("The restore is already accepted, and group %d has resumed.%n", group);
       }
     }
     return 0;
   }
 
-  private void acceptLoss(ClusterDirectory directory, RestoreSession session, Inspection restored)
+  private void acceptLoss(ClusterDirectory directory, RestoreAcceptance acceptance, Restore restore)
       throws IOException {
-    try (LossReport report = new LossReport(directory, "accept", group, restored.getRestore())) {
-      LostDecisions lost =
-          new LossSurvey(session, restored, report).collectLoss(files, /* voidsLostBlocks= */ true);
-      boolean mayResume = report.isComplete() || ignoresUnreachable;
-      if (mayResume) {
-        session.awaitMembership(group);
-        signRestores(session, restored);
-        spec.commandLine().getErr().println("Importing the lost decisions...");
-        new LossImport(session, restored).runImport(lost, report);
-      }
+    try (LossReport report = new LossReport(directory.getRoot(), "accept", group, restore)) {
+      boolean hasResumed =
+          acceptance.acceptLoss(files, ignoresUnreachable, report, spec.commandLine().getErr());
       report.printSummary(spec.commandLine().getOut());
-      if (!mayResume) {
+      if (!hasResumed) {
         throw new IOException(
             "group="
                 + group
-                + " stays suspended, because a holder is unreachable; start it and run this command again, or add --ignore-unreachable");
-      }
-    }
-  }
-
-  /**
-   * Reaches the groups that an earlier run ignored, and signs again if the signing key is unlisted.
-   */
-  private void repeatAcceptance(RestoreSession session, Inspection restored) throws IOException {
-    if (!files.isEmpty()) {
-      spec.commandLine()
-          .getErr()
-          .println("warning: the files are not imported, because the group has already resumed");
-    }
-    signRestores(session, restored);
-    for (int otherGroup : session.listOtherGroups(group)) {
-      session.voidLostBlocks(otherGroup, restored);
-    }
-  }
-
-  private void signRestores(RestoreSession session, Inspection restored) throws IOException {
-    Keyring keyring = session.verifier.getKeyring();
-    for (Restore restore : restored.receipt().getRestoresList()) {
-      if (!Restores.isAccepted(session.config, keyring, group, restore)) {
-        RestoreSession.awaitResult(
-            session.submitStep(
-                group,
-                RestoreRequest.newBuilder()
-                    .setRestartEpoch(restore.getRestartEpoch())
-                    .setAccept(Restores.signAcceptance(keyring, group, restore))));
+                + " stays suspended, because a holder is unreachable or incomplete; remove the cause and run this command again, or add --ignore-unreachable");
       }
     }
   }

@@ -1,7 +1,7 @@
 package dev.fenceline.cli.restore;
 
 import com.google.protobuf.ByteString;
-import dev.fenceline.client.ledger.LedgerClient;
+import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.stream.InvalidPageException;
 import dev.fenceline.client.stream.PageVerifier;
 import dev.fenceline.client.stream.StreamBlock;
@@ -12,6 +12,8 @@ import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
+import dev.fenceline.protocol.wire.LedgerRecovery;
+import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.Result;
@@ -23,7 +25,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and verifies the blocks after a restore's cut that the external service has recorded. */
-final class LedgerHistory implements AutoCloseable {
+final class LedgerHistory {
   /**
    * The results of one block, or the applied effects of one entry that release 0.1.0 recorded.
    *
@@ -48,22 +50,30 @@ final class LedgerHistory implements AutoCloseable {
     void visitReceipt(Receipt receipt, ByteString hash, boolean isExpired) throws IOException;
   }
 
-  private final LedgerClient ledger;
+  private final HolderAccess access;
   private final CertificateVerifier verifier;
 
-  LedgerHistory(LedgerClient ledger, CertificateVerifier verifier) {
-    this.ledger = ledger;
-    this.verifier = verifier;
+  LedgerHistory(HolderAccess access) {
+    this.access = access;
+    this.verifier = access.getVerifier();
   }
 
-  /** Throws at the first block that is unavailable, invalid or does not continue the kept ones. */
-  void visitBlocks(int group, Restore restore, Visitor visitor) throws IOException {
-    if (!ledger.isConsumed(group)) {
+  /**
+   * Visits the blocks after the cut of the last restore in {@code head}. Throws at the first that
+   * is unavailable, invalid or does not continue the kept ones, and at the end if the shard may
+   * have delivered more than its record shows.
+   */
+  void visitBlocks(Receipt head, Visitor visitor) throws IOException {
+    int group = head.getGroup();
+    LedgerStatus status = access.readLedgerStatus(group).orElse(null);
+    if (status == null) {
       return;
     }
-    if (RestoreSession.awaitResult(ledger.readStatus(group)).hasRewind()) {
+    if (status.hasRewind()) {
       throw new IOException("it is still changing to the new history of group=" + group);
     }
+    RestoreLineage.checkRestores(head, readLastReceipt(group, status).getRestoresList());
+    Restore restore = Restores.getLastRestore(head);
     LinkedReceipts linked = collectLinkedReceipts(group, restore);
     ReceiptVisitor checkLink =
         (receipt, hash, isExpired) -> {
@@ -76,6 +86,42 @@ final class LedgerHistory implements AutoCloseable {
           }
         };
     readRecord(group, restore, checkLink, visitor);
+    checkRecordComplete(status);
+  }
+
+  private static void checkRecordComplete(LedgerStatus status) throws IOException {
+    if (status.hasEvidence()) {
+      throw new IOException("it has stopped at a fork of the group");
+    }
+    if (!status.getRecoveriesList().stream().allMatch(LedgerRecovery::getIsComplete)) {
+      throw new IOException(
+          "its recovery is unfinished, so it may have delivered blocks after sequence="
+              + status.getSequence());
+    }
+    String streamError = status.getStreamError();
+    if (!streamError.isEmpty()
+        && !streamError.startsWith(DeliveryException.Code.RESTORE_PENDING.name())) {
+      throw new IOException("its delivery has stopped with " + streamError);
+    }
+  }
+
+  /** Returns the default instance if the shard has no receipt. It is unverified. */
+  private Receipt readLastReceipt(int group, LedgerStatus status) throws IOException {
+    if (status.getProof().getReceiptsCount() > 0) {
+      return Receipt.parseFrom(status.getProof().getReceipts(0));
+    }
+    // The shard is in the middle of a large delivery, or before its first block.
+    LedgerRecordQuery query =
+        LedgerRecordQuery.newBuilder()
+            .setIncludeBlocks(true)
+            .setFromSequence(status.getSequence())
+            .build();
+    ByteString receipt = ByteString.EMPTY;
+    for (LedgerEntry entry : access.readRecordPage(group, query).getEntriesList()) {
+      receipt =
+          entry.getBlocksCount() == 0 ? receipt : entry.getBlocksList().getLast().getReceipt();
+    }
+    return Receipt.parseFrom(receipt);
   }
 
   /** Reads the record once in advance, if the group has an expired key set. */
@@ -108,7 +154,7 @@ final class LedgerHistory implements AutoCloseable {
             .setFromSequence(restore.getKeptSequence() + 1);
     LedgerRecordPage page;
     do {
-      page = RestoreSession.awaitResult(ledger.readRecordPage(group, query.build()));
+      page = access.readRecordPage(group, query.build());
       if (page.getFirstRetainedSequence() > query.getFromSequence()) {
         reader.skipPrunedBlocks(page.getFirstRetainedSequence() - 1);
       }
@@ -126,11 +172,6 @@ final class LedgerHistory implements AutoCloseable {
     if (reader.pages.getUnprovenBlockCount() > 0) {
       throw new IOException("no proof covers its blocks after sequence=" + reader.sequence);
     }
-  }
-
-  @Override
-  public void close() {
-    ledger.close();
   }
 
   private final class Reader {
@@ -154,7 +195,6 @@ final class LedgerHistory implements AutoCloseable {
     }
 
     void skipPrunedBlocks(long lastSequence) {
-
       sequence = lastSequence;
       prunedSequence = lastSequence;
       receiptHash = null;

@@ -3,20 +3,30 @@ package dev.fenceline.cli.restore;
 import dev.fenceline.cli.restore.RestoreSession.Inspection;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.AttemptSettlement;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.ImportedOutcome;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ReinstatedHeads;
 import dev.fenceline.protocol.wire.ReinstatedResult;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.ResultOrigin;
+import dev.fenceline.protocol.wire.Verdict;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
@@ -28,6 +38,12 @@ import java.util.function.BinaryOperator;
 final class LossImport {
   private final RestoreSession session;
   private final Inspection restored;
+  private final LossReport report;
+  private final Map<Integer, Receipt> otherHeads;
+
+  /** The decisions whose part in the restored group is missing. */
+  private final Set<DecisionKey> missingParts = new HashSet<>();
+
   private final List<RestoreRequest.Builder> pendingSteps = new ArrayList<>();
 
   /** The last reinstated block of each lost history, by its restart epoch. */
@@ -35,26 +51,75 @@ final class LossImport {
 
   private long resultCount;
 
-  LossImport(RestoreSession session, Inspection restored) {
+  /** {@code otherHeads} has a receipt of each other group that the survey has reached. */
+  LossImport(
+      RestoreSession session,
+      Inspection restored,
+      LossReport report,
+      Map<Integer, Receipt> otherHeads) {
     this.session = session;
     this.restored = restored;
+    this.report = report;
+    this.otherHeads = otherHeads;
   }
 
-  void runImport(LostDecisions lost, LossReport report) throws IOException {
+  void runImport(LostDecisions lost) throws IOException {
     importRecordedBlocks(lost);
-    for (var outcome : lost.listOtherOutcomes().entrySet()) {
-      addOutcome(outcome.getKey(), outcome.getValue());
+    for (Verdict verdict : lost.listOtherOutcomes()) {
+      addOutcome(verdict.getDecision(), verdict.getOutcome());
     }
     recordHeads();
-    for (Applied part : lost.listIncompleteParts()) {
-      completeCommit(part, report);
-    }
-    for (DecisionKey decision : report.listMissingParts()) {
+    completeCommits(lost.listIncompleteParts());
+    missingParts.addAll(
+        new MissingEffects(session, restored.getGroup(), report)
+            .reportMissingParts(lost, otherHeads));
+    for (DecisionKey decision : missingParts) {
       addStep(createStep().setMarkMissingPart(decision));
     }
     flushSteps();
     report.syncFile();
     runStep(createStep().setResumeAfterTimestamp(lost.getHighestTimestamp()));
+  }
+
+  /** Commits {@code parts} and the reserved winners before them, in commit order. */
+  private void completeCommits(Collection<Applied> parts) throws IOException {
+    Queue<AttemptSettlement> winners =
+        new PriorityQueue<>(
+            Comparator.comparingLong(winner -> winner.getOutcome().getCommitTimestamp()));
+    if (!parts.isEmpty()) {
+      for (AttemptSettlement settlement :
+          new ReservationVerdicts(session, restored.getGroup(), otherHeads).listSettlements()) {
+        if (mayCommitPart(settlement)) {
+          winners.add(settlement);
+        } else {
+          settleAttempt(settlement);
+        }
+      }
+    }
+    for (Applied part : parts) {
+      while (!winners.isEmpty()
+          && winners.element().getOutcome().getCommitTimestamp() <= part.getCommitTimestamp()) {
+        settleAttempt(winners.remove());
+      }
+      completeCommit(part);
+    }
+  }
+
+  private boolean mayCommitPart(AttemptSettlement settlement) {
+    DecisionOutcome outcome = settlement.getOutcome();
+    return outcome.getAttemptId().isEmpty()
+        ? outcome.getKind() == OutcomeKind.COMMITTED
+        : outcome.getAttemptId().equals(settlement.getAttemptId())
+            && Restores.findPart(outcome, restored.getGroup()).isPresent();
+  }
+
+  private void settleAttempt(AttemptSettlement settlement) throws IOException {
+    if (settlement.hasOutcome()
+        && session.config.getGroup(settlement.getDecision().getHome()) == restored.getGroup()) {
+      addOutcome(settlement.getDecision(), settlement.getOutcome());
+      flushSteps();
+    }
+    runStep(createStep().setSettleAttempt(settlement));
   }
 
   /** Reads the external service's record again, at least as far as the survey did. */
@@ -64,8 +129,7 @@ final class LossImport {
     try {
       if (surveyedSequence > 0) {
         session.ledgerHistory.visitBlocks(
-            restored.getGroup(),
-            restored.getRestore(),
+            restored.receipt(),
             block -> {
               if (block.isLost()) {
                 importBlock(lost, block);
@@ -131,7 +195,7 @@ final class LossImport {
   }
 
   /** The group refuses a part that depends on a commit which no holder has. */
-  private void completeCommit(Applied part, LossReport report) throws IOException {
+  private void completeCommit(Applied part) throws IOException {
     try {
       runStep(createStep().setCompleteCommit(part));
     } catch (IOException exception) {
@@ -139,6 +203,7 @@ final class LossImport {
           || refusal.getCode() != FencelineException.Code.INVALID_ARGUMENT) {
         throw exception;
       }
+      missingParts.add(part.getDecision());
       report.addMissingEffects(
           LostDecisions.describePart(restored.getGroup(), part),
           String.valueOf(refusal.getMessage()));

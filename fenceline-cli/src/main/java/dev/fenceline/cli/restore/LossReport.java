@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Names;
-import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -23,10 +22,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 
 /** Lists in a JSON Lines file what each holder has of a restore's loss, and prints a summary. */
 final class LossReport implements Closeable {
@@ -50,14 +51,13 @@ final class LossReport implements Closeable {
   private final Map<String, Map<Finding, LongSet>> listedByHolder = new LinkedHashMap<>();
 
   private final List<String> notes = new ArrayList<>();
-  private final List<DecisionKey> missingParts = new ArrayList<>();
-  private boolean isComplete = true;
+  private final Set<String> unreachableNotes = new HashSet<>();
+  private final Set<DecisionKey> missingDecisions = new HashSet<>();
 
   /** Replaces the file of {@code command} for this restore. */
-  LossReport(ClusterDirectory directory, String command, int group, Restore restore)
-      throws IOException {
+  LossReport(Path clusterRoot, String command, int group, Restore restore) throws IOException {
     file =
-        Files.createDirectories(directory.getRoot().resolve("restores"))
+        Files.createDirectories(clusterRoot.resolve("restores"))
             .resolve("group-%d-%d-%s.jsonl".formatted(group, restore.getRestartEpoch(), command));
     writer = Files.newBufferedWriter(file);
     writeLine(
@@ -94,8 +94,8 @@ final class LossReport implements Closeable {
     writeLine(
         createLine(Finding.MISSING_EFFECTS, decision, part.getBranchId(), part.getCommitTimestamp())
             .put("cause", cause));
-    missingParts.add(decision);
-    if (missingParts.size() <= MAX_PRINTED_DECISIONS) {
+    missingDecisions.add(decision);
+    if (missingDecisions.size() <= MAX_PRINTED_DECISIONS) {
       notes.add(
           "MISSING EFFECTS: %s home=%s date=%d name=%s has committed, but %s"
               .formatted(
@@ -117,10 +117,16 @@ final class LossReport implements Closeable {
   }
 
   /** Records that {@code holder} may have more of the loss than this report shows. */
+  void addUnreachable(String holder, IOException failure) {
+    addUnreachable(holder, String.valueOf(failure.getMessage()));
+  }
+
   void addUnreachable(String holder, String cause) {
-    isComplete = false;
-    writeLine(createLine("unreachable").put("holder", holder).put("cause", cause));
-    notes.add("UNREACHABLE: " + holder + ": " + cause);
+    String note = "UNREACHABLE: " + holder + ": " + cause;
+    if (unreachableNotes.add(note)) {
+      writeLine(createLine("unreachable").put("holder", holder).put("cause", cause));
+      notes.add(note);
+    }
   }
 
   void addApplicationConsumer(String holder) {
@@ -131,12 +137,12 @@ final class LossReport implements Closeable {
             + " is an application and serves no record; it stops if it holds more than is imported");
   }
 
-  List<DecisionKey> listMissingParts() {
-    return missingParts;
+  static String describeGroup(int group) {
+    return "group=" + group;
   }
 
   boolean isComplete() {
-    return isComplete;
+    return unreachableNotes.isEmpty();
   }
 
   void printSummary(PrintWriter output) {
@@ -159,8 +165,8 @@ final class LossReport implements Closeable {
                       + " without a certificate");
         });
     notes.forEach(note -> output.println("  " + note));
-    if (missingParts.size() > MAX_PRINTED_DECISIONS) {
-      output.printf("  MISSING EFFECTS: %d decisions in all%n", missingParts.size());
+    if (missingDecisions.size() > MAX_PRINTED_DECISIONS) {
+      output.printf("  MISSING EFFECTS: %d decisions in all%n", missingDecisions.size());
     }
     output.println("  Each decision is listed in " + file);
   }

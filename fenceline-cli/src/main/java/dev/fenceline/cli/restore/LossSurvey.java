@@ -1,15 +1,18 @@
 package dev.fenceline.cli.restore;
 
+import static dev.fenceline.cli.restore.LossReport.describeGroup;
+
 import dev.fenceline.cli.restore.RestoreSession.Inspection;
 import dev.fenceline.cli.verify.CertificateFiles;
-import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.GroupConfigs;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
-import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.protocol.wire.RestoreInspection;
 import dev.fenceline.protocol.wire.Result;
@@ -20,6 +23,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -30,9 +34,15 @@ public final class LossSurvey {
   private final RestoreSession session;
   private final Inspection restored;
   private final int group;
-  private final long keptTimestamp;
+
+  /** Every lost commit has a higher timestamp. */
+  private final long lossTimestamp;
+
   private final LossReport report;
   private final LostDecisions lost;
+
+  /** The receipt of an inspection of each other group that has answered. */
+  private final Map<Integer, Receipt> otherHeads = new TreeMap<>();
 
   /** Null unless the survey may change other groups. */
   private @Nullable LostVotes lostVotes;
@@ -42,7 +52,10 @@ public final class LossSurvey {
     this.restored = restored;
     this.report = report;
     group = restored.getGroup();
-    keptTimestamp = restored.answer().getProgress().getKeptTimestamp();
+    long keptTimestamp = restored.answer().getProgress().getKeptTimestamp();
+    long boundTimestamp = restored.answer().getLowestBoundTimestamp();
+    lossTimestamp =
+        boundTimestamp == 0 ? keptTimestamp : Math.min(keptTimestamp, boundTimestamp - 1);
     lost = new LostDecisions(session.config, restored.receipt(), restored.answer(), report);
   }
 
@@ -54,13 +67,22 @@ public final class LossSurvey {
       Duration timeout,
       PrintWriter output)
       throws IOException {
-    try (RestoreSession session = new RestoreSession(directory, timeout)) {
+    try (NetworkHolderAccess access = new NetworkHolderAccess(directory, timeout)) {
+      RestoreSession session = new RestoreSession(access);
       Inspection restored = session.inspectGroup(group);
-      try (LossReport report = new LossReport(directory, "audit", group, restored.getRestore())) {
-        new LossSurvey(session, restored, report).collectLoss(files, /* voidsLostBlocks= */ false);
+      try (LossReport report =
+          new LossReport(directory.getRoot(), "audit", group, restored.getRestore())) {
+        LossSurvey survey = new LossSurvey(session, restored, report);
+        LostDecisions lost = survey.collectLoss(files, /* voidsLostBlocks= */ false);
+        new MissingEffects(session, group, report).reportMissingParts(lost, survey.getOtherHeads());
         report.printSummary(output);
       }
     }
+  }
+
+  /** Returns by group the newest receipts of the other groups that {@link #collectLoss} reached. */
+  Map<Integer, Receipt> getOtherHeads() {
+    return otherHeads;
   }
 
   /**
@@ -68,7 +90,7 @@ public final class LossSurvey {
    * accepting lost votes and verdicts, so that it gains no further part of the loss afterward.
    */
   LostDecisions collectLoss(CertificateFiles files, boolean voidsLostBlocks) throws IOException {
-    lostVotes = voidsLostBlocks ? new LostVotes(session, restored) : null;
+    lostVotes = voidsLostBlocks ? new LostVotes(session, restored, report) : null;
     searchLedger();
     completeAttempts(
         session.inspectGroup(
@@ -78,24 +100,42 @@ public final class LossSurvey {
       try {
         searchGroup(otherGroup, voidsLostBlocks);
       } catch (IOException exception) {
-        report.addUnreachable(describeGroup(otherGroup), String.valueOf(exception.getMessage()));
+        report.addUnreachable(describeGroup(otherGroup), exception);
       }
     }
     files.visitCertificates(this::addCertificate);
+    completeBranches();
+    lost.addReconstructedOutcomes();
     files.visitBranches(lost::addBranch);
-    reportMissingParts(lost.listAbsentParts(), "no holder has its effects in group=" + group);
-    reportMissingParts(
-        lost.listIncompleteBranches(),
-        "no holder has its outcome or all of its parts, so it may have had effects in group="
-            + group);
     return lost;
+  }
+
+  /** A reservation that still awaits the lost verdict names every part of its branch. */
+  private void completeBranches() throws IOException {
+    addReservedBranches(group);
+    for (int otherGroup : List.copyOf(otherHeads.keySet())) {
+      try {
+        addReservedBranches(otherGroup);
+      } catch (IOException exception) {
+        report.addUnreachable(describeGroup(otherGroup), exception);
+        otherHeads.remove(otherGroup);
+      }
+    }
+  }
+
+  private void addReservedBranches(int inspectedGroup) throws IOException {
+    List<WinnerPart> commits = lost.listIncompleteBranches();
+    RestoreAnswer answer = session.inspectParts(inspectedGroup, commits);
+    for (int index = 0; index < commits.size(); index++) {
+      lost.addWinner(commits.get(index), answer.getBranches(index).getPartsList());
+    }
   }
 
   private void searchLedger() {
     try {
-      session.ledgerHistory.visitBlocks(group, restored.getRestore(), this::addRecordedBlock);
+      session.ledgerHistory.visitBlocks(restored.receipt(), this::addRecordedBlock);
     } catch (IOException exception) {
-      report.addUnreachable(LEDGER, String.valueOf(exception.getMessage()));
+      report.addUnreachable(LEDGER, exception);
     }
     Map<Boolean, List<Principal>> consumersByIsShard =
         GroupConfigs.listConsumers(session.config, group).stream()
@@ -119,36 +159,51 @@ public final class LossSurvey {
     String holder = describeGroup(otherGroup);
     // A commit moves from the queue to the stream, so this order misses none.
     Inspection other = searchQueuedCommits(otherGroup);
+    otherHeads.put(otherGroup, other.receipt());
+    checkLineage(holder, other.answer().getVoidedRestoresList());
     completeAttempts(other);
     report.addReservations(holder, other.answer().getReservationCount());
     if (voidsLostBlocks) {
       // The restored group may have lost its own record of the other group's restores.
       session.voidLostBlocks(group, other);
     }
-    session.scanner.scanResults(
-        other.receipt(),
-        keptTimestamp,
-        (receipt, result) -> {
-          // An imported outcome is from an earlier history, whose blocks the stream lacks.
-          DecisionOutcome outcome = result.getVerdict().getOutcome();
-          if (result.hasApplied()
-              || outcome.getIsVoted()
-              || GroupScanner.isNewCommit(receipt, outcome)
-              || outcome.getEpoch() < Restores.getRestartEpoch(receipt)) {
-            addRemoteResult(holder, otherGroup, result);
-          }
-        });
     if (other.receipt().getIsSuspended()) {
-      String recordHolder = LEDGER + "'s record of " + holder;
+      searchOtherRecord(other.receipt());
+    }
+    GroupScanner.scanResults(
+        session,
+        other.receipt(),
+        lossTimestamp,
+        result -> addRemoteResult(holder, otherGroup, result));
+  }
+
+  /** Reads what the external service has of the blocks that another suspended group has lost. */
+  private void searchOtherRecord(Receipt head) {
+    String holder = LEDGER + "'s record of " + describeGroup(head.getGroup());
+    try {
       session.ledgerHistory.visitBlocks(
-          otherGroup,
-          other.getRestore(),
+          head,
           block ->
-              block.results().forEach(result -> addRemoteResult(recordHolder, otherGroup, result)));
+              block.results().forEach(result -> addRemoteResult(holder, head.getGroup(), result)));
+    } catch (IOException exception) {
+      report.addUnreachable(holder, exception);
     }
   }
 
-  private void addRecordedBlock(LedgerHistory.RecordedBlock block) throws IOException {
+  /**
+   * Returns false, and reports {@code holder}, if it knows a history that the backup contradicts.
+   */
+  private boolean checkLineage(String holder, List<Restore> restores) {
+    try {
+      RestoreLineage.checkRestores(restored.receipt(), restores);
+      return true;
+    } catch (IOException exception) {
+      report.addUnreachable(holder, exception);
+      return false;
+    }
+  }
+
+  private void addRecordedBlock(LedgerHistory.RecordedBlock block) {
     lost.addRecordedBlock(LEDGER, block);
     for (Result result : block.results()) {
       if (result.hasApplied()) {
@@ -157,13 +212,14 @@ public final class LossSurvey {
     }
   }
 
-  private void completeAttempts(Inspection participant) throws IOException {
+  private void completeAttempts(Inspection participant) {
     for (WinnerPart commit : participant.answer().getVotedCommitsList()) {
+      lost.addVotedCommit(commit);
       completeAttempt(describeGroup(participant.getGroup()), commit);
     }
   }
 
-  private void completeAttempt(String holder, WinnerPart commit) throws IOException {
+  private void completeAttempt(String holder, WinnerPart commit) {
     if (lostVotes != null) {
       lostVotes.completeAttempt(commit).ifPresent(verdict -> lost.addVerdict(holder, verdict));
     }
@@ -171,8 +227,7 @@ public final class LossSurvey {
 
   /** Returns the last inspection. */
   private Inspection searchQueuedCommits(int otherGroup) throws IOException {
-    RestoreInspection.Builder request =
-        RestoreInspection.newBuilder().setHomeGroup(group).setAfterTimestamp(keptTimestamp);
+    RestoreInspection.Builder request = RestoreInspection.newBuilder().setHomeGroup(group);
     while (true) {
       Inspection inspection = session.inspectGroup(otherGroup, request);
       for (WinnerPart part : inspection.answer().getQueuedPartsList()) {
@@ -194,32 +249,20 @@ public final class LossSurvey {
   }
 
   private void addCertificate(String source, Certificate certificate) throws IOException {
-    Verdict verdict = session.verifyCertificate(source, certificate).result().getVerdict();
-    if (verdict.hasOutcome()) {
+    CertificateVerifier.CertifiedResult certified = session.verifyCertificate(source, certificate);
+    Verdict verdict = certified.result().getVerdict();
+    Receipt receipt = certified.receipt();
+    boolean isSharedHistory =
+        receipt.getGroup() != group
+            || Restores.awaitsAcceptance(receipt)
+            || checkLineage(source, receipt.getRestoresList());
+    if (verdict.hasOutcome() && isSharedHistory) {
       lost.addVerdict(source, verdict);
+    } else if (verdict.hasOutcome()) {
+      lost.addLostOutcome(source, verdict);
     }
     if (certificate.getFormatVersion() == VoteCertificates.FORMAT_VERSION) {
       completeAttempt(source, Restores.describeCommit(verdict));
     }
-  }
-
-  /** If the backup holds the winner's reservation, it is applied once the group has resumed. */
-  private void reportMissingParts(List<WinnerPart> parts, String cause) throws IOException {
-    for (int start = 0; start < parts.size(); start += Limits.MAX_REQUESTS_PER_BATCH) {
-      List<WinnerPart> page =
-          parts.subList(start, Math.min(parts.size(), start + Limits.MAX_REQUESTS_PER_BATCH));
-      RestoreInspection.Builder request =
-          RestoreInspection.newBuilder().setAfterTimestamp(Long.MAX_VALUE).addAllParts(page);
-      RestoreAnswer answer = session.inspectGroup(group, request).answer();
-      for (int index = 0; index < page.size(); index++) {
-        if (!answer.getHasPart(index)) {
-          report.addMissingEffects(page.get(index), cause);
-        }
-      }
-    }
-  }
-
-  private static String describeGroup(int group) {
-    return "group=" + group;
   }
 }

@@ -28,7 +28,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Merges what the holders have of a restore's loss. The external service comes first and normally
@@ -37,6 +36,21 @@ import org.jspecify.annotations.Nullable;
 final class LostDecisions {
   /** A part that the external service has applied to some of its resources. */
   private record PartialPart(Applied applied, long missingEffectCount) {}
+
+  /** A lost commit, with the parts that are known by group. */
+  private record Winner(WinnerPart commit, Map<Integer, PartReference> parts) {
+    Verdict reconstructVerdict() {
+      return Verdict.newBuilder()
+          .setDecision(commit.getDecision())
+          .setOutcome(
+              DecisionOutcome.newBuilder()
+                  .setKind(OutcomeKind.COMMITTED)
+                  .setBranchId(commit.getBranchId())
+                  .setBranch(Candidate.newBuilder().addAllParts(parts.values()))
+                  .setCommitTimestamp(commit.getCommitTimestamp()))
+          .build();
+    }
+  }
 
   private final ClusterConfig config;
   private final int group;
@@ -51,10 +65,13 @@ final class LostDecisions {
   /** The certified outcomes that the external service lacks. */
   private final Map<DecisionKey, DecisionOutcome> outcomes = new LinkedHashMap<>();
 
-  /** By group, the parts of the lost commits whose outcome the external service lacks. */
-  private final Map<DecisionKey, Map<Integer, WinnerPart>> knownParts = new LinkedHashMap<>();
+  /** The lost commits whose outcome the external service lacks. */
+  private final Map<DecisionKey, Winner> winners = new LinkedHashMap<>();
 
-  /** By branch id, the winners' parts in the restored group that the external service lacks. */
+  /**
+   * By branch id, the winners' parts in the restored group that the external service lacks. One
+   * without a part reference is from an incomplete branch, and may not exist.
+   */
   private final Map<ByteString, WinnerPart> absentParts = new LinkedHashMap<>();
 
   /** By commit timestamp, the absent parts whose effects a history has supplied. */
@@ -91,12 +108,10 @@ final class LostDecisions {
    */
   boolean isLostOutcome(Verdict verdict) {
     DecisionOutcome outcome = verdict.getOutcome();
-    int restoreCount = head.getRestoresCount();
     return (verdict.hasOutcome() && isBound(verdict.getDecision()))
         || (Restores.isLost(
                 Restores.getLastRestore(head), outcome.getEpoch(), outcome.getSequence())
-            && (restoreCount == 1
-                || outcome.getEpoch() >= head.getRestores(restoreCount - 2).getRestartEpoch()));
+            && outcome.getEpoch() >= RestoreLineage.getKeptRestartEpoch(head));
   }
 
   private boolean isLostCommit(DecisionKey decision, long timestamp) {
@@ -132,35 +147,63 @@ final class LostDecisions {
   void addVerdict(String holder, Verdict verdict) {
     DecisionOutcome outcome = verdict.getOutcome();
     if (!isHome(verdict.getDecision())) {
-      if (outcome.getCommitTimestamp() > keptTimestamp && findPart(outcome.getBranch()) != null) {
+      if (outcome.getCommitTimestamp() > keptTimestamp && mayHavePart(verdict)) {
         reportOutcome(holder, verdict);
       }
     } else if (isLostOutcome(verdict)) {
-      reportOutcome(holder, verdict);
-      if (!recordedOutcomes.contains(Restores.computeFingerprint(verdict.getDecision()))) {
-        // Two differ only if several restores lie between them, and the later one was acted on
-        // last.
-        outcomes.merge(
-            verdict.getDecision(),
-            outcome,
-            BinaryOperator.maxBy(Comparator.comparingLong(DecisionOutcome::getEpoch)));
+      addLostOutcome(holder, verdict);
+    }
+  }
+
+  /** Takes a certified outcome of the restored group that no kept block has. */
+  void addLostOutcome(String holder, Verdict verdict) {
+    reportOutcome(holder, verdict);
+    if (!recordedOutcomes.contains(Restores.computeFingerprint(verdict.getDecision()))) {
+      // Two differ only if several restores lie between them, and the later one was acted on last.
+      outcomes.merge(
+          verdict.getDecision(),
+          verdict.getOutcome(),
+          BinaryOperator.maxBy(Comparator.comparingLong(DecisionOutcome::getEpoch)));
+    }
+  }
+
+  /** Takes a commit that a participant has derived from votes. */
+  void addVotedCommit(WinnerPart commit) {
+    if (isLostCommit(commit.getDecision(), commit.getCommitTimestamp())) {
+      addWinner(commit, List.of());
+    }
+  }
+
+  /** Takes parts of the lost commit {@code commit}. */
+  void addWinner(WinnerPart commit, List<PartReference> parts) {
+    highestTimestamp = Math.max(highestTimestamp, commit.getCommitTimestamp());
+    if (!recordedOutcomes.contains(Restores.computeFingerprint(commit.getDecision()))) {
+      Winner winner =
+          winners.computeIfAbsent(commit.getDecision(), _ -> new Winner(commit, new TreeMap<>()));
+      if (winner.commit().getBranchId().equals(commit.getBranchId())) {
+        parts.forEach(part -> winner.parts().put(part.getGroup(), part));
       }
     }
+  }
+
+  /** Adds the absent parts of the reconstructed outcomes, after every holder. */
+  void addReconstructedOutcomes() {
+    listOtherOutcomes().forEach(this::addAbsentPart);
   }
 
   /** Takes a part that another group has committed, and ignores it unless its outcome is lost. */
   void addRemotePart(String holder, WinnerPart part) {
     if (isLostCommit(part.getDecision(), part.getCommitTimestamp())) {
       report.addEffects(holder, LossReport.Finding.EFFECTS, part);
-      addKnownPart(part);
+      addWinner(part, List.of(part.getPart()));
     }
   }
 
   /** Takes a branch of a history, after every holder. Its id proves its effects. */
   void addBranch(DecisionKey decision, ByteString branchId, List<Effect> effects) {
     WinnerPart winner = absentParts.get(branchId);
-    if (winner == null && knownParts.containsKey(decision)) {
-      winner = knownParts.get(decision).values().iterator().next();
+    if (winner == null && winners.containsKey(decision)) {
+      winner = winners.get(decision).commit();
     }
     if (winner == null || !winner.getBranchId().equals(branchId)) {
       return;
@@ -180,13 +223,14 @@ final class LostDecisions {
                     applied
                         .setPart(ByteString.copyFrom(PartCodec.encodePart(partEffects)))
                         .build()));
-    List<WinnerPart> described =
+    List<PartReference> references =
         parts.entrySet().stream()
-            .map(entry -> describePart(entry.getKey(), entry.getValue()))
+            .map(entry -> describePart(entry.getKey(), entry.getValue()).getPart())
             .toList();
-    if (Digests.computeBranchId(decision, createBranch(described)).equals(branchId)) {
+    if (Digests.computeBranchId(decision, Candidate.newBuilder().addAllParts(references).build())
+        .equals(branchId)) {
       if (isHome(decision)) {
-        described.forEach(this::addKnownPart);
+        addWinner(winner, references);
       }
       absentParts.remove(branchId);
       if (parts.containsKey(group)
@@ -199,21 +243,15 @@ final class LostDecisions {
   /**
    * Returns the outcomes that the external service lacks: certified ones, or else reconstructed.
    */
-  Map<DecisionKey, DecisionOutcome> listOtherOutcomes() {
-    Map<DecisionKey, DecisionOutcome> listed = new LinkedHashMap<>(outcomes);
-    knownParts.forEach(
-        (decision, parts) -> {
-          WinnerPart part = parts.values().iterator().next();
-          listed.putIfAbsent(
-              decision,
-              DecisionOutcome.newBuilder()
-                  .setKind(OutcomeKind.COMMITTED)
-                  .setBranchId(part.getBranchId())
-                  .setBranch(createBranch(parts.values()))
-                  .setCommitTimestamp(part.getCommitTimestamp())
-                  .build());
-        });
-    return listed;
+  List<Verdict> listOtherOutcomes() {
+    List<Verdict> verdicts = new ArrayList<>();
+    outcomes.forEach(
+        (decision, outcome) ->
+            verdicts.add(Verdict.newBuilder().setDecision(decision).setOutcome(outcome).build()));
+    winners.values().stream()
+        .filter(winner -> !outcomes.containsKey(winner.commit().getDecision()))
+        .forEach(winner -> verdicts.add(winner.reconstructVerdict()));
+    return verdicts;
   }
 
   /**
@@ -230,20 +268,12 @@ final class LostDecisions {
     return List.copyOf(absentParts.values());
   }
 
-  /** Returns a part of each reconstructed winner that may also have an unknown one in the group. */
+  /** Returns the commits among {@link #listOtherOutcomes} that have an unknown part. */
   List<WinnerPart> listIncompleteBranches() {
-    List<WinnerPart> incomplete = new ArrayList<>();
-    knownParts.forEach(
-        (decision, parts) -> {
-          WinnerPart part = parts.values().iterator().next();
-          if (!outcomes.containsKey(decision)
-              && !parts.containsKey(group)
-              && !Digests.computeBranchId(decision, createBranch(parts.values()))
-                  .equals(part.getBranchId())) {
-            incomplete.add(part);
-          }
-        });
-    return incomplete;
+    return listOtherOutcomes().stream()
+        .filter(verdict -> Restores.isBranchIncomplete(verdict.getDecision(), verdict.getOutcome()))
+        .map(Restores::describeCommit)
+        .toList();
   }
 
   long getHighestTimestamp() {
@@ -261,7 +291,7 @@ final class LostDecisions {
           isCertified ? LossReport.Finding.EFFECTS : LossReport.Finding.UNCERTIFIED_EFFECTS,
           part);
       if (isLostCommit(applied.getDecision(), timestamp)) {
-        addKnownPart(part);
+        addWinner(part, List.of(part.getPart()));
       }
     }
     if (applied.getVersionsList().contains(0L)) {
@@ -279,38 +309,25 @@ final class LostDecisions {
     DecisionOutcome outcome = verdict.getOutcome();
     report.addOutcome(holder, verdict.getDecision(), outcome);
     highestTimestamp = Math.max(highestTimestamp, outcome.getCommitTimestamp());
-    PartReference part = findPart(outcome.getBranch());
-    if (part != null && !recordedPartTimestamps.contains(outcome.getCommitTimestamp())) {
-      absentParts.put(
-          outcome.getBranchId(),
-          Restores.describeCommit(verdict).toBuilder().setPart(part).build());
+    addAbsentPart(verdict);
+  }
+
+  private void addAbsentPart(Verdict verdict) {
+    DecisionOutcome outcome = verdict.getOutcome();
+    if (mayHavePart(verdict) && !recordedPartTimestamps.contains(outcome.getCommitTimestamp())) {
+      WinnerPart.Builder part = Restores.describeCommit(verdict).toBuilder();
+      Restores.findPart(outcome, group).ifPresent(part::setPart);
+      absentParts.put(outcome.getBranchId(), part.build());
     }
   }
 
-  private void addKnownPart(WinnerPart part) {
-    highestTimestamp = Math.max(highestTimestamp, part.getCommitTimestamp());
-    if (!recordedOutcomes.contains(Restores.computeFingerprint(part.getDecision()))) {
-      knownParts
-          .computeIfAbsent(part.getDecision(), _ -> new TreeMap<>())
-          .put(part.getPart().getGroup(), part);
-    }
+  private boolean mayHavePart(Verdict verdict) {
+    return Restores.findPart(verdict.getOutcome(), group).isPresent()
+        || Restores.isBranchIncomplete(verdict.getDecision(), verdict.getOutcome());
   }
 
   private boolean isHome(DecisionKey decision) {
     return config.getGroup(decision.getHome()) == group;
-  }
-
-  private @Nullable PartReference findPart(Candidate branch) {
-    return branch.getPartsList().stream()
-        .filter(part -> part.getGroup() == group)
-        .findFirst()
-        .orElse(null);
-  }
-
-  private static Candidate createBranch(Collection<WinnerPart> parts) {
-    return Candidate.newBuilder()
-        .addAllParts(parts.stream().map(WinnerPart::getPart).toList())
-        .build();
   }
 
   private static long countWrites(Applied applied) {

@@ -19,40 +19,52 @@ import java.util.Set;
  */
 final class LostVotes {
   private final RestoreSession session;
+  private final LossReport report;
   private final int restoredGroup;
   private final Map<Integer, Set<Long>> boundDecisionsByGroup = new HashMap<>();
 
-  LostVotes(RestoreSession session, Inspection restored) {
+  LostVotes(RestoreSession session, Inspection restored, LossReport report) {
+    this.report = report;
     this.session = session;
     this.restoredGroup = restored.getGroup();
   }
 
-  /** Returns the verdict, or nothing unless the home of {@code commit} was awaiting its votes. */
-  Optional<Verdict> completeAttempt(WinnerPart commit) throws IOException {
+  /**
+   * Returns the verdict, or nothing unless the home of {@code commit} was awaiting its votes. A
+   * home that fails is reported as unreachable, and is not asked again.
+   */
+  Optional<Verdict> completeAttempt(WinnerPart commit) {
     int homeGroup = session.config.getGroup(commit.getDecision().getHome());
-    if (homeGroup == restoredGroup
-        || !boundDecisionsByGroup
-            .computeIfAbsent(homeGroup, this::listBoundDecisions)
-            .contains(Restores.computeFingerprint(commit.getDecision()))) {
+    try {
+      if (homeGroup == restoredGroup
+          || !getBoundDecisions(homeGroup)
+              .contains(Restores.computeFingerprint(commit.getDecision()))) {
+        return Optional.empty();
+      }
+      Certificate reply =
+          RestoreSession.awaitResult(
+              session.submitStep(
+                  homeGroup, RestoreRequest.newBuilder().setCompleteAttempt(commit)));
+      return Optional.of(VoteCertificates.parseAnyFormat(reply).result().getVerdict())
+          .filter(Verdict::hasOutcome);
+    } catch (IOException exception) {
+      report.addUnreachable(LossReport.describeGroup(homeGroup), exception);
+      boundDecisionsByGroup.put(homeGroup, Set.of());
       return Optional.empty();
     }
-    Certificate reply =
-        RestoreSession.awaitResult(
-            session.submitStep(homeGroup, RestoreRequest.newBuilder().setCompleteAttempt(commit)));
-    return Optional.of(VoteCertificates.parseAnyFormat(reply).result().getVerdict())
-        .filter(Verdict::hasOutcome);
   }
 
-  private Set<Long> listBoundDecisions(int group) {
-    try {
+  private Set<Long> getBoundDecisions(int group) throws IOException {
+    Set<Long> decisions = boundDecisionsByGroup.get(group);
+    if (decisions == null) {
       Inspection inspection = session.inspectGroup(group);
       // A suspended home imports the certificate in its own acceptance.
-      return inspection.receipt().getIsSuspended()
-          ? Set.of()
-          : Set.copyOf(inspection.answer().getBoundDecisionsList());
-    } catch (IOException _) {
-      // The survey reports the group as unreachable.
-      return Set.of();
+      decisions =
+          inspection.receipt().getIsSuspended()
+              ? Set.of()
+              : Set.copyOf(inspection.answer().getBoundDecisionsList());
+      boundDecisionsByGroup.put(group, decisions);
     }
+    return decisions;
   }
 }

@@ -1,17 +1,10 @@
 package dev.fenceline.cli.restore;
 
-import dev.fenceline.cli.cluster.GroupStatuses;
-import dev.fenceline.cli.verify.LinkedCertificates;
-import dev.fenceline.client.ClientOptions;
-import dev.fenceline.client.FencelineClient;
-import dev.fenceline.client.internal.NettyClients;
-import dev.fenceline.client.ledger.LedgerClient;
-import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.Quorums;
+import dev.fenceline.cli.restore.RestoreSession.Inspection;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterConfig;
-import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
@@ -20,19 +13,17 @@ import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.protocol.wire.RestoreInspection;
 import dev.fenceline.protocol.wire.RestoreRequest;
-import dev.fenceline.transport.NettyNode;
+import dev.fenceline.protocol.wire.WinnerPart;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
-/** The operator's connections to the groups and to the external service. */
-final class RestoreSession implements AutoCloseable {
+/** Sends the operator's steps to the groups, and interprets their replies. */
+final class RestoreSession {
   /** A fresh answer of a group, with the receipt and the proof of its block. */
   record Inspection(RestoreAnswer answer, Receipt receipt, CommitProof proof) {
     int getGroup() {
@@ -47,43 +38,13 @@ final class RestoreSession implements AutoCloseable {
   final ClusterConfig config;
   final CertificateVerifier verifier;
   final LedgerHistory ledgerHistory;
-  final GroupScanner scanner;
-  private final ClusterDirectory directory;
-  private final FencelineClient client;
-  private final Duration timeout;
+  final HolderAccess access;
 
-  /** {@code timeout} applies to each request. */
-  RestoreSession(ClusterDirectory directory, Duration timeout) {
-    config = directory.getConfig();
-    this.directory = directory;
-    this.timeout = timeout;
-    var node = new NettyNode(directory, Principal.OPERATOR);
-    verifier = node.getEnvironment().createVerifier();
-    client =
-        NettyClients.startClient(
-            node, directory.getRoot(), ClientOptions.DEFAULTS.withTimeout(timeout));
-    ledgerHistory =
-        new LedgerHistory(new LedgerClient(directory, Principal.OPERATOR, timeout), verifier);
-    scanner = new GroupScanner(directory, timeout);
-  }
-
-  /**
-   * Waits until 5 replicas have applied every known change, so that no revoked key or grant
-   * returns.
-   */
-  void awaitMembership(int group) throws IOException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (GroupStatuses.countApplied(
-            GroupStatuses.readStatuses(client, group, _ -> true).join(),
-            client.getConfig().getGeneration())
-        < Quorums.QUORUM) {
-      if (System.nanoTime() - deadlineNanos > 0) {
-        throw new IOException(
-            "group=%d has not applied generation=%d of the membership yet; run this command again"
-                .formatted(group, client.getConfig().getGeneration()));
-      }
-      LockSupport.parkNanos(GroupStatuses.POLL_INTERVAL.toNanos());
-    }
+  RestoreSession(HolderAccess access) {
+    this.access = access;
+    verifier = access.getVerifier();
+    config = verifier.getConfig();
+    ledgerHistory = new LedgerHistory(access);
   }
 
   /** Waits for {@code future}, and converts its failure. */
@@ -100,7 +61,7 @@ final class RestoreSession implements AutoCloseable {
   CertificateVerifier.CertifiedResult verifyCertificate(String source, Certificate certificate)
       throws IOException {
     try {
-      return LinkedCertificates.verifyCertificate(directory, verifier, certificate);
+      return access.verifySavedCertificate(certificate);
     } catch (InvalidCertificateException exception) {
       throw new IOException(
           source + " has an invalid certificate: " + exception.getMessage(), exception);
@@ -113,8 +74,26 @@ final class RestoreSession implements AutoCloseable {
 
   Inspection inspectGroup(int group, RestoreInspection.Builder inspection) throws IOException {
     inspection.setNonce(ThreadLocalRandom.current().nextLong());
-    Certificate certificate =
-        awaitResult(submitStep(group, RestoreRequest.newBuilder().setInspect(inspection)));
+    return requestAnswer(group, RestoreRequest.newBuilder().setInspect(inspection));
+  }
+
+  /** Returns {@code has_part} and {@code branches} for any number of {@code parts}. */
+  RestoreAnswer inspectParts(int group, List<WinnerPart> parts) throws IOException {
+    RestoreAnswer.Builder merged = RestoreAnswer.newBuilder();
+    for (int start = 0; start < parts.size(); start += Limits.MAX_REQUESTS_PER_BATCH) {
+      List<WinnerPart> page =
+          parts.subList(start, Math.min(parts.size(), start + Limits.MAX_REQUESTS_PER_BATCH));
+      RestoreInspection.Builder request =
+          RestoreInspection.newBuilder().setAfterTimestamp(Long.MAX_VALUE).addAllParts(page);
+      RestoreAnswer answer = inspectGroup(group, request).answer();
+      merged.addAllHasPart(answer.getHasPartList()).addAllBranches(answer.getBranchesList());
+    }
+    return merged.build();
+  }
+
+  /** Runs a step whose reply is a {@link RestoreAnswer}. */
+  Inspection requestAnswer(int group, RestoreRequest.Builder step) throws IOException {
+    Certificate certificate = awaitResult(submitStep(group, step));
     try {
       CertificateVerifier.CertifiedResult certified = verifier.verifyCertificate(certificate);
       return new Inspection(
@@ -135,17 +114,10 @@ final class RestoreSession implements AutoCloseable {
   }
 
   CompletableFuture<Certificate> submitStep(int group, RestoreRequest.Builder step) {
-    return client.getOperations().submitRestoreStep(group, step.build());
+    return access.submitStep(group, step.build());
   }
 
   List<Integer> listOtherGroups(int group) {
     return IntStream.range(0, config.groupCount()).filter(other -> other != group).boxed().toList();
-  }
-
-  @Override
-  public void close() {
-    scanner.close();
-    ledgerHistory.close();
-    client.close();
   }
 }

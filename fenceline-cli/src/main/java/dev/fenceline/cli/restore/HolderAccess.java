@@ -1,0 +1,42 @@
+package dev.fenceline.cli.restore;
+
+import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.LedgerRecordPage;
+import dev.fenceline.protocol.wire.LedgerRecordQuery;
+import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.RestoreRequest;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The operator's requests to the groups and to the external service. */
+interface HolderAccess {
+  /** Consecutive proven blocks through {@code lastSequence}; none if they are pruned. */
+  record Page(List<StreamBlock> blocks, long lastSequence) {}
+
+  /** Returns a verifier with the operator's keyring. */
+  CertificateVerifier getVerifier();
+
+  /** Verifies a planner's certificate, which may be from an expired key set. */
+  CertificateVerifier.CertifiedResult verifySavedCertificate(Certificate certificate)
+      throws IOException, InvalidCertificateException;
+
+  CompletableFuture<Certificate> submitStep(int group, RestoreRequest step);
+
+  /**
+   * Waits until 5 replicas have applied every known change, so that no revoked key or grant
+   * returns.
+   */
+  void awaitMembership(int group) throws IOException;
+
+  Page readPage(int group, long afterSequence) throws IOException;
+
+  /** Returns nothing if no shard of the external service consumes {@code group}. */
+  Optional<LedgerStatus> readLedgerStatus(int group) throws IOException;
+
+  LedgerRecordPage readRecordPage(int group, LedgerRecordQuery query) throws IOException;
+}

@@ -1,0 +1,77 @@
+package dev.fenceline.cli.restore;
+
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.RestoreAnswer;
+import dev.fenceline.protocol.wire.Verdict;
+import dev.fenceline.protocol.wire.WinnerPart;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Reports the parts of lost commits that no group has applied, queued or reserved. */
+final class MissingEffects {
+  private final RestoreSession session;
+  private final int group;
+  private final LossReport report;
+
+  MissingEffects(RestoreSession session, int group, LossReport report) {
+    this.session = session;
+    this.group = group;
+    this.report = report;
+  }
+
+  /** Returns the decisions that have, or may have, a missing part in the restored group. */
+  Set<DecisionKey> reportMissingParts(LostDecisions lost, Map<Integer, Receipt> otherHeads)
+      throws IOException {
+    Set<DecisionKey> decisions = new LinkedHashSet<>();
+    for (WinnerPart part : listMissingParts(group, lost.listAbsentParts())) {
+      decisions.add(part.getDecision());
+      report.addMissingEffects(
+          part,
+          part.hasPart()
+              ? "no holder has its effects in group=" + group
+              : "no holder has all of its parts, so it may have had effects in group=" + group);
+    }
+    for (WinnerPart commit : lost.listIncompleteBranches()) {
+      if (!decisions.contains(commit.getDecision())) {
+        report.addMissingEffects(
+            commit, "no holder has one of its parts in another restored group");
+      }
+    }
+    for (Receipt head : otherHeads.values()) {
+      // A group that is still suspended reports its own parts.
+      if (head.getRestoresCount() > 0 && !head.getIsSuspended()) {
+        reportRemoteParts(head.getGroup(), lost.listOtherOutcomes());
+      }
+    }
+    return decisions;
+  }
+
+  /** The acceptance of {@code otherGroup} may have run before these outcomes were known. */
+  private void reportRemoteParts(int otherGroup, List<Verdict> verdicts) throws IOException {
+    List<WinnerPart> parts =
+        verdicts.stream()
+            .filter(verdict -> Restores.findPart(verdict.getOutcome(), otherGroup).isPresent())
+            .map(Restores::describeCommit)
+            .toList();
+    for (WinnerPart part : listMissingParts(otherGroup, parts)) {
+      report.addMissingEffects(
+          part, "an earlier restore has lost its effects in group=" + otherGroup);
+    }
+  }
+
+  /** If the backup holds the winner's reservation, it is applied once the group has resumed. */
+  private List<WinnerPart> listMissingParts(int partGroup, List<WinnerPart> parts)
+      throws IOException {
+    RestoreAnswer answer = session.inspectParts(partGroup, parts);
+    return IntStream.range(0, parts.size())
+        .filter(index -> !answer.getHasPart(index))
+        .mapToObj(parts::get)
+        .toList();
+  }
+}

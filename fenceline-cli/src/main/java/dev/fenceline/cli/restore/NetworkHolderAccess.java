@@ -1,0 +1,146 @@
+package dev.fenceline.cli.restore;
+
+import dev.fenceline.cli.cluster.GroupStatuses;
+import dev.fenceline.cli.verify.LinkedCertificates;
+import dev.fenceline.client.ClientOptions;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.delivery.DeliveryException;
+import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.internal.NettyClients;
+import dev.fenceline.client.ledger.LedgerClient;
+import dev.fenceline.client.stream.GroupStream;
+import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.client.stream.StreamConsumer;
+import dev.fenceline.client.stream.StreamListener;
+import dev.fenceline.client.stream.StreamPosition;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.LedgerRecordPage;
+import dev.fenceline.protocol.wire.LedgerRecordQuery;
+import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.RestoreRequest;
+import dev.fenceline.transport.NettyNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** Connects to the groups and to the external service with the operator's keys. */
+final class NetworkHolderAccess implements HolderAccess, AutoCloseable {
+  private final ClusterDirectory directory;
+  private final Duration timeout;
+  private final CertificateVerifier verifier;
+  private final FencelineClient client;
+  private final LedgerClient ledger;
+  private final NettyNode node;
+  private final StreamConsumer consumer;
+
+  /** {@code timeout} applies to each request. */
+  NetworkHolderAccess(ClusterDirectory directory, Duration timeout) {
+    this.directory = directory;
+    this.timeout = timeout;
+    var clientNode = new NettyNode(directory, Principal.OPERATOR);
+    verifier = clientNode.getEnvironment().createVerifier();
+    client =
+        NettyClients.startClient(
+            clientNode, directory.getRoot(), ClientOptions.DEFAULTS.withTimeout(timeout));
+    ledger = new LedgerClient(directory, Principal.OPERATOR, timeout);
+    node = new NettyNode(directory, Principal.OPERATOR);
+    consumer = node.start(environment -> new StreamConsumer(environment, _ -> {}));
+  }
+
+  @Override
+  public CertificateVerifier getVerifier() {
+    return verifier;
+  }
+
+  @Override
+  public CertificateVerifier.CertifiedResult verifySavedCertificate(Certificate certificate)
+      throws IOException, InvalidCertificateException {
+    return LinkedCertificates.verifyCertificate(directory, verifier, certificate);
+  }
+
+  @Override
+  public CompletableFuture<Certificate> submitStep(int group, RestoreRequest step) {
+    return client.getOperations().submitRestoreStep(group, step);
+  }
+
+  @Override
+  public void awaitMembership(int group) throws IOException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (GroupStatuses.countApplied(
+            GroupStatuses.readStatuses(client, group, _ -> true).join(),
+            client.getConfig().getGeneration())
+        < Quorums.QUORUM) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IOException(
+            "group=%d has not applied generation=%d of the membership yet; run this command again"
+                .formatted(group, client.getConfig().getGeneration()));
+      }
+      LockSupport.parkNanos(GroupStatuses.POLL_INTERVAL.toNanos());
+    }
+  }
+
+  @Override
+  public Page readPage(int group, long afterSequence) throws IOException {
+    CompletableFuture<Page> page = new CompletableFuture<>();
+    StreamListener listener =
+        new StreamListener() {
+          @Override
+          public void onBlocks(List<StreamBlock> blocks, StreamPosition position) {
+            page.complete(new Page(blocks, position.sequence()));
+          }
+
+          @Override
+          public void onFailure(DeliveryException failure) {
+            long prunedSequence = failure.getResumePosition().map(Position::getSequence).orElse(0L);
+            if (prunedSequence > afterSequence) {
+              page.complete(new Page(List.of(), prunedSequence));
+            } else {
+              page.completeExceptionally(failure);
+            }
+          }
+        };
+    GroupStream stream =
+        node.call(
+            () -> consumer.subscribe(group, StreamPosition.afterSequence(afterSequence), listener));
+    try {
+      return RestoreSession.awaitResult(
+              page.thenApply(Optional::of)
+                  .completeOnTimeout(Optional.empty(), timeout.toMillis(), TimeUnit.MILLISECONDS))
+          .orElseThrow(
+              () ->
+                  new IOException(
+                      "it served no block after sequence=%d within %d ms"
+                          .formatted(afterSequence, timeout.toMillis())));
+    } finally {
+      node.execute(stream::close);
+    }
+  }
+
+  @Override
+  public Optional<LedgerStatus> readLedgerStatus(int group) throws IOException {
+    return ledger.isConsumed(group)
+        ? Optional.of(RestoreSession.awaitResult(ledger.readStatus(group)))
+        : Optional.empty();
+  }
+
+  @Override
+  public LedgerRecordPage readRecordPage(int group, LedgerRecordQuery query) throws IOException {
+    return RestoreSession.awaitResult(ledger.readRecordPage(group, query));
+  }
+
+  @Override
+  public void close() {
+    node.close();
+    ledger.close();
+    client.close();
+  }
+}

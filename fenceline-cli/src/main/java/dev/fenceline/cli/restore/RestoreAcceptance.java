@@ -1,0 +1,75 @@
+package dev.fenceline.cli.restore;
+
+import dev.fenceline.cli.restore.RestoreSession.Inspection;
+import dev.fenceline.cli.verify.CertificateFiles;
+import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Restore;
+import dev.fenceline.protocol.wire.RestoreRequest;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.Collection;
+import java.util.Map;
+
+/**
+ * Surveys a restored group's loss, signs the restore, imports what survives and resumes the group.
+ */
+final class RestoreAcceptance {
+  private final RestoreSession session;
+  private final Inspection restored;
+  private final int group;
+
+  RestoreAcceptance(RestoreSession session, Inspection restored) {
+    this.session = session;
+    this.restored = restored;
+    group = restored.getGroup();
+  }
+
+  /**
+   * Returns whether the group has resumed. It stays suspended if a holder was not read completely,
+   * unless {@code ignoresUnreachable} is set.
+   */
+  boolean acceptLoss(
+      CertificateFiles files, boolean ignoresUnreachable, LossReport report, PrintWriter progress)
+      throws IOException {
+    LossSurvey survey = new LossSurvey(session, restored, report);
+    LostDecisions lost = survey.collectLoss(files, /* voidsLostBlocks= */ true);
+    Map<Integer, Receipt> otherHeads = survey.getOtherHeads();
+    if (!report.isComplete() && !ignoresUnreachable) {
+      new MissingEffects(session, group, report).reportMissingParts(lost, otherHeads);
+      return false;
+    }
+    session.access.awaitMembership(group);
+    signAndAnnounce(otherHeads.keySet());
+    progress.println("Importing the lost decisions...");
+    new LossImport(session, restored, report, otherHeads).runImport(lost);
+    return true;
+  }
+
+  /**
+   * Reaches the groups that an earlier run ignored, and signs again if the signing key is unlisted.
+   */
+  void repeatAcceptance() throws IOException {
+    signAndAnnounce(session.listOtherGroups(group));
+  }
+
+  /** The other groups remember a signed restore, which exposes a later one that contradicts it. */
+  private void signAndAnnounce(Collection<Integer> otherGroups) throws IOException {
+    Keyring keyring = session.verifier.getKeyring();
+    for (Restore restore : restored.receipt().getRestoresList()) {
+      if (!Restores.isAccepted(session.config, keyring, group, restore)) {
+        RestoreSession.awaitResult(
+            session.submitStep(
+                group,
+                RestoreRequest.newBuilder()
+                    .setRestartEpoch(restore.getRestartEpoch())
+                    .setAccept(Restores.signAcceptance(keyring, group, restore))));
+      }
+    }
+    Inspection signed = session.inspectGroup(group);
+    for (int otherGroup : otherGroups) {
+      session.voidLostBlocks(otherGroup, signed);
+    }
+  }
+}
