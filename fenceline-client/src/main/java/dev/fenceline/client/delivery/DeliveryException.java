@@ -11,7 +11,7 @@ public final class DeliveryException extends RuntimeException {
   public enum Code {
     /** The handler threw the exception's cause. */
     HANDLER_FAILED,
-    /** The member does not consume the group, or lacks a grant for one of its terminals. */
+    /** The member does not consume the group, lacks a grant, or has a retired key. */
     PERMISSION_DENIED,
     /** The group has pruned the block after the position. */
     POSITION_PRUNED,
@@ -27,7 +27,7 @@ public final class DeliveryException extends RuntimeException {
     COMMITS_LOST,
     /** There is evidence that more than 2 members of the group are faulty. */
     GROUP_DISTRUSTED,
-    /** No quorum reported the head within the timeout, or the consumer is closed. */
+    /** No quorum reported the head in time, or the call's subscription or consumer has ended. */
     UNAVAILABLE,
     /** The consumer's own thread threw the exception's cause. */
     INTERNAL

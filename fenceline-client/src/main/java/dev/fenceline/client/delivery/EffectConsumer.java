@@ -47,6 +47,12 @@ public interface EffectConsumer extends AutoCloseable {
       Position position, long replayEndSequence, DeliveryHandler handler);
 
   /**
+   * Like {@link #subscribeForReplay(Position, long, DeliveryHandler)}. If a restore has discarded
+   * {@code replayEnd}, the replay ends at the last block that it has kept.
+   */
+  Subscription subscribeForReplay(Position position, Position replayEnd, DeliveryHandler handler);
+
+  /**
    * Declares that everything up to {@code position} is durably saved, which allows the group to
    * prune it. The group's subscription sends it within 5 s, or when it is cancelled. Without a
    * subscription the call has no effect, which only delays pruning.
@@ -57,6 +63,13 @@ public interface EffectConsumer extends AutoCloseable {
   void acknowledge(Position position);
 
   /**
+   * Like {@link #acknowledge}, but it sends at once, and completes when the group has certified the
+   * acknowledgement. From then on, a store with an earlier position cannot subscribe. It fails with
+   * {@link DeliveryException.Code#UNAVAILABLE} if the group's subscription is absent or ends.
+   */
+  CompletableFuture<Void> confirmPosition(Position position);
+
+  /**
    * Returns a position at or after every block that was certified before the call. It fails with
    * {@link DeliveryException} if no quorum answers within {@code timeout}.
    */
@@ -64,7 +77,7 @@ public interface EffectConsumer extends AutoCloseable {
 
   /**
    * Cancels all subscriptions and closes the connections. It waits for a running handler, unless
-   * that handler is the caller.
+   * that handler is the caller, and up to 3 s for the last acknowledgements.
    */
   @Override
   void close();

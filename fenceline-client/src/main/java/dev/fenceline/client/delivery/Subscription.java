@@ -14,6 +14,16 @@ public interface Subscription {
    */
   CompletableFuture<Void> getTermination();
 
+  /**
+   * Completes before the first delivery, once the group has reported no acknowledgement after the
+   * start position. It fails if the subscription ends first.
+   *
+   * <p>The value is the restart epoch of the group's last restore, or 0. If it exceeds the start
+   * position's epoch, that restore may have discarded acknowledgements, so the store can still be
+   * outdated.
+   */
+  CompletableFuture<Long> getVerifiedRestartEpoch();
+
   /** Ends the subscription once a running handler call has returned. */
   void cancel();
 }

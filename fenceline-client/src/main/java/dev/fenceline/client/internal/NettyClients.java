@@ -2,7 +2,6 @@ package dev.fenceline.client.internal;
 
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
-import dev.fenceline.client.delivery.EffectConsumer;
 import dev.fenceline.client.stream.ConsumerEndpoint;
 import dev.fenceline.client.stream.StreamConsumer;
 import dev.fenceline.protocol.Principal;
@@ -21,7 +20,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +34,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class NettyClients {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyClients.class);
+
+  /** The consumers of one process share its heap. */
+  private static final AtomicLong UNPROVEN_BYTE_COUNT = new AtomicLong();
 
   private NettyClients() {}
 
@@ -63,17 +68,22 @@ public final class NettyClients {
   }
 
   /** Opens a consumer with one handler thread. {@code onFork} runs on the network thread. */
-  public static EffectConsumer openConsumer(
+  public static ConsumerEndpoint openConsumer(
       ClusterDirectory directory, Principal principal, Consumer<Fork> onFork) {
     Path evidenceDirectory = directory.getRoot().resolve(EvidenceFiles.DIRECTORY_NAME);
     NettyNode node = new NettyNode(directory, principal);
     EventExecutor handlerExecutor =
         new DefaultEventExecutor(new DefaultThreadFactory(principal + "-handler", true));
+    AtomicReference<Runnable> awaitStreams = new AtomicReference<>(() -> {});
     Runnable closeThreads =
         () -> {
           if (!handlerExecutor.isShuttingDown()) {
             // The node outlives the running handler, so that it sends the last acknowledgement.
-            handlerExecutor.execute(node::close);
+            handlerExecutor.execute(
+                () -> {
+                  Objects.requireNonNull(awaitStreams.get()).run();
+                  node.close();
+                });
             var unused = handlerExecutor.shutdownGracefully(0, 0, TimeUnit.SECONDS);
           }
           if (!handlerExecutor.inEventLoop() && !node.isOnLoop()) {
@@ -87,8 +97,11 @@ public final class NettyClients {
               node.getEnvironment(),
               group -> handlerExecutor,
               onFork.andThen(fork -> saveFork(evidenceDirectory, fork)),
-              closeThreads);
+              closeThreads,
+              UNPROVEN_BYTE_COUNT);
+      awaitStreams.set(consumer::awaitStreamClosure);
       node.setFailureHandler(consumer::failSubscriptions);
+      node.addRetirementHandler(consumer::onKeyRetired);
       StreamConsumer streams = node.start(environment -> consumer.getStreams());
       node.execute(() -> savedForks.forEach(fork -> streams.observeEvidence(fork.evidence())));
       return consumer;

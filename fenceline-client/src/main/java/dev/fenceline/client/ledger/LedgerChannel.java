@@ -13,6 +13,7 @@ import dev.fenceline.protocol.wire.LedgerRequest;
 import dev.fenceline.protocol.wire.Refusal;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,10 @@ final class LedgerChannel implements Endpoint {
 
   private final Environment environment;
   private final Map<Long, PendingRequest> requests = new LinkedHashMap<>();
+
+  /** The last retryable refusal of each pending request, which its timeout reports. */
+  private final Map<Long, String> refusalMessages = new HashMap<>();
+
   private long lastRequestId;
 
   LedgerChannel(Environment environment) {
@@ -52,20 +57,28 @@ final class LedgerChannel implements Endpoint {
                 () ->
                     reply.completeExceptionally(
                         new IOException(
-                            "the external service %s did not answer within timeout_ms=%d"
-                                .formatted(shard, timeout.toMillis()))));
+                            "the external service %s did not answer within timeout_ms=%d%s"
+                                .formatted(
+                                    shard,
+                                    timeout.toMillis(),
+                                    refusalMessages.getOrDefault(requestId, "")))));
     var unused =
         reply.whenComplete(
             (result, failure) -> {
               timer.cancel();
               requests.remove(requestId);
+              refusalMessages.remove(requestId);
             });
   }
 
   void failRequests() {
     for (PendingRequest request : List.copyOf(requests.values())) {
-      request.reply().completeExceptionally(new IOException("the ledger client is closed"));
+      request.reply().completeExceptionally(createClosedFailure());
     }
+  }
+
+  static IOException createClosedFailure() {
+    return new IOException("the ledger client is closed");
   }
 
   @Override
@@ -89,6 +102,7 @@ final class LedgerChannel implements Endpoint {
       request.reply().complete(reply);
     } else if (refusal.getCode() == ErrorCode.UNAVAILABLE
         || refusal.getCode() == ErrorCode.RESOURCE_EXHAUSTED) {
+      refusalMessages.put(reply.getRequestId(), ": " + refusal.getMessage());
       environment.scheduler().schedule(RETRY_NANOS, () -> resendRequest(request));
     } else {
       request

@@ -70,6 +70,7 @@ public final class LedgerClient implements AutoCloseable {
   // Guarded by this.
   private @Nullable ClusterOperations replicas;
   private @Nullable FencelineClient ownedClient;
+  private boolean isClosed;
 
   /** {@code timeout} applies to each request. */
   public LedgerClient(ClusterDirectory directory, Principal principal, Duration timeout) {
@@ -224,16 +225,22 @@ public final class LedgerClient implements AutoCloseable {
 
   @Override
   public void close() {
+    FencelineClient client;
+    synchronized (this) {
+      isClosed = true;
+      client = ownedClient;
+    }
     node.execute(channel::failRequests);
     node.close();
-    synchronized (this) {
-      if (ownedClient != null) {
-        ownedClient.close();
-      }
+    if (client != null) {
+      client.close();
     }
   }
 
   private synchronized ClusterOperations getReplicas() {
+    if (isClosed) {
+      throw new IllegalStateException(LedgerChannel.createClosedFailure());
+    }
     if (replicas == null) {
       ownedClient =
           FencelineClient.open(
@@ -321,7 +328,11 @@ public final class LedgerClient implements AutoCloseable {
             });
   }
 
-  private CompletableFuture<LedgerReply> sendRequest(int group, LedgerRequest.Builder request) {
+  private synchronized CompletableFuture<LedgerReply> sendRequest(
+      int group, LedgerRequest.Builder request) {
+    if (isClosed) {
+      return CompletableFuture.failedFuture(LedgerChannel.createClosedFailure());
+    }
     Principal shard = getShard(group);
     CompletableFuture<LedgerReply> reply = new CompletableFuture<>();
     node.execute(() -> channel.sendRequest(shard, request.setGroup(group), timeout, reply));

@@ -3,23 +3,40 @@ package dev.fenceline.client.stream;
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.batch.Batches;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.ConsumerAcknowledgement;
 import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Submit;
 import dev.fenceline.protocol.wire.SubmitReply;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
-/** Tells a group how far its consumer has durably processed, so that the group can prune. */
+/**
+ * Tells a group how far its consumer has durably processed, so that the group can prune and can
+ * detect an outdated store. Only a certified result confirms an acknowledgement.
+ */
 final class Acknowledger {
-  private static final long INTERVAL_MS = 5_000;
+  private static final long INTERVAL_MS = 4_000;
+  private static final long FIRST_RETRY_DELAY_MS = 1_000;
+  private static final int MAX_PENDING_BATCHES = 16;
 
   /** Blocks that hold only maintenance results are acknowledged once there are this many. */
   private static final int MAX_MAINTENANCE_BLOCKS = 1024;
 
   private final StreamContext context;
   private final int group;
+
+  /** Keeps a replica from confirming a batch with the result of an earlier stream's. */
+  private final long nonce;
 
   private long durableSequence;
   private long durableEpoch;
@@ -29,17 +46,23 @@ final class Acknowledger {
   private long significantSequence;
 
   private long nextSendTimeMs;
-  private long pendingSequence;
-  private ByteString pendingDigest = ByteString.EMPTY;
-  private int retryCount;
+  private long retryDelayMs = FIRST_RETRY_DELAY_MS;
+
+  /** The digests of the unconfirmed batches, by their sequence. */
+  private final NavigableMap<Long, ByteString> pendingDigests = new TreeMap<>();
+
+  /** Each send allows one verification for each replica, which bounds what a liar can cause. */
+  private final BitSet awaitedReplicas = new BitSet();
+
+  private final NavigableMap<Long, CompletableFuture<Void>> confirmations = new TreeMap<>();
 
   Acknowledger(StreamContext context, int group, long startSequence) {
     this.context = context;
     this.group = group;
+    this.nonce = context.createRequestId();
     // An earlier process may have stopped before it acknowledged its last blocks.
     this.significantSequence = startSequence;
-    this.nextSendTimeMs =
-        context.getTimeMs() + context.environment().random().nextLong(INTERVAL_MS);
+    this.nextSendTimeMs = context.getTimeMs() + Math.floorMod(nonce, INTERVAL_MS);
   }
 
   void onBlock(StreamBlock block) {
@@ -59,21 +82,48 @@ final class Acknowledger {
     }
   }
 
-  /** Sends what is still unconfirmed, without waiting for the interval. */
-  void sendNow(int leaderIndex) {
-    nextSendTimeMs = context.getTimeMs();
-    sendIfDue(leaderIndex);
+  /** Completes once the group has certified a durable {@code sequence}, or a later one. */
+  CompletableFuture<Void> requestConfirmation(long sequence) {
+    return sequence <= confirmedSequence
+        ? CompletableFuture.completedFuture(null)
+        : confirmations.computeIfAbsent(sequence, unused -> new CompletableFuture<>());
   }
 
-  /** Sends to the leader, and each retry to another replica, which forwards it. */
-  void sendIfDue(int leaderIndex) {
-    boolean isNeeded =
-        Math.min(significantSequence, durableSequence) > confirmedSequence
-            || durableSequence - confirmedSequence >= MAX_MAINTENANCE_BLOCKS;
-    if (!isNeeded || context.getTimeMs() < nextSendTimeMs) {
+  void failConfirmations(RuntimeException cause) {
+    while (!confirmations.isEmpty()) {
+      confirmations.pollFirstEntry().getValue().completeExceptionally(cause);
+    }
+  }
+
+  boolean isAcknowledgementNeeded() {
+    return Math.min(significantSequence, durableSequence) > confirmedSequence
+        || durableSequence - confirmedSequence >= MAX_MAINTENANCE_BLOCKS
+        || !confirmations.isEmpty();
+  }
+
+  /** Makes the next acknowledgement due, unless one awaits its reply. */
+  void skipInterval() {
+    if (pendingDigests.isEmpty()) {
+      nextSendTimeMs = context.getTimeMs();
+    }
+  }
+
+  /** Sends to the leader first. A retry goes to every replica, and followers forward it. */
+  void sendIfDue() {
+    if (!confirmations.isEmpty()) {
+      skipInterval();
+    }
+    if (context.getTimeMs() >= nextSendTimeMs) {
+      sendIfNeeded(/* isBroadcast= */ !pendingDigests.isEmpty());
+    }
+  }
+
+  void sendIfNeeded(boolean isBroadcast) {
+    if (!isAcknowledgementNeeded()) {
       return;
     }
-    nextSendTimeMs = context.getTimeMs() + INTERVAL_MS;
+    nextSendTimeMs = context.getTimeMs() + retryDelayMs;
+    retryDelayMs = Math.min(INTERVAL_MS, retryDelayMs * 2);
     Request request =
         Request.newBuilder()
             .setAcknowledge(
@@ -82,24 +132,59 @@ final class Acknowledger {
                     .setSequence(durableSequence))
             .build();
     Batches.Signed signed =
-        Batches.signBatch(context.environment().keyring(), group, List.of(request));
-    pendingSequence = durableSequence;
-    pendingDigest = signed.digest();
-    context
-        .getConnection(group, (leaderIndex + retryCount) % Quorums.GROUP_SIZE)
-        .send(Frame.newBuilder().setSubmit(Submit.newBuilder().setBatch(signed.batch())).build());
-    retryCount = (retryCount + 1) % Quorums.GROUP_SIZE;
+        Batches.signBatch(context.environment().keyring(), group, List.of(request), nonce);
+    pendingDigests.put(durableSequence, signed.digest());
+    if (pendingDigests.size() > MAX_PENDING_BATCHES) {
+      pendingDigests.pollFirstEntry();
+    }
+    awaitedReplicas.set(0, Quorums.GROUP_SIZE);
+    Frame frame =
+        Frame.newBuilder().setSubmit(Submit.newBuilder().setBatch(signed.batch())).build();
+    int leaderIndex = Quorums.getLeaderIndex(context.getHead(group).getEpoch());
+    if (isBroadcast || !context.getConnection(group, leaderIndex).send(frame)) {
+      for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
+        context.getConnection(group, index).send(frame);
+      }
+    }
   }
 
-  /** A false confirmation only delays pruning until the next significant block. */
-  void onSubmitReply(SubmitReply reply) {
-    if (!pendingDigest.isEmpty()
-        && reply.getBatchDigest().equals(pendingDigest)
-        && reply.getResultsCount() == 1
-        && StreamBlock.getKind(reply.getResults(0).getResult()) == Result.KindCase.ACKNOWLEDGED) {
-      confirmedSequence = pendingSequence;
-      pendingDigest = ByteString.EMPTY;
-      retryCount = 0;
+  void onSubmitReply(int replicaIndex, SubmitReply reply) {
+    long sequence =
+        pendingDigests.entrySet().stream()
+            .filter(pending -> pending.getValue().equals(reply.getBatchDigest()))
+            .mapToLong(Map.Entry::getKey)
+            .findFirst()
+            .orElse(0);
+    if (sequence == 0 || reply.getResultsCount() != 1 || !awaitedReplicas.get(replicaIndex)) {
+      return;
+    }
+    awaitedReplicas.clear(replicaIndex);
+    if (!isCertified(reply)) {
+      return;
+    }
+    confirmedSequence = sequence;
+    pendingDigests.headMap(sequence, true).clear();
+    retryDelayMs = FIRST_RETRY_DELAY_MS;
+    nextSendTimeMs = context.getTimeMs() + INTERVAL_MS;
+    while (!confirmations.isEmpty() && confirmations.firstKey() <= sequence) {
+      confirmations.pollFirstEntry().getValue().complete(null);
+    }
+  }
+
+  private boolean isCertified(SubmitReply reply) {
+    try {
+      CertificateVerifier.CertifiedResult certified =
+          context
+              .verifier()
+              .verifyCertificate(
+                  CertificateVerifier.createCertificate(reply.getResults(0), reply.getProof()));
+      Receipt receipt = certified.receipt();
+      return receipt.getGroup() == group
+          && certified.result().getAcknowledged().getBatchDigest().equals(reply.getBatchDigest())
+          && Restores.findLoss(context.getHead(group), receipt.getEpoch(), receipt.getSequence())
+              == null;
+    } catch (InvalidCertificateException exception) {
+      return false;
     }
   }
 }

@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -35,6 +37,7 @@ public final class ConsumerEndpoint implements EffectConsumer {
   // Guarded by this.
   private final Map<Integer, GroupSubscription> subscriptions = new TreeMap<>();
   private boolean isClosed;
+  private @Nullable RuntimeException retirement;
 
   /**
    * Creates a consumer that sends the evidence of a fork to the group's replicas.
@@ -48,10 +51,25 @@ public final class ConsumerEndpoint implements EffectConsumer {
       IntFunction<Executor> getHandlerExecutor,
       Consumer<Fork> onFork,
       Runnable onClose) {
+    this(environment, getHandlerExecutor, onFork, onClose, new AtomicLong());
+  }
+
+  /** The consumers that share {@code unprovenByteCount} have one limit on unproven blocks. */
+  public ConsumerEndpoint(
+      Environment environment,
+      IntFunction<Executor> getHandlerExecutor,
+      Consumer<Fork> onFork,
+      Runnable onClose,
+      AtomicLong unprovenByteCount) {
     this.environment = environment;
     this.getHandlerExecutor = getHandlerExecutor;
     this.onClose = onClose;
-    this.streams = new StreamConsumer(environment, onFork.andThen(this::sendEvidence));
+    this.streams =
+        new StreamConsumer(
+            environment,
+            onFork.andThen(this::sendEvidence),
+            StreamConsumer.DEFAULT_MAX_UNPROVEN_BYTES,
+            unprovenByteCount);
   }
 
   /** Returns the receiver of this consumer's network events and of saved evidence. */
@@ -64,6 +82,29 @@ public final class ConsumerEndpoint implements EffectConsumer {
     listSubscriptions()
         .forEach(
             subscription -> subscription.failWithCause(DeliveryException.Code.INTERNAL, cause));
+  }
+
+  /** Fails every present and later subscription and query. Call it on the scheduler's thread. */
+  public void onKeyRetired(RuntimeException cause) {
+    synchronized (this) {
+      retirement = cause;
+    }
+    listSubscriptions()
+        .forEach(
+            subscription ->
+                subscription.failWithCause(DeliveryException.Code.PERMISSION_DENIED, cause));
+    streams.failHeadQueries(
+        DeliveryException.Code.PERMISSION_DENIED, String.valueOf(cause.getMessage()));
+  }
+
+  /** After {@link #close}, waits until the streams have sent their last acknowledgements. */
+  public void awaitStreamClosure() {
+    CompletableFuture.allOf(
+            listSubscriptions().stream()
+                .map(GroupSubscription::getStreamClosure)
+                .toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, GroupStream.CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+        .join();
   }
 
   @Override
@@ -88,15 +129,20 @@ public final class ConsumerEndpoint implements EffectConsumer {
   @Override
   public Subscription subscribeForReplay(
       Position position, long replayEndSequence, DeliveryHandler handler) {
-    return startSubscription(position, handler, new StreamMode(true, replayEndSequence));
+    return startSubscription(
+        position, handler, new StreamMode(true, replayEndSequence, Long.MAX_VALUE));
+  }
+
+  @Override
+  public Subscription subscribeForReplay(
+      Position position, Position replayEnd, DeliveryHandler handler) {
+    return startSubscription(
+        position, handler, new StreamMode(true, replayEnd.getSequence(), replayEnd.getEpoch()));
   }
 
   @Override
   public synchronized void acknowledge(Position position) {
-    Principal principal = environment.keyring().getPrincipal();
-    if (principal.role() != Principal.Role.CONSUMER) {
-      throw new IllegalStateException(principal + " is not a consumer, so it cannot acknowledge");
-    }
+    checkRegistered();
     GroupSubscription subscription = findSubscription(position.getGroup());
     if (subscription != null) {
       subscription.acknowledgePosition(position);
@@ -104,10 +150,34 @@ public final class ConsumerEndpoint implements EffectConsumer {
   }
 
   @Override
-  public synchronized CompletableFuture<Position> readHead(int group, Duration timeout) {
+  public synchronized CompletableFuture<Void> confirmPosition(Position position) {
+    checkRegistered();
+    int group = position.getGroup();
+    GroupSubscription subscription = findSubscription(group);
+    return subscription == null
+        ? CompletableFuture.failedFuture(
+            new DeliveryException(
+                DeliveryException.Code.UNAVAILABLE, group, "there is no subscription"))
+        : subscription.confirmPosition(position);
+  }
+
+  @Override
+  public CompletableFuture<Position> readHead(int group, Duration timeout) {
+    return readHead(group, HeadKind.CERTIFIED, timeout);
+  }
+
+  public synchronized CompletableFuture<Position> readHead(
+      int group, HeadKind kind, Duration timeout) {
     checkUsable(group);
+    if (retirement != null) {
+      return CompletableFuture.failedFuture(
+          new DeliveryException(
+              DeliveryException.Code.PERMISSION_DENIED,
+              group,
+              String.valueOf(retirement.getMessage())));
+    }
     CompletableFuture<Position> head = new CompletableFuture<>();
-    environment.scheduler().execute(() -> streams.readHead(group, timeout, head));
+    environment.scheduler().execute(() -> streams.readHead(group, kind, timeout, head));
     return head.copy();
   }
 
@@ -117,7 +187,12 @@ public final class ConsumerEndpoint implements EffectConsumer {
       isClosed = true;
     }
     listSubscriptions().forEach(GroupSubscription::cancel);
-    environment.scheduler().execute(streams::cancelHeadQueries);
+    environment
+        .scheduler()
+        .execute(
+            () ->
+                streams.failHeadQueries(
+                    DeliveryException.Code.UNAVAILABLE, "the consumer is closed"));
     onClose.run();
   }
 
@@ -132,7 +207,11 @@ public final class ConsumerEndpoint implements EffectConsumer {
         new GroupSubscription(
             environment, streams, mode, getHandlerExecutor.apply(group), position, handler);
     subscriptions.put(group, subscription);
-    environment.scheduler().execute(() -> subscription.openStream(position));
+    if (retirement == null) {
+      environment.scheduler().execute(() -> subscription.openStream(position));
+    } else {
+      subscription.failWithCause(DeliveryException.Code.PERMISSION_DENIED, retirement);
+    }
     return subscription;
   }
 
@@ -143,6 +222,13 @@ public final class ConsumerEndpoint implements EffectConsumer {
 
   private synchronized List<GroupSubscription> listSubscriptions() {
     return List.copyOf(subscriptions.values());
+  }
+
+  private void checkRegistered() {
+    Principal principal = environment.keyring().getPrincipal();
+    if (principal.role() != Principal.Role.CONSUMER) {
+      throw new IllegalStateException(principal + " is not a consumer, so it cannot acknowledge");
+    }
   }
 
   private void checkUsable(int group) {

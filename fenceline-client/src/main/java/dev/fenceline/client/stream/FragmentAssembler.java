@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Fragments;
 import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.limit.MessageLimits;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.Fragment;
 import dev.fenceline.protocol.wire.StreamPage;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Joins one source's fragments of one block. The result is as unverified as any other page. */
 final class FragmentAssembler {
+  private static final MessageLimits BLOCK_LIMITS =
+      MessageLimits.compileType(BlockResults.getDescriptor());
+
   private ByteString received = ByteString.EMPTY;
 
   /** Returns the {@code fragment_offset} of the next request. */
@@ -31,7 +35,7 @@ final class FragmentAssembler {
   @Nullable StreamPage addPage(StreamPage page) {
     ByteString prefix = received;
     reset();
-    if (!page.hasFragment()) {
+    if (!page.hasFragment() && prefix.isEmpty()) {
       return page;
     }
     Fragment fragment = page.getFragment();
@@ -51,6 +55,7 @@ final class FragmentAssembler {
       return null;
     }
     try {
+      BLOCK_LIMITS.checkMessage(joined.newCodedInput());
       return page.toBuilder()
           .clearFragment()
           .clearBlocks()

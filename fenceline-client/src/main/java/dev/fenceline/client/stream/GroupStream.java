@@ -13,6 +13,7 @@ import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.StreamPage;
 import dev.fenceline.protocol.wire.StreamRequest;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,8 +31,12 @@ public final class GroupStream {
   /** A source that is silent this long after a page causes one early poll of the heads. */
   private static final long SILENCE_PROBE_MS = 150;
 
+  /** How long a closing stream waits for the confirmation of its last acknowledgement. */
+  static final long CLOSE_TIMEOUT_MS = 3_000;
+
   private final StreamContext context;
   private final int group;
+  private final StreamMode mode;
   private final StreamListener listener;
   private final LongSupplier pollIntervalMs;
   private final PageVerifier pages;
@@ -46,6 +51,15 @@ public final class GroupStream {
   private @Nullable PageConfirmation confirmation;
   private boolean isPaused;
   private boolean isClosed;
+  private final CompletableFuture<Void> closure = new CompletableFuture<>();
+
+  /** Set while the stream stays open only for its last acknowledgement. */
+  private boolean isClosing;
+
+  /** This stream's share of the context's count. */
+  private long unprovenByteCount;
+
+  private long polledSequence;
 
   /** The from_sequence of the request that awaits its page, or 0. */
   private long requestedSequence;
@@ -68,16 +82,18 @@ public final class GroupStream {
     this.pollIntervalMs = pollIntervalMs;
     this.context = context;
     this.group = group;
+    this.mode = mode;
     this.position = StreamPosition.fromPosition(start);
     Principal principal = context.environment().keyring().getPrincipal();
     this.positionCheck = new PositionCheck(principal, start, mode);
     this.refusalCheck = new RefusalCheck(principal);
     this.listener = listener;
     this.pages = new PageVerifier(context.verifier().withExpiredKeys(), group);
-    this.heads = new HeadTracker(context, group, new HeadListener());
     this.source = new SourceSelector(context, group);
+    this.heads = new HeadTracker(context, group, new HeadListener());
     this.acknowledger = new Acknowledger(context, group, position.sequence());
     this.nextHeadPollMs = context.getTimeMs();
+    this.polledSequence = position.sequence();
   }
 
   /** Returns the last delivered block. */
@@ -106,19 +122,46 @@ public final class GroupStream {
     }
   }
 
+  CompletableFuture<Void> confirmPosition(Position saved) {
+    if (isClosed || isLost(saved.getEpoch(), saved.getSequence())) {
+      return CompletableFuture.failedFuture(createConfirmationFailure());
+    }
+    acknowledgePosition(saved);
+    CompletableFuture<Void> confirmed = acknowledger.requestConfirmation(saved.getSequence());
+    updateAcknowledgement();
+    return confirmed;
+  }
+
   /** Polls the heads now; {@link StreamListener#onHead} follows once 5 replicas have answered. */
   public void pollHeads() {
     nextHeadPollMs = context.getTimeMs() + HEAD_POLL_INTERVAL_MS;
-    positionCheck.onPollStarted();
+    // An answer is compared with the position at the time of its request.
+    if (heads.isPollComplete() && polledSequence != position.sequence()) {
+      polledSequence = position.sequence();
+      positionCheck.onPollStarted();
+      heads.discardPendingAnswers();
+    }
     heads.pollHeads();
   }
 
   public void close() {
     if (!isClosed && mayAcknowledge()) {
-      acknowledger.sendNow(source.getLeaderIndex());
+      acknowledger.sendIfNeeded(/* isBroadcast= */ true);
     }
-    isClosed = true;
-    discardUnprovenData();
+    markClosed();
+  }
+
+  /** Closes once the last acknowledgement is confirmed, or after {@link #CLOSE_TIMEOUT_MS}. */
+  CompletableFuture<Void> closeAfterAcknowledgement() {
+    if (!isClosed && !isClosing) {
+      isClosing = true;
+      if (mayAcknowledge()) {
+        acknowledger.sendIfNeeded(/* isBroadcast= */ true);
+      }
+      context.schedule(CLOSE_TIMEOUT_MS, this::markClosed);
+      updateAcknowledgement();
+    }
+    return closure;
   }
 
   boolean isClosed() {
@@ -126,7 +169,7 @@ public final class GroupStream {
   }
 
   long getUnprovenByteCount() {
-    return pages.getUnprovenByteCount() + fragments.getOffset();
+    return unprovenByteCount;
   }
 
   void onTick() {
@@ -141,15 +184,17 @@ public final class GroupStream {
       isProbeArmed &= !isSilent;
       pollHeads();
     }
-    if (!isPaused
+    // A source that has sent blocks also owes their proof.
+    long expectedSequence =
+        Math.max(getHead().getSequence(), position.sequence() + (unprovenByteCount > 0 ? 1 : 0));
+    source.limitTarget(expectedSequence);
+    if (needsPages()
         && positionCheck.isReady()
-        && source.checkStarvation(position.sequence(), getHead().getSequence())) {
+        && source.checkStarvation(position.sequence(), expectedSequence)) {
       changeSource("it is behind the proven head");
     }
     requestPage();
-    if (mayAcknowledge()) {
-      acknowledger.sendIfDue(source.getLeaderIndex());
-    }
+    updateAcknowledgement();
   }
 
   void onConnected(int replicaIndex) {
@@ -181,7 +226,8 @@ public final class GroupStream {
     if (frame.hasStatusReply()) {
       heads.onStatus(replicaIndex, frame.getStatusReply());
     } else if (frame.hasSubmitReply()) {
-      acknowledger.onSubmitReply(frame.getSubmitReply());
+      acknowledger.onSubmitReply(replicaIndex, frame.getSubmitReply());
+      updateAcknowledgement();
     } else if (!frame.getStreamPage().getReceipt().isEmpty()) {
       onReceipt(replicaIndex, frame.getStreamPage().getReceipt());
     } else if (frame.hasStreamPage()
@@ -190,15 +236,47 @@ public final class GroupStream {
         && frame.getStreamPage().getFromSequence() == requestedSequence) {
       requestedSequence = 0;
       onPage(frame.getStreamPage());
+    } else if (frame.getStreamPage().getFromSequence() > position.sequence()
+        && !frame.getStreamPage().hasRefusal()) {
+      source.onUnusedData(replicaIndex);
     }
   }
 
   private void closeWithFailure(DeliveryException failure) {
     if (!isClosed) {
-      isClosed = true;
-      discardUnprovenData();
+      markClosed();
       listener.onFailure(failure);
     }
+  }
+
+  private void markClosed() {
+    isClosed = true;
+    discardUnprovenData();
+    acknowledger.failConfirmations(createConfirmationFailure());
+    closure.complete(null);
+  }
+
+  private DeliveryException createConfirmationFailure() {
+    return new DeliveryException(
+        DeliveryException.Code.UNAVAILABLE,
+        group,
+        "the subscription has ended, or a restore has discarded the acknowledged position");
+  }
+
+  private void updateAcknowledgement() {
+    if (isClosing && !acknowledger.isAcknowledgementNeeded()) {
+      markClosed();
+    } else if (!isClosed && mayAcknowledge()) {
+      if (isClosing) {
+        acknowledger.skipInterval();
+      }
+      acknowledger.sendIfDue();
+    }
+  }
+
+  /** A closing stream may need the next block to confirm its position. */
+  private boolean needsPages() {
+    return isClosing ? !positionCheck.isConfirmed() : !isPaused;
   }
 
   /** Discards the source's unproven blocks. The next tick asks the new source. */
@@ -217,20 +295,30 @@ public final class GroupStream {
     return Restores.findLoss(getHead(), epoch, sequence) != null;
   }
 
-  /** A position from another history would let the group prune blocks that were never delivered. */
+  /**
+   * A position from another history would let the group prune blocks that were never delivered, and
+   * one that has not passed its checks may be from an outdated store.
+   */
   private boolean mayAcknowledge() {
-    return positionCheck.isConfirmed();
+    return positionCheck.isConfirmed() && positionCheck.isReady();
   }
 
   private void discardUnprovenData() {
     confirmation = null;
     pages.clear();
     fragments.reset();
+    updateUnprovenByteCount();
+  }
+
+  private void updateUnprovenByteCount() {
+    long byteCount = pages.getUnprovenByteCount() + fragments.getOffset();
+    context.unprovenByteCount().addAndGet(byteCount - unprovenByteCount);
+    unprovenByteCount = byteCount;
   }
 
   private void requestPage() {
     if (isClosed
-        || isPaused
+        || !needsPages()
         || requestedSequence != 0
         || requestTimer != null
         || confirmation != null
@@ -271,13 +359,14 @@ public final class GroupStream {
       changeSource(String.valueOf(exception.getMessage()));
       return;
     }
+    updateUnprovenByteCount();
     if (!blocks.isEmpty() && context.verifier().hasExpiredKeys(page.getProof())) {
       confirmation = new PageConfirmation(blocks, page.getProof());
       confirmation.requestReceipts(context);
     } else if (!blocks.isEmpty()) {
       deliverBlocks(blocks, page.getProof());
-    } else if (page.hasFragment()) {
-      source.onFragment();
+    } else {
+      source.onUnusedData(source.getSourceIndex());
     }
     long delayMs = requestTimeMs + pollIntervalMs.getAsLong() - context.getTimeMs();
     if (delayMs > 0
@@ -352,10 +441,15 @@ public final class GroupStream {
       if (positionCheck.isSuspended(getHead()) || isLost(head.getEpoch(), head.getSequence())) {
         return;
       }
+      if (mode.isSubscription() && status.hasPendingRestore()) {
+        // A restored replica has lost acknowledgements, and the group's next block proves that.
+        return;
+      }
       boolean wasReady = positionCheck.isReady();
       positionCheck.checkRestores(getHead());
       positionCheck.checkStatus(replicaIndex, status, head);
-      if (!wasReady) {
+      if (!wasReady && positionCheck.isReady()) {
+        listener.onPositionVerified(Restores.getRestartEpoch(getHead()));
         requestPage();
       }
     }

@@ -38,6 +38,8 @@ final class GroupSubscription implements Subscription, StreamListener {
   private final Executor executor;
   private final DeliveryHandler handler;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private final CompletableFuture<Long> verifiedRestartEpoch = new CompletableFuture<>();
+  private final CompletableFuture<Void> streamClosure = new CompletableFuture<>();
   private volatile Position position;
 
   /** The last position that the handler has been given. */
@@ -81,17 +83,29 @@ final class GroupSubscription implements Subscription, StreamListener {
   }
 
   void acknowledgePosition(Position saved) {
-    if (saved.isAfter(offeredPosition)) {
-      throw new IllegalArgumentException(
-          "position %s is not delivered; the last delivery ends at %s"
-              .formatted(saved, offeredPosition));
-    }
+    checkOffered(saved);
     scheduler.execute(
         () -> {
           if (stream != null) {
             stream.acknowledgePosition(saved);
           }
         });
+  }
+
+  CompletableFuture<Void> confirmPosition(Position saved) {
+    checkOffered(saved);
+    return CompletableFuture.completedFuture(saved)
+        .thenComposeAsync(
+            durable ->
+                stream == null
+                    ? CompletableFuture.<Void>failedFuture(createEndFailure())
+                    : stream.confirmPosition(durable),
+            scheduler::execute);
+  }
+
+  /** Completes after the termination, once the stream has sent its last acknowledgement. */
+  CompletableFuture<Void> getStreamClosure() {
+    return streamClosure;
   }
 
   void failWithCause(DeliveryException.Code code, Throwable cause) {
@@ -111,6 +125,16 @@ final class GroupSubscription implements Subscription, StreamListener {
   @Override
   public CompletableFuture<Void> getTermination() {
     return termination.copy();
+  }
+
+  @Override
+  public CompletableFuture<Long> getVerifiedRestartEpoch() {
+    return verifiedRestartEpoch.copy();
+  }
+
+  @Override
+  public void onPositionVerified(long restartEpoch) {
+    verifiedRestartEpoch.complete(restartEpoch);
   }
 
   @Override
@@ -146,6 +170,19 @@ final class GroupSubscription implements Subscription, StreamListener {
     }
     updateStream();
     startNextStep();
+  }
+
+  private void checkOffered(Position saved) {
+    if (saved.isAfter(offeredPosition)) {
+      throw new IllegalArgumentException(
+          "position %s is not delivered; the last delivery ends at %s"
+              .formatted(saved, offeredPosition));
+    }
+  }
+
+  private DeliveryException createEndFailure() {
+    return new DeliveryException(
+        DeliveryException.Code.UNAVAILABLE, position.getGroup(), "the subscription has ended");
   }
 
   private static List<QueuedDelivery> splitBlocks(List<VerifiedBlock> blocks, Position end) {
@@ -200,10 +237,14 @@ final class GroupSubscription implements Subscription, StreamListener {
   private void completeTermination(@Nullable DeliveryException cause) {
     scheduler.execute(
         () -> {
-          if (stream != null) {
-            stream.close();
+          if (stream == null) {
+            streamClosure.complete(null);
+          } else {
+            var unused =
+                stream.closeAfterAcknowledgement().thenRun(() -> streamClosure.complete(null));
           }
         });
+    verifiedRestartEpoch.completeExceptionally(cause == null ? createEndFailure() : cause);
     if (cause == null) {
       termination.complete(null);
     } else {

@@ -16,6 +16,7 @@ final class HeadQuery implements HeadTracker.Listener {
 
   private final StreamContext context;
   private final int group;
+  private final HeadKind kind;
   private final long deadlineMs;
   private final CompletableFuture<Position> result;
   private final HeadTracker heads;
@@ -26,9 +27,14 @@ final class HeadQuery implements HeadTracker.Listener {
   private Position highestHead;
 
   HeadQuery(
-      StreamContext context, int group, Duration timeout, CompletableFuture<Position> result) {
+      StreamContext context,
+      int group,
+      HeadKind kind,
+      Duration timeout,
+      CompletableFuture<Position> result) {
     this.context = context;
     this.group = group;
+    this.kind = kind;
     this.deadlineMs = context.getTimeMs() + timeout.toMillis();
     this.result = result;
     this.heads = new HeadTracker(context, group, this);
@@ -83,7 +89,7 @@ final class HeadQuery implements HeadTracker.Listener {
     if (coveredCount < Quorums.QUORUM) {
       return;
     }
-    if (context.getHead(group).getIsSuspended()) {
+    if (context.getHead(group).getIsSuspended() && kind != HeadKind.CERTIFIED_OR_SUSPENDED) {
       // Later blocks will reinstate effects that were delivered before the restore.
       failQuery(DeliveryException.Code.RESTORE_PENDING, Restores.describeSuspension(group));
     } else {

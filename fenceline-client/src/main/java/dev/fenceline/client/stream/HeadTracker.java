@@ -39,26 +39,37 @@ final class HeadTracker {
     this.context = context;
     this.group = group;
     this.listener = listener;
+    this.requestId = context.createRequestId();
   }
 
-  /** Asks 5 connected replicas in rotation, or all of them if the last poll was incomplete. */
-  void pollHeads() {
-    boolean wasComplete = Integer.bitCount(answeredReplicas) >= Quorums.QUORUM;
-    int targetCount = wasComplete ? Quorums.QUORUM : Quorums.GROUP_SIZE;
+  boolean isPollComplete() {
+    return Integer.bitCount(answeredReplicas) >= Quorums.QUORUM;
+  }
+
+  /** Until this call, the answer to any earlier request counts, however long it takes. */
+  void discardPendingAnswers() {
     requestId = context.createRequestId();
     awaitedReplicas = 0;
-    answeredReplicas = 0;
-    for (int step = 0;
-        step < Quorums.GROUP_SIZE && Integer.bitCount(awaitedReplicas) < targetCount;
-        step++) {
-      requestHead((nextReplicaIndex + step) % Quorums.GROUP_SIZE);
+  }
+
+  /** Asks 5 connected replicas in rotation, or all of them if the last poll is incomplete. */
+  void pollHeads() {
+    int remainingCount = Quorums.GROUP_SIZE;
+    if (isPollComplete()) {
+      remainingCount = Quorums.QUORUM;
+      answeredReplicas = 0;
+    }
+    for (int step = 0; step < Quorums.GROUP_SIZE && remainingCount > 0; step++) {
+      if (requestHead((nextReplicaIndex + step) % Quorums.GROUP_SIZE)) {
+        remainingCount--;
+      }
     }
     nextReplicaIndex = (nextReplicaIndex + 1) % Quorums.GROUP_SIZE;
   }
 
   /** Includes a new connection in the current poll. */
   void onConnected(int replicaIndex) {
-    if (Integer.bitCount(answeredReplicas) < Quorums.QUORUM) {
+    if (!isPollComplete()) {
       requestHead(replicaIndex);
     }
   }
@@ -71,10 +82,11 @@ final class HeadTracker {
     }
     awaitedReplicas &= ~bit;
     Position head = observeStatus(status);
-    if (head != null && status.getState() == ReplicaState.ACTIVE && (answeredReplicas & bit) == 0) {
+    if (head != null && status.getState() == ReplicaState.ACTIVE) {
+      boolean wasComplete = isPollComplete();
       answeredReplicas |= bit;
       listener.onActiveStatus(replicaIndex, status, head);
-      if (Integer.bitCount(answeredReplicas) == Quorums.QUORUM) {
+      if (!wasComplete && isPollComplete()) {
         listener.onPollCompleted();
       }
     }
@@ -103,11 +115,13 @@ final class HeadTracker {
     return Position.parseReceipt(status.getHead().getReceipts(0).toByteArray());
   }
 
-  private void requestHead(int replicaIndex) {
+  private boolean requestHead(int replicaIndex) {
     Frame request =
         Frame.newBuilder().setStatus(StatusRequest.newBuilder().setRequestId(requestId)).build();
-    if (context.getConnection(group, replicaIndex).send(request)) {
+    boolean isSent = context.getConnection(group, replicaIndex).send(request);
+    if (isSent) {
       awaitedReplicas |= 1 << replicaIndex;
     }
+    return isSent;
   }
 }

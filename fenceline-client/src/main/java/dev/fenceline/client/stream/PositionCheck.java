@@ -38,6 +38,7 @@ final class PositionCheck {
 
   private Position newestHead;
   private boolean isAcknowledgementPending;
+  private long replayEndSequence;
 
   /** Each replica's latest report of the sequence that this consumer has acknowledged. */
   private final Map<Integer, Long> acknowledgedSequences = new TreeMap<>();
@@ -94,6 +95,7 @@ final class PositionCheck {
 
   /** Checks that no restore in {@code head} has discarded the position. */
   void checkRestores(Receipt head) {
+    replayEndSequence = mode.getReplayEndSequence(head);
     Restore loss = Restores.findLoss(head, position.getEpoch(), position.getSequence());
     if (loss != null && (mode.isSubscription() || position.getReceiptHash().isPresent())) {
       throw new DeliveryException(
@@ -155,8 +157,7 @@ final class PositionCheck {
             .orElse(0));
     List<Long> later =
         acknowledgedSequences.values().stream()
-            .filter(
-                sequence -> sequence > Math.max(position.getSequence(), mode.replayEndSequence()))
+            .filter(sequence -> sequence > Math.max(position.getSequence(), replayEndSequence))
             .toList();
     if (later.size() >= Quorums.WEAK_QUORUM) {
       throw createFailure(

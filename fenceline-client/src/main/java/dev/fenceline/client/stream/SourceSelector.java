@@ -3,11 +3,13 @@ package dev.fenceline.client.stream;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.wire.Receipt;
+import java.util.BitSet;
 
 /** Chooses the replica to stream from, and decides when that replica is too slow. */
 final class SourceSelector {
   private static final long MIN_TIMEOUT_MS = 200;
   private static final long MAX_TIMEOUT_MS = 12_800;
+  private static final int SLOW_LINK_FACTOR = 8;
 
   private final StreamContext context;
   private final int group;
@@ -16,6 +18,10 @@ final class SourceSelector {
   private int leaderIndex = -1;
   private int failureCount;
   private long timeoutMs = MIN_TIMEOUT_MS;
+  private long maxTimeoutMs = MAX_TIMEOUT_MS;
+
+  /** The replicas that have sent blocks, but no timely proof, since the last progress. */
+  private final BitSet slowReplicas = new BitSet();
 
   /** A proven head that the source has to deliver by {@code deadlineMs}, or 0. */
   private long targetSequence;
@@ -32,10 +38,6 @@ final class SourceSelector {
     return sourceIndex;
   }
 
-  int getLeaderIndex() {
-    return Math.max(0, leaderIndex);
-  }
-
   Connection getConnection() {
     return context.getConnection(group, sourceIndex);
   }
@@ -46,7 +48,9 @@ final class SourceSelector {
     if (receipt.getSequence() >= targetSequence) {
       targetSequence = 0;
       timeoutMs = MIN_TIMEOUT_MS;
+      maxTimeoutMs = MAX_TIMEOUT_MS;
     }
+    slowReplicas.clear();
     if (sourceIndex == leaderIndex && failureCount < Quorums.GROUP_SIZE) {
       selectNextSource();
     } else if (sourceIndex != leaderIndex) {
@@ -66,7 +70,7 @@ final class SourceSelector {
     if (targetSequence == 0 || context.getTimeMs() < deadlineMs) {
       return false;
     }
-    timeoutMs = Math.min(MAX_TIMEOUT_MS, timeoutMs * 2);
+    timeoutMs = Math.min(maxTimeoutMs, timeoutMs * 2);
     return true;
   }
 
@@ -75,10 +79,25 @@ final class SourceSelector {
     deadlineMs = context.getTimeMs() + timeoutMs;
   }
 
-  /** Once the timeout is at its maximum, a large block may take longer than it. */
-  void onFragment() {
-    if (timeoutMs == MAX_TIMEOUT_MS) {
-      extendDeadline();
+  /**
+   * Notes blocks that have no proof yet, or that came too late. Once 3 replicas, and so an honest
+   * one, have sent such blocks, the link needs a longer timeout. Liars alone cannot extend it.
+   */
+  void onUnusedData(int replicaIndex) {
+    if (targetSequence == 0 || slowReplicas.get(replicaIndex)) {
+      return;
+    }
+    slowReplicas.set(replicaIndex);
+    if (slowReplicas.cardinality() >= Quorums.WEAK_QUORUM) {
+      maxTimeoutMs = Math.max(maxTimeoutMs, timeoutMs * SLOW_LINK_FACTOR);
+      slowReplicas.clear();
+    }
+  }
+
+  /** Drops a target that only the discarded blocks of a source had set. */
+  void limitTarget(long headSequence) {
+    if (targetSequence > headSequence) {
+      targetSequence = 0;
     }
   }
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,7 @@ public final class StreamConsumer implements Endpoint {
   private static final long POLL_INTERVAL_PER_GROUP_MS = 2;
 
   /** Exceeds the results between two checkpoints, which an honest source may send unproven. */
-  private static final long DEFAULT_MAX_UNPROVEN_BYTES = 256L << 20;
+  static final long DEFAULT_MAX_UNPROVEN_BYTES = 256L << 20;
 
   private final StreamContext context;
   private final Consumer<Fork> onFork;
@@ -57,6 +58,15 @@ public final class StreamConsumer implements Endpoint {
 
   /** {@code maxUnprovenBytes} bounds the blocks that await a proof, over all groups. */
   public StreamConsumer(Environment environment, Consumer<Fork> onFork, long maxUnprovenBytes) {
+    this(environment, onFork, maxUnprovenBytes, new AtomicLong());
+  }
+
+  /** The consumers that share {@code unprovenByteCount} have one limit. */
+  StreamConsumer(
+      Environment environment,
+      Consumer<Fork> onFork,
+      long maxUnprovenBytes,
+      AtomicLong unprovenByteCount) {
     CertificateVerifier verifier = environment.createVerifier();
     this.onFork = onFork;
     this.maxUnprovenBytes = maxUnprovenBytes;
@@ -65,7 +75,8 @@ public final class StreamConsumer implements Endpoint {
             environment,
             verifier,
             new ForkDetector(verifier, this::handleFork, RECEIPT_WINDOW, 0),
-            new TreeMap<>());
+            new TreeMap<>(),
+            unprovenByteCount);
   }
 
   /**
@@ -110,15 +121,14 @@ public final class StreamConsumer implements Endpoint {
     }
   }
 
-  void readHead(int group, Duration timeout, CompletableFuture<Position> result) {
-    HeadQuery query = new HeadQuery(context, group, timeout, result);
+  void readHead(int group, HeadKind kind, Duration timeout, CompletableFuture<Position> result) {
+    HeadQuery query = new HeadQuery(context, group, kind, timeout, result);
     headQueries.add(query);
     query.pollUntilDone();
   }
 
-  void cancelHeadQueries() {
-    headQueries.forEach(
-        query -> query.failQuery(DeliveryException.Code.UNAVAILABLE, "the consumer is closed"));
+  void failHeadQueries(DeliveryException.Code code, String message) {
+    List.copyOf(headQueries).forEach(query -> query.failQuery(code, message));
   }
 
   @Override
@@ -198,8 +208,7 @@ public final class StreamConsumer implements Endpoint {
   }
 
   private void limitUnprovenBytes() {
-    if (streams.values().stream().mapToLong(GroupStream::getUnprovenByteCount).sum()
-        > maxUnprovenBytes) {
+    if (context.unprovenByteCount().get() > maxUnprovenBytes) {
       Collections.max(streams.values(), Comparator.comparingLong(GroupStream::getUnprovenByteCount))
           .changeSource("it sent too many blocks without a proof");
     }

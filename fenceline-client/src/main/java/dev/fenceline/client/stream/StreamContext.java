@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,8 @@ record StreamContext(
     Environment environment,
     CertificateVerifier verifier,
     ForkDetector forkDetector,
-    Map<Integer, Receipt> heads) {
+    Map<Integer, Receipt> heads,
+    AtomicLong unprovenByteCount) {
   /** Returns the newest proven receipt of {@code group}, or the default instance. */
   Receipt getHead(int group) {
     return heads.getOrDefault(group, Receipt.getDefaultInstance());

@@ -11,6 +11,12 @@ public interface StreamListener {
    */
   void onBlocks(List<StreamBlock> blocks, StreamPosition position);
 
+  /**
+   * Reports once, before any block, that a subscription's position has passed its checks in the
+   * history that began with {@code restartEpoch}.
+   */
+  default void onPositionVerified(long restartEpoch) {}
+
   /** Reports the highest proven sequence, each time that 5 replicas have answered a poll. */
   default void onHead(long headSequence) {}
 

@@ -8,7 +8,9 @@ import dev.fenceline.protocol.Fragments;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.Fragment;
+import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.StreamPage;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -18,7 +20,7 @@ class FragmentAssemblerTest {
   private final FragmentAssembler assembler = new FragmentAssembler();
   private final BlockResults block =
       BlockResults.newBuilder()
-          .setReceipt(ByteString.copyFromUtf8("receipt"))
+          .setReceipt(Receipt.newBuilder().setSequence(1).build().toByteString())
           .addAllResults(
               IntStream.range(0, 100)
                   .mapToObj(index -> ByteString.copyFromUtf8(("result-" + index).repeat(6000)))
@@ -47,6 +49,22 @@ class FragmentAssemblerTest {
       assertThatIllegalArgumentException()
           .isThrownBy(() -> addFragment(fault.apply(createNextFragment())));
       assertThat(assembler.getOffset()).isZero();
+    }
+  }
+
+  @Test
+  void refusesAPageWithoutAFragmentInsideABlock() {
+    addFragment(createNextFragment());
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> assembler.addPage(StreamPage.newBuilder().addBlocks(block).build()));
+  }
+
+  @Test
+  void refusesUnknownFieldsAndExcessResultsBeforeParsingThem() {
+    for (ByteString field : List.of(ByteString.fromHex("1a00"), ByteString.fromHex("1200"))) {
+      byte[] bytes = ByteString.copyFrom(Collections.nCopies(300_000, field)).toByteArray();
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> addFragment(Fragments.createFragment(bytes, 0).toBuilder()));
     }
   }
 
