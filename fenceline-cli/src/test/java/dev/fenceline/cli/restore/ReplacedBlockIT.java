@@ -66,6 +66,7 @@ class ReplacedBlockIT {
             getLogPath(replica),
             record ->
                 Optional.of(record).filter(bytes -> parseProvenSequence(bytes) < preparedSequence));
+        clearMarker(replica);
       }
       runCommand("backup", "--group=0", "--output", backup).getOutput();
       for (Principal replica : replicas) {
@@ -94,6 +95,11 @@ class ReplacedBlockIT {
   /** Leaves the log of a replica that has voted for the block, but received no certificate. */
   private void removeCertificates(Principal replica) throws IOException {
     PreparedBlocks.removeCertificates(getLogPath(replica));
+    clearMarker(replica);
+  }
+
+  /** Rewriting a log sets its lost-votes marker. */
+  private void clearMarker(Principal replica) throws IOException {
     try (DataDirectory data =
             DataDirectory.open(
                 cluster.getDirectory().getDataDirectory(replica),
