@@ -2,6 +2,7 @@ package dev.fenceline.cli;
 
 import dev.fenceline.server.process.ServerJvm;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
@@ -55,7 +56,15 @@ public final class Main {
     if (arguments.length > 0 && SERVER_COMMANDS.contains(arguments[0])) {
       ServerJvm.configureWarmUp();
     }
-    System.exit(createCommandLine(arguments).execute(arguments));
+    CommandLine commandLine = createCommandLine(arguments);
+    PrintWriter output = commandLine.getOut();
+    int exitCode = commandLine.setOut(output).execute(arguments);
+    // Both streams discard their I/O errors. The first call also flushes.
+    if (output.checkError() || System.out.checkError()) {
+      System.err.println("fenceline: cannot write to standard output, so the output is incomplete");
+      exitCode = Math.max(exitCode, ExitCode.SOFTWARE);
+    }
+    System.exit(exitCode);
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.fenceline.cli;
 import static dev.fenceline.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +47,22 @@ class MainTest {
 
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.errors()).isEqualToIgnoringNewLines("fenceline: " + file + " does not exist");
+  }
+
+  @Test
+  void failsIfItsOutputCannotBeWritten() throws Exception {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "--version")
+            .redirectOutput(new File("/dev/full"))
+            .start();
+
+    assertThat(process.getErrorStream().readAllBytes()).asString().contains("standard output");
+    assertThat(process.waitFor()).isEqualTo(1);
   }
 
   private static void checkHelp(CommandLine command, List<String> path) {

@@ -66,21 +66,39 @@ final class ClusterInitializer {
 
   /**
    * Replaces each unused data directory inside the cluster directory by one under the data root. It
-   * deletes before it formats, so that a crash cannot leave two directories that claim to be new.
+   * formats under another name, retires the source and then renames, so a failure leaves exactly
+   * one directory that claims to be new, and a repeated call finishes the move.
    */
   static void moveUnusedData(ClusterDirectory directory, List<Principal> members)
       throws IOException {
     ClusterDirectory bundle = getDefaultLayout(directory);
+    ClusterDirectory staging = directory.withDataRoot(directory.getDataRoot().resolve(".staging"));
     for (Principal member : listUnmovedMembers(directory, members)) {
       Path source = bundle.getDataDirectory(member);
-      if (!isUnused(bundle, member)) {
-        throw new IOException(
-            "%s has been used; stop %s and move it to %s with mv"
-                .formatted(source, member, directory.getDataRoot()));
+      Path retiredSource = getRetiredPath(directory, member);
+      if (DurableFiles.isPresent(source)) {
+        if (!isUnused(bundle, member)) {
+          throw new IOException(
+              "%s has been used; stop %s and move it to %s with mv"
+                  .formatted(source, member, directory.getDataRoot()));
+        }
+        DurableFiles.deleteRecursively(staging.getDataDirectory(member));
+        DurableFiles.createDirectories(staging.getDataRoot());
+        formatMembers(staging, List.of(member));
+        DurableFiles.renameFile(source, retiredSource);
       }
-      DurableFiles.deleteRecursively(source);
-      formatMembers(directory, List.of(member));
+      DurableFiles.renameFile(staging.getDataDirectory(member), directory.getDataDirectory(member));
+      DurableFiles.syncFile(staging.getDataRoot());
+      DurableFiles.deleteRecursively(retiredSource);
     }
+    if (DurableFiles.isPresent(staging.getDataRoot())
+        && DurableFiles.listFiles(staging.getDataRoot()).isEmpty()) {
+      Files.delete(staging.getDataRoot());
+    }
+  }
+
+  private static Path getRetiredPath(ClusterDirectory directory, Principal member) {
+    return getDefaultLayout(directory).getDataRoot().resolve(member + ".moved");
   }
 
   private static boolean isUnused(ClusterDirectory directory, Principal member) throws IOException {
@@ -99,7 +117,8 @@ final class ClusterInitializer {
     return members.stream()
         .filter(
             member ->
-                Files.exists(getDefaultLayout(directory).getDataDirectory(member))
+                (Files.exists(getDefaultLayout(directory).getDataDirectory(member))
+                        || Files.exists(getRetiredPath(directory, member)))
                     && !Files.exists(directory.getDataDirectory(member)))
         .toList();
   }

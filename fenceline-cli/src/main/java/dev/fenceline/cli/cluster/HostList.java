@@ -8,6 +8,7 @@ import dev.fenceline.protocol.config.ClusterFileReader;
 import dev.fenceline.protocol.config.ClusterLayout;
 import dev.fenceline.protocol.config.ConfigException;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -67,9 +68,11 @@ record HostList(
           "fqdn");
 
   /** These may be a column's title as well as a host. */
-  private static final Pattern AMBIGUOUS_TITLE = Pattern.compile("(name|server|machine|node)s?");
+  private static final Pattern AMBIGUOUS_TITLE =
+      Pattern.compile("(name|server|machine|node)s?|column[0-9]*|ipv[46]");
 
   private static final Pattern WORD = Pattern.compile("[a-z_-]+");
+  private static final Pattern ADDRESS = Pattern.compile("[0-9.]+|.*:.*");
 
   private record Line(int number, String host, List<String> fields) {}
 
@@ -78,12 +81,12 @@ record HostList(
         new HostList(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new HashMap<>());
     Map<String, Integer> hostLines = new HashMap<>();
     for (Line line : skipHeader(file, parseLines(file))) {
-      Integer firstLine = hostLines.putIfAbsent(line.host(), line.number());
-      if (firstLine != null) {
-        throw new ConfigException(
-            file, line.number(), "host " + line.host() + " is already on line " + firstLine);
-      }
       try {
+        Integer firstLine = hostLines.putIfAbsent(normalizeHost(line.host()), line.number());
+        if (firstLine != null) {
+          throw new IllegalArgumentException(
+              "host " + line.host() + " is already on line " + firstLine);
+        }
         hosts.addHost(line.host(), line.fields());
       } catch (IllegalArgumentException exception) {
         throw new ConfigException(file, line.number(), String.valueOf(exception.getMessage()));
@@ -101,7 +104,7 @@ record HostList(
         if (!hosts.sites.containsKey(host)) {
           throw new ConfigException(
               file,
-              Objects.requireNonNull(hostLines.get(host)),
+              Objects.requireNonNull(hostLines.get(normalizeHost(host))),
               "host " + host + " needs site=NAME, since other replica hosts have a site");
         }
       }
@@ -112,6 +115,23 @@ record HostList(
               .formatted(file, hosts.replicaHosts.size(), Quorums.GROUP_SIZE));
     }
     return hosts;
+  }
+
+  /**
+   * Returns one spelling for each address. Throws {@link IllegalArgumentException} for an invalid
+   * host, and for an IPv4 form such as {@code 010.0.0.1}, which programs read in different ways.
+   */
+  static String normalizeHost(String host) {
+    ClusterFileReader.checkHost(host);
+    if (!ADDRESS.matcher(host).matches()) {
+      return host.toLowerCase(Locale.ROOT).replaceFirst("\\.$", "");
+    }
+    String address = InetAddress.ofLiteral(host).getHostAddress();
+    if (!host.contains(":") && !address.equals(host)) {
+      throw new IllegalArgumentException(
+          "host " + Names.quote(host) + " is not 4 numbers without leading zeros");
+    }
+    return address;
   }
 
   private static List<Line> parseLines(Path file) throws IOException {
@@ -152,7 +172,12 @@ record HostList(
             && others.stream()
                 .limit(Quorums.GROUP_SIZE - 1)
                 .noneMatch(line -> WORD.matcher(line.host()).matches());
-    if (isOnlyWord || AMBIGUOUS_TITLE.matcher(first.host()).matches()) {
+    boolean isOnlyName =
+        !ADDRESS.matcher(first.host()).matches()
+            && others.stream()
+                .limit(Quorums.GROUP_SIZE - 1)
+                .allMatch(line -> ADDRESS.matcher(line.host()).matches());
+    if (isOnlyWord || isOnlyName || AMBIGUOUS_TITLE.matcher(first.host()).matches()) {
       throw new ConfigException(
           file,
           first.number(),
@@ -173,7 +198,6 @@ record HostList(
   }
 
   private void addHost(String host, List<String> fields) {
-    ClusterFileReader.checkHost(host);
     Set<String> roles = new LinkedHashSet<>();
     for (String field : fields) {
       if (field.startsWith(SITE_PREFIX)) {
