@@ -192,6 +192,12 @@ public final class Engine implements StateMachine {
   }
 
   @Override
+  public boolean isClockStalled(long wallClockMs) {
+    return getReservationCount() > 0
+        && state.clock.isBackwardJump(GroupClock.clampTimeMs(wallClockMs));
+  }
+
+  @Override
   public List<Reservation> listReservations(long wallClockMs, long minimumAgeMs, int limit) {
     long nowMs = getGroupClockMs(wallClockMs);
     List<Reservation> listed = new ArrayList<>();

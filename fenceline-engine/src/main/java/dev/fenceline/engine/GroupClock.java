@@ -38,11 +38,15 @@ final class GroupClock {
   }
 
   void advanceTime(long blockTimeMs) {
-    if (nowMs - (blockTimeMs + offsetMs) > backwardJumpMs) {
+    if (isBackwardJump(blockTimeMs)) {
       offsetMs = nowMs - blockTimeMs;
     }
     nowMs = projectTimeMs(blockTimeMs);
     observeTimestamp(blockTimeMs * 1000);
+  }
+
+  boolean isBackwardJump(long blockTimeMs) {
+    return nowMs - (blockTimeMs + offsetMs) > backwardJumpMs;
   }
 
   void skipTime(long durationMs) {

@@ -160,6 +160,9 @@ public interface StateMachine {
   /** Returns whether a block made now would let launches pass a reservation that is in doubt. */
   boolean isClockAdvanceDue(long wallClockMs);
 
+  /** Returns whether the group has a reservation, and a backward step has stopped its clock. */
+  boolean isClockStalled(long wallClockMs);
+
   /** Returns up to {@code limit} reservations of at least {@code minimumAgeMs}, oldest first. */
   List<Reservation> listReservations(long wallClockMs, long minimumAgeMs, int limit);
 

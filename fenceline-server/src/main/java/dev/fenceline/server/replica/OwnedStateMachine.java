@@ -174,6 +174,11 @@ final class OwnedStateMachine implements StateMachine {
   }
 
   @Override
+  public boolean isClockStalled(long wallClockMs) {
+    return getDelegate().isClockStalled(wallClockMs);
+  }
+
+  @Override
   public List<Reservation> listReservations(long wallClockMs, long minimumAgeMs, int limit) {
     return getDelegate().listReservations(wallClockMs, minimumAgeMs, limit);
   }

@@ -31,22 +31,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadBarrier {
 
-  /** For all principals together. */
-  private static final long MAX_WAITING_BYTES = 20 << 20;
-
-  private static final long RESERVED_WAITING_BYTES = 4 << 20;
-
   /** A request that waits at the barrier. */
   abstract static class Waiter {
     final Connection connection;
+    private final SharedCapacity<Principal> capacity;
     private int byteCount;
     private long arrivalNanos;
     private long requiredSequence;
     private Barrier barrier = Barrier.CLEARED;
     private @Nullable Refusal refusal;
 
-    Waiter(Connection connection) {
+    /** The waiter's bytes count against {@code capacity}. */
+    Waiter(Connection connection, SharedCapacity<Principal> capacity) {
       this.connection = connection;
+      this.capacity = capacity;
     }
 
     /** Evaluates the request on {@code engine}: at first, and again after a suspension. */
@@ -62,6 +60,9 @@ final class ReadBarrier {
 
     /** Called on each tick while the barrier is not cleared. */
     void onDelayed() {}
+
+    /** Called once, when the waiter is answered or dropped. */
+    void onRemoved() {}
   }
 
   private final Scheduler scheduler;
@@ -73,8 +74,6 @@ final class ReadBarrier {
   private final Map<Long, List<Waiter>> waitersByBlocker = new LinkedHashMap<>();
   private final Deque<Waiter> wokenWaiters = new ArrayDeque<>();
   private final Deque<Waiter> awaitingCommit = new ArrayDeque<>();
-  private final SharedCapacity<Principal> waitingBytes =
-      new SharedCapacity<>(MAX_WAITING_BYTES, RESERVED_WAITING_BYTES);
   private boolean isSliceScheduled;
 
   ReadBarrier(
@@ -89,8 +88,9 @@ final class ReadBarrier {
     this.timeoutNanos = environment.config().getSetting(Setting.PROVISIONAL_TTL_MS) * 1_000_000;
   }
 
-  void checkCapacity(Principal principal) throws RefusalException {
-    if (!waitingBytes.hasRoom(principal)) {
+  static void checkCapacity(SharedCapacity<Principal> capacity, Principal principal)
+      throws RefusalException {
+    if (!capacity.hasRoom(principal)) {
       throw new RefusalException(
           ErrorCode.RESOURCE_EXHAUSTED, principal + " has too many requests at the read barrier");
     }
@@ -99,9 +99,13 @@ final class ReadBarrier {
   /** Adds a waiter that retains about {@code byteCount} bytes. */
   void addWaiter(Waiter waiter, int byteCount) {
     chargeWaiter(waiter, byteCount);
-    waiter.arrivalNanos = scheduler.getMonotonicNanos();
+    restartTimeout(waiter);
     advanceWaiter(waiter, true);
     releaseCommitted();
+  }
+
+  void restartTimeout(Waiter waiter) {
+    waiter.arrivalNanos = scheduler.getMonotonicNanos();
   }
 
   /**
@@ -118,7 +122,7 @@ final class ReadBarrier {
   /** Counts retained bytes against the capacity of the waiter's principal. */
   void chargeWaiter(Waiter waiter, int byteCount) {
     waiter.byteCount += byteCount;
-    waitingBytes.addUsage(waiter.connection.getPeer(), byteCount);
+    waiter.capacity.addUsage(waiter.connection.getPeer(), byteCount);
   }
 
   void onBlockExecuted() {
@@ -246,6 +250,7 @@ final class ReadBarrier {
   }
 
   private void releaseQuota(Waiter waiter) {
-    waitingBytes.addUsage(waiter.connection.getPeer(), -waiter.byteCount);
+    waiter.capacity.addUsage(waiter.connection.getPeer(), -waiter.byteCount);
+    waiter.onRemoved();
   }
 }

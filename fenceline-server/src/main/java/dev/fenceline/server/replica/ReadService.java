@@ -5,6 +5,7 @@ import dev.fenceline.consensus.Consensus;
 import dev.fenceline.engine.StateMachine;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.SharedCapacity;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.InputFailures;
@@ -23,11 +24,30 @@ final class ReadService {
   /** A principal's further reads wait for the execution in its own time slice of the event loop. */
   private static final int MAX_DEFERRED_READS = 256;
 
+  /** For the reads of all principals at the read barrier. */
+  private static final long MAX_WAITING_BYTES = 20 << 20;
+
+  private static final long RESERVED_WAITING_BYTES = 1 << 20;
+
+  /** It is comparable, so that request ids with equal hash codes cannot slow down a lookup. */
+  private record ReadKey(Connection connection, long requestId) implements Comparable<ReadKey> {
+    @Override
+    public int compareTo(ReadKey other) {
+      return Long.compare(requestId, other.requestId);
+    }
+  }
+
   private final Consensus consensus;
   private final RestoreStatus restoreStatus;
   private final BackgroundExecution background;
   private final ReadBarrier readBarrier;
   private final Map<Principal, Integer> deferredReadCounts = new HashMap<>();
+
+  /** The reads whose barrier is not cleared. */
+  private final Map<ReadKey, WaitingRead> waitingReads = new HashMap<>();
+
+  private final SharedCapacity<Principal> waitingBytes =
+      new SharedCapacity<>(MAX_WAITING_BYTES, RESERVED_WAITING_BYTES);
 
   ReadService(
       Consensus consensus,
@@ -56,17 +76,24 @@ final class ReadService {
   }
 
   private void startRead(Connection connection, ReadRequest request) {
+    WaitingRead read = new WaitingRead(connection, request);
+    WaitingRead earlier = waitingReads.get(read.key);
+    // A client repeats a read until it has an answer.
+    if (earlier != null && earlier.request.equals(request)) {
+      readBarrier.restartTimeout(earlier);
+      return;
+    }
     try {
       if (!consensus.isActive()) {
         throw new RefusalException(ErrorCode.UNAVAILABLE, "the replica is recovering");
       }
-      readBarrier.checkCapacity(connection.getPeer());
+      ReadBarrier.checkCapacity(waitingBytes, connection.getPeer());
     } catch (RefusalException exception) {
       sendReply(connection, request, ReadReply.newBuilder().setRefusal(exception.getRefusal()));
       return;
     }
-    readBarrier.addWaiter(
-        new WaitingRead(connection, request), BYTES_PER_READ + request.getSerializedSize());
+    waitingReads.put(read.key, read);
+    readBarrier.addWaiter(read, BYTES_PER_READ + request.getSerializedSize());
   }
 
   private static void sendReply(
@@ -76,12 +103,19 @@ final class ReadService {
   }
 
   private final class WaitingRead extends ReadBarrier.Waiter {
+    private final ReadKey key;
     private final ReadRequest request;
     private final ReadReply.Builder reply = ReadReply.newBuilder();
 
     WaitingRead(Connection connection, ReadRequest request) {
-      super(connection);
+      super(connection, waitingBytes);
+      this.key = new ReadKey(connection, request.getRequestId());
       this.request = request;
+    }
+
+    @Override
+    void onRemoved() {
+      waitingReads.remove(key, this);
     }
 
     @Override
@@ -93,7 +127,8 @@ final class ReadService {
     /** One block can clear the barriers of all waiting reads, so capacity is checked again. */
     @Override
     void captureAnswer(StateMachine engine) throws RefusalException {
-      readBarrier.checkCapacity(connection.getPeer());
+      waitingReads.remove(key, this);
+      ReadBarrier.checkCapacity(waitingBytes, connection.getPeer());
       ByteString answer =
           engine.answerQuery(connection.getPeer(), request.getQuery()).toByteString();
       reply.setAnswerDigest(Digests.computeDigest(Digests.Domain.ANSWER, answer));

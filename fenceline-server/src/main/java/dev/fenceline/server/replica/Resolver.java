@@ -28,6 +28,8 @@ import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.protocol.wire.WatermarkReport;
 import dev.fenceline.protocol.wire.WatermarkRequest;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -47,21 +49,25 @@ final class Resolver {
   private static final int FOLLOWER_WATERMARK_ROUNDS = 80;
   private static final int ROUNDS_PER_REPLICA = 4;
 
-  private static final int MAX_LISTED_RESERVATIONS = 2048;
+  private static final int MAX_AWAITED_REPLIES = 32;
 
   private static final Request ADVANCE_CLOCK =
       Request.newBuilder().setAdvanceClock(AdvanceClockRequest.getDefaultInstance()).build();
 
-  /** The replica of another group that is asked at present. */
+  /** A replica of another group. Its replies count even after another one is asked. */
   private static final class Remote {
-    final Principal replica;
-    int usedRoundCount;
     int awaitedReplyCount;
 
     /** Whether the awaited results went to this leader's predecessor, so nobody withheld them. */
     boolean isAfterLeaderChange;
+  }
 
-    Remote(Principal replica) {
+  /** The replica of another group that is asked at present. */
+  private static final class Selection {
+    final Principal replica;
+    int usedRoundCount;
+
+    Selection(Principal replica) {
       this.replica = replica;
     }
   }
@@ -74,7 +80,8 @@ final class Resolver {
   private final GroupLinks links;
   private final CertificateVerifier verifier;
   private final ForkDetector forkDetector;
-  private final Map<Integer, Remote> remotes = new TreeMap<>();
+  private final Map<Integer, Selection> selections = new TreeMap<>();
+  private final Map<Principal, Remote> remotes = new HashMap<>();
   private long resolvedEpoch;
   private long round;
   private long lastRoundNanos;
@@ -110,6 +117,11 @@ final class Resolver {
     }
     lastRoundNanos = nowNanos;
     round++;
+    // Only a block restarts the group clock, and with it the ages of the reservations.
+    if (round % ROUNDS_PER_REPLICA == 0
+        && chain.getEngine().isClockStalled(environment.scheduler().getWallClockMillis())) {
+      submitService.submitOwnRequests(List.of(ADVANCE_CLOCK));
+    }
 
     // The minimum age of the first honest follower bounds how long a leader can ignore a verdict.
     long minimumAgeMs = LEADER_AGE_MS + FOLLOWER_DELAY_MS * getLeaderDistance();
@@ -134,11 +146,10 @@ final class Resolver {
   }
 
   void onSubmitReply(Connection connection, SubmitReply reply) {
-    Remote remote = remotes.get(connection.getPeer().group());
+    Remote remote = remotes.get(connection.getPeer());
     // One reply is accepted for each batch sent, which bounds what a liar can make this group
     // order.
     if (remote == null
-        || !remote.replica.equals(connection.getPeer())
         || remote.awaitedReplyCount == 0
         || reply.hasRefusal()
         || reply.getResultsCount() > Limits.MAX_REQUESTS_PER_BATCH) {
@@ -151,7 +162,11 @@ final class Resolver {
         submitService.submitOwnRequests(limitBatch(requests));
       }
     } catch (InvalidCertificateException _) {
-      remote.usedRoundCount = ROUNDS_PER_REPLICA;
+      remote.awaitedReplyCount = 0;
+      Selection selection = selections.get(connection.getPeer().group());
+      if (selection != null && selection.replica.equals(connection.getPeer())) {
+        selection.usedRoundCount = ROUNDS_PER_REPLICA;
+      }
     }
   }
 
@@ -163,12 +178,12 @@ final class Resolver {
         epochsByGroup.merge(fence.getGroup(), fence.getEpoch(), Math::max);
       }
     }
-    remotes.clear();
+    selections.clear();
     epochsByGroup.forEach(
         (group, epoch) -> {
           Principal leader = Principal.ofReplica(group, Quorums.getLeaderIndex(epoch));
           if (links.isConnected(leader)) {
-            remotes.put(group, new Remote(leader));
+            selections.put(group, new Selection(leader));
           }
         });
   }
@@ -177,7 +192,7 @@ final class Resolver {
     return chain
         .getEngine()
         .listReservations(
-            environment.scheduler().getWallClockMillis(), minimumAgeMs, MAX_LISTED_RESERVATIONS);
+            environment.scheduler().getWallClockMillis(), minimumAgeMs, Integer.MAX_VALUE);
   }
 
   /**
@@ -214,19 +229,20 @@ final class Resolver {
 
   /** A valid reply may be a replay, so the replica asked changes for as long as requests remain. */
   private void sendRequests(int group, List<Request> requests, int subscriptionMs) {
-    Remote remote = remotes.get(group);
-    if (remote == null || remote.usedRoundCount >= ROUNDS_PER_REPLICA) {
-      remote = new Remote(selectReplica(group, remote));
-      remotes.put(group, remote);
+    Selection selection = selections.get(group);
+    if (selection == null || selection.usedRoundCount >= ROUNDS_PER_REPLICA) {
+      selection = new Selection(selectReplica(group, selection));
+      selections.put(group, selection);
     }
-    remote.usedRoundCount++;
-    Connection connection = links.getConnection(remote.replica);
+    selection.usedRoundCount++;
+    Connection connection = links.getConnection(selection.replica);
     if (connection.isConnected()) {
       Batches.Signed signed =
           Batches.signBatch(
-              environment.keyring(), group, limitBatch(requests), environment.random().nextLong());
+              environment.keyring(), group, sampleBatch(requests), environment.random().nextLong());
+      Remote remote = remotes.computeIfAbsent(selection.replica, _ -> new Remote());
       remote.isAfterLeaderChange = subscriptionMs != 0;
-      remote.awaitedReplyCount++;
+      remote.awaitedReplyCount = Math.min(remote.awaitedReplyCount + 1, MAX_AWAITED_REPLIES);
       Submit.Builder submit =
           Submit.newBuilder().setBatch(signed.batch()).setVerdictSubscriptionMs(subscriptionMs);
       connection.send(Frame.newBuilder().setSubmit(submit).build());
@@ -236,7 +252,7 @@ final class Resolver {
   /**
    * Returns the replica after {@code previous}, or at first a random one, connected if possible.
    */
-  private Principal selectReplica(int group, @Nullable Remote previous) {
+  private Principal selectReplica(int group, @Nullable Selection previous) {
     if (previous != null) {
       return Principal.ofReplica(group, (previous.replica.index() + 1) % Quorums.GROUP_SIZE);
     }
@@ -295,7 +311,18 @@ final class Resolver {
     return forkDetector.isForked(receipt.getGroup()) ? List.of() : requests;
   }
 
-  /** Returns the leading requests that fit in one batch. The next round repeats the rest. */
+  /**
+   * Returns all requests, or a random sample that fits in one batch. The oldest may stay unanswered
+   * indefinitely, and a cursor could fall in step with the rotation, and always reach a liar.
+   */
+  private List<Request> sampleBatch(List<Request> requests) {
+    if (limitBatch(requests).size() < requests.size()) {
+      Collections.shuffle(requests, environment.random());
+    }
+    return limitBatch(requests);
+  }
+
+  /** Returns the leading requests that fit in one batch. */
   private static List<Request> limitBatch(List<Request> requests) {
     int count = 0;
     for (int byteCount = 0;

@@ -8,6 +8,7 @@ import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.SharedCapacity;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.runtime.Connection;
@@ -46,6 +47,11 @@ final class SpeculationService {
    */
   private static final long COLLISION_TIMEOUT_NANOS = 1_000_000_000;
 
+  /** For the launches of all coordinators at the read barrier. */
+  private static final long MAX_WAITING_BYTES = 20 << 20;
+
+  private static final long RESERVED_WAITING_BYTES = 4 << 20;
+
   /** The answers to one batch of launches. */
   private static final class ReplyBuffer {
     final Connection connection;
@@ -80,6 +86,8 @@ final class SpeculationService {
   /** Buffers with unsent answers. */
   private final Set<ReplyBuffer> filledBuffers = new LinkedHashSet<>();
 
+  private final SharedCapacity<Principal> waitingBytes =
+      new SharedCapacity<>(MAX_WAITING_BYTES, RESERVED_WAITING_BYTES);
   private long refusalCount;
 
   SpeculationService(
@@ -213,7 +221,7 @@ final class SpeculationService {
           ErrorCode.PERMISSION_DENIED, coordinator + " is not a coordinator");
     }
     checkActive();
-    readBarrier.checkCapacity(coordinator);
+    ReadBarrier.checkCapacity(waitingBytes, coordinator);
     PartRecords parsed;
     try {
       parsed = new PartRecords(launch.getPartRecords());
@@ -268,7 +276,7 @@ final class SpeculationService {
     private boolean isReportedPending;
 
     WaitingLaunches(ReplyBuffer buffer) {
-      super(buffer.connection);
+      super(buffer.connection, waitingBytes);
       this.buffer = buffer;
     }
 

@@ -44,6 +44,9 @@ public final class Explainer {
   /** Whether this client or a reservation shows that the decision was submitted. */
   private boolean isInProgress;
 
+  /** Whether a group has more waiting reservations than its status lists. */
+  private boolean hasUnlistedReservations;
+
   public Explainer(
       ClusterConfig config,
       Dispatcher dispatcher,
@@ -82,7 +85,10 @@ public final class Explainer {
         .thenApply(
             unused -> {
               reasons.add(
-                  0, isInProgress ? "The decision has no outcome yet." : describeAbsence(id));
+                  0,
+                  isInProgress || hasUnlistedReservations
+                      ? "The decision has no outcome yet."
+                      : describeAbsence(id));
               return new Explanation(id, outcome, false, List.copyOf(reasons));
             });
   }
@@ -204,6 +210,11 @@ public final class Explainer {
         .thenAccept(received -> describeStatuses(id, group, received, reasons));
   }
 
+  private static boolean isListTruncated(ReplicaStatus status) {
+    return status.getWaitingReservationsCount() > 0
+        && status.getReservationCount() > status.getWaitingReservationsCount();
+  }
+
   private void describeStatuses(
       DecisionId id, int group, List<ReplicaStatus> statuses, List<String> reasons) {
     long activeCount =
@@ -212,6 +223,12 @@ public final class Explainer {
       reasons.add(
           "Group %d has no quorum that this client can reach: %d of its 7 replicas answered as active."
               .formatted(group, activeCount));
+    }
+    if (statuses.stream().filter(Explainer::isListTruncated).count() >= Quorums.WEAK_QUORUM) {
+      hasUnlistedReservations = true;
+      reasons.add(
+          "Group %d lists only its oldest reservations. It has more, and this decision may be among them."
+              .formatted(group));
     }
     Map<DecisionKey, Integer> reportCounts = new HashMap<>();
     for (ReplicaStatus status : statuses) {

@@ -1,0 +1,190 @@
+package dev.fenceline.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.CertificateFormat;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.ReadRequest;
+import dev.fenceline.protocol.wire.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Group 1 has a reservation whose coordinator is dead. Group 0 is its home. */
+final class ResolverScenarioTest {
+  private static final int COORDINATOR_COUNT = 7;
+  private static final int CALLS_PER_COORDINATOR = 60;
+
+  private final Scenario scenario =
+      new Scenario(
+          new ClusterPlan(
+              3,
+              COORDINATOR_COUNT,
+              Map.of(),
+              ClusterPlan.createDefault(3).network(),
+              500_000,
+              Map.of(),
+              Set.of()));
+  private final SimulatedCluster cluster = scenario.cluster;
+
+  @Test
+  void resolvesAReservationWhoseHomeAnswersAfterTwoSeconds() {
+    strandReservation();
+    delayLinks(0, 1);
+    delayLinks(1, 0);
+
+    waitUntilReservationCountIs(0);
+  }
+
+  @Test
+  void resolvesAReservationInAnIdleGroupAfterABackwardClockStep() {
+    cluster.getConsumer().kill();
+    strandReservation();
+    Runnable heal =
+        cluster.getNetwork().partitionHosts(scenario.listPrincipals(0), scenario.listPrincipals(1));
+    cluster.runFor(Duration.ofMillis(350));
+    cluster.listReplicas(1).forEach(node -> node.getHost().moveClock(-600_000));
+    heal.run();
+
+    waitUntilReservationCountIs(0);
+  }
+
+  @Test
+  void resolvesAReservationBehindMoreThanOneBatchOfAttemptsInDoubt() {
+    int doubtCount = createAttemptsInDoubt();
+    strandReservation();
+
+    waitUntilReservationCountIs(doubtCount);
+  }
+
+  @Test
+  void reportsThatAnUnlistedDecisionMayBeReserved() {
+    createAttemptsInDoubt();
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(
+            scenario
+                .awaitResult(
+                    cluster
+                        .getCoordinator(0)
+                        .getClient()
+                        .explainDecision(Scenario.createId("unlisted")))
+                .reasons())
+        .noneMatch(reason -> reason.contains("Nothing is recorded"))
+        .anyMatch(reason -> reason.contains("may be among them"));
+  }
+
+  @Test
+  void keepsOneWaiterForARepeatedRead() {
+    List<Scenario.HeldFrame> replies = new ArrayList<>();
+    scenario.holdFrames(replies, (_, _, frame) -> frame.hasReadReply());
+    strandReservation();
+    for (int count = 0; count < 5; count++) {
+      sendRead(1);
+    }
+
+    waitUntilReservationCountIs(0);
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(replies).hasSize(1);
+  }
+
+  @Test
+  void admitsLaunchesWhileWaitingReadsExhaustTheirCapacity() {
+    List<Scenario.HeldFrame> refusals = new ArrayList<>();
+    scenario.holdFrames(refusals, (_, _, frame) -> frame.getReadReply().hasRefusal());
+    scenario.holdFrames(
+        refusals,
+        (_, _, frame) ->
+            frame.getLaunchReply().getAnswersList().stream()
+                .anyMatch(answer -> answer.hasRefusal()));
+    strandReservation();
+    cluster.listReplicas(0).forEach(Node::kill);
+    for (int requestId = 1; refusals.isEmpty(); requestId++) {
+      sendRead(requestId);
+      cluster.runFor(Duration.ofNanos(100_000));
+    }
+    cluster.runFor(Duration.ofMillis(100));
+    refusals.clear();
+
+    Branch branch = Branch.of(new Effect.ExternalCommand(ClusterPlan.getZone(1) + "/crane", "go"));
+    cluster.getCoordinator(1).launch(Scenario.createId("unrelated"), List.of(branch));
+    cluster.runFor(Duration.ofMillis(500));
+    assertThat(refusals).isEmpty();
+  }
+
+  /** Reserves the berth of group 1, and kills coordinator 0 before its Commit arrives. */
+  private void strandReservation() {
+    int expectedCount = getReservationCount() + 1;
+    scenario.dropFrames(
+        (sender, _, frame) ->
+            sender.equals(Principal.ofCoordinator(0))
+                && Scenario.listRequests(frame).stream().anyMatch(Request::hasCommit));
+    var _ = scenario.startCommit(0, "stranded", Scenario.createLease("a", 0, 1));
+    waitUntilReservationCountIs(expectedCount);
+    cluster.getCoordinator(0).kill();
+  }
+
+  /** Leaves parallel attempts that wait for the vote of group 2, and returns their number. */
+  private int createAttemptsInDoubt() {
+    List<MonitoredDecision> decisions = new ArrayList<>();
+    Branch branch =
+        new Branch(
+            IntStream.range(0, 3)
+                .<Effect>mapToObj(
+                    group -> new Effect.ExternalCommand(ClusterPlan.getZone(group) + "/gate", "go"))
+                .toList());
+    for (int coordinator = 1; coordinator < COORDINATOR_COUNT; coordinator++) {
+      for (int index = 0; index < CALLS_PER_COORDINATOR; index++) {
+        decisions.add(
+            cluster
+                .getCoordinator(coordinator)
+                .launch(Scenario.createId(coordinator + "-" + index), List.of(branch)));
+      }
+    }
+    decisions.forEach(decision -> scenario.awaitResult(decision.getDecision().awaitSpeculations()));
+    cluster.listReplicas(2).forEach(node -> node.getProcess().pause());
+    for (MonitoredDecision decision : decisions) {
+      var _ = decision.commit(Duration.ofMinutes(5), CertificateFormat.VOTES);
+    }
+    waitUntilReservationCountIs(decisions.size());
+    assertThat(decisions).hasSizeGreaterThan(Limits.MAX_REQUESTS_PER_BATCH);
+    return decisions.size();
+  }
+
+  private void sendRead(long requestId) {
+    ReadRequest.Builder read = ReadRequest.newBuilder().setRequestId(requestId);
+    read.getQueryBuilder().getResourceBuilder().setResource(Scenario.getBerth(1));
+    scenario.sendFrame(
+        cluster.getCoordinator(1),
+        List.of(cluster.getReplica(1, 3)),
+        Frame.newBuilder().setRead(read).build());
+  }
+
+  private void delayLinks(int sourceGroup, int destinationGroup) {
+    cluster
+        .getNetwork()
+        .delayLinks(
+            scenario.listPrincipals(sourceGroup),
+            scenario.listPrincipals(destinationGroup),
+            Duration.ofSeconds(1).toNanos());
+  }
+
+  private void waitUntilReservationCountIs(int expectedCount) {
+    cluster.runUntil(
+        Scenario.TIMEOUT,
+        "group 1 has " + expectedCount + " reservations",
+        () -> getReservationCount() == expectedCount);
+  }
+
+  private int getReservationCount() {
+    return cluster.getLeader(1).getStatus().getReservationCount();
+  }
+}
