@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -268,6 +269,28 @@ class GatewayIT {
     commit.putArray("branch_ids").add(secondId);
     assertThat(gateway.postJson("/v1/decisions/commit", commit, 200).get("branch_id"))
         .isEqualTo(secondId);
+  }
+
+  @Test
+  void refusesARequestThatCouldMeanAnotherPlannersLaunch() throws Exception {
+    ObjectNode shared = createLease("T01/quay-1/berth-shared", 0, 1);
+    List<JsonNode> launched = new ArrayList<>();
+    for (String berth : List.of("T01/quay-1/berth-first", "T01/quay-1/berth-standby")) {
+      ObjectNode launch = addBranch(createDecision("standby"), createLease(berth, 0, 1));
+      launched.add(gateway.postJson("/v1/decisions/launch", addBranch(launch, shared), 200));
+    }
+    ObjectNode addition = createDecision("standby");
+    addition.putObject("branch").putArray("effects").add(createLease("T01/quay-1/added", 0, 1));
+    ObjectNode withdrawal =
+        createDecision("standby").set("branch_id", launched.getFirst().at("/branches/1/branch_id"));
+
+    gateway.postJson("/v1/decisions/add-branch", addition, 409);
+    gateway.postJson("/v1/decisions/withdraw-branch", withdrawal, 409);
+
+    ObjectNode commit = createDecision("standby");
+    commit.putArray("branch_ids").addAll(launched.getFirst().findValues("branch_id"));
+    assertThat(gateway.postJson("/v1/decisions/commit", commit, 200).get("branch_id"))
+        .isEqualTo(launched.getFirst().at("/branches/0/branch_id"));
   }
 
   @Test

@@ -89,8 +89,11 @@ public final class DecisionRoutes {
     DecisionId id = parseDecisionId(client, body, "branch");
     Branch branch = RequestJson.parseBranch(body.getValue("branch"));
     Decision launch = getLaunch(id);
+    List<Decision> copies = launches.listEqualLaunches(id, List.of());
     List<BranchId> earlierIds = launch.getBranchIds();
     BranchId branchId = launches.addBranch(launch, branch, request.getBodyByteCount());
+    // The copies of a repeated launch would now differ, and make the next request ambiguous.
+    copies.stream().skip(1).forEach(launches::closeLaunch);
     return CompletableFuture.completedFuture(launch)
         .thenCompose(
             _ -> {
@@ -124,7 +127,8 @@ public final class DecisionRoutes {
     JsonFields body = request.parseBody();
     DecisionId id = parseDecisionId(client, body, "branch_id");
     BranchId branchId = RequestJson.parseBranchId(body.getValue("branch_id"));
-    Decision launch = launches.findLaunch(id, List.of(branchId)).orElse(null);
+    Decision launch =
+        launches.listEqualLaunches(id, List.of(branchId)).stream().findFirst().orElse(null);
     if (launch == null) {
       return awaitSpeculations(getLaunch(id));
     }
@@ -282,8 +286,8 @@ public final class DecisionRoutes {
   }
 
   private Decision getLaunch(DecisionId id) {
-    return launches
-        .findLaunch(id, List.of())
+    return launches.listEqualLaunches(id, List.of()).stream()
+        .findFirst()
         .orElseThrow(DecisionRoutes::createMissingLaunchProblem);
   }
 

@@ -125,6 +125,26 @@ final class LaunchRegistry {
             Comparator.comparing(launch -> launch.getId().isDateImplicit() != id.isDateImplicit()));
   }
 
+  /**
+   * Returns the launches with all of {@code branchIds} that a request without a ranking can mean,
+   * newest first. Throws {@link Problem} if their branches differ, since they can be those of two
+   * planners. A launch whose commit has ended counts only if there is no other.
+   */
+  List<Decision> listEqualLaunches(DecisionId id, List<BranchId> branchIds) {
+    List<Decision> launches = listLaunches(id);
+    launches.removeIf(launch -> !launch.getBranchIds().containsAll(branchIds));
+    if (!evictableLaunches.containsAll(launches)) {
+      launches.removeIf(evictableLaunches::contains);
+    }
+    if (launches.stream().map(Decision::getBranchIds).distinct().count() > 1) {
+      throw new Problem(
+          409,
+          "NOT_LAUNCHED",
+          "the decision has live launches with different branches, and this request names none of them; launch the complete list of branches instead");
+    }
+    return launches;
+  }
+
   /** Returns the branches of all launches of {@code id}, without delaying their expiry. */
   List<BranchId> listBranchIds(DecisionId id) {
     return Stream.of(id, id.withDate(IMPLICIT_DATE))

@@ -5,7 +5,7 @@ import static dev.fenceline.gateway.api.RequestJson.parseBoundedLong;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.FreeWindowPage;
 import dev.fenceline.client.TimeWindow;
-import dev.fenceline.gateway.http.Problem;
+import dev.fenceline.client.internal.call.Permits;
 import dev.fenceline.gateway.http.Request;
 import dev.fenceline.gateway.http.Response;
 import dev.fenceline.gateway.http.Router;
@@ -15,7 +15,6 @@ import dev.fenceline.protocol.json.JsonFields;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 
 /** The routes under {@code /v1/resources}. */
 public final class ResourceRoutes {
@@ -26,7 +25,8 @@ public final class ResourceRoutes {
   private static final int MAX_CONCURRENT_READS = 1024;
 
   private final FencelineClient client;
-  private final Semaphore readPermits = new Semaphore(MAX_CONCURRENT_READS);
+  private final Permits readPermits =
+      new Permits("concurrent resource reads", MAX_CONCURRENT_READS);
 
   public ResourceRoutes(FencelineClient client) {
     this.client = client;
@@ -40,14 +40,11 @@ public final class ResourceRoutes {
 
   private Router.Handler limitReads(Router.Handler handler) {
     return request -> {
-      if (!readPermits.tryAcquire()) {
-        throw Problem.fromCode(
-            "RESOURCE_EXHAUSTED",
-            "the gateway serves at most " + MAX_CONCURRENT_READS + " resource reads at once");
-      }
+      int group = findGroup(request);
+      readPermits.acquire(group);
       return CompletableFuture.completedFuture(request)
           .thenCompose(handler::handleRequest)
-          .whenComplete((_, _) -> readPermits.release());
+          .whenComplete((_, _) -> readPermits.release(group));
     };
   }
 
@@ -88,6 +85,15 @@ public final class ResourceRoutes {
     return client
         .findFreeWindows(getResource(request), window, minimumLength, limit)
         .thenApply(page -> Response.ofJson(200, ResultJson.formatWindows(page)));
+  }
+
+  /** The client reports an invalid name, with its cause. */
+  private int findGroup(Request request) {
+    try {
+      return client.getConfig().getGroup(getResource(request));
+    } catch (IllegalArgumentException exception) {
+      return Permits.NO_GROUP;
+    }
   }
 
   private static String getResource(Request request) {

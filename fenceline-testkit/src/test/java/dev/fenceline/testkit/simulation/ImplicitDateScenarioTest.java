@@ -92,6 +92,15 @@ final class ImplicitDateScenarioTest {
     assertThat(readBalance(0)).isEqualTo(10);
   }
 
+  @Test
+  void findsTheWinnerOfAnotherDateAfterAnAbort() {
+    Branch fee = createFee(0, 5);
+    scenario.awaitCommit(primary.commit(earlier, List.of(fee)));
+    Decision retry = standby.launch(later, List.of(fee));
+
+    assertThat(retry.getBranch(scenario.awaitCommit(retry.abort()).branchId())).isEqualTo(fee);
+  }
+
   private DecisionId createIdOnNextDate(FencelineClient client) {
     scenario.cluster.runFor(Duration.ofSeconds(1));
     return client.createDecisionId(ClusterPlan.getZone(0), "fee");

@@ -42,7 +42,8 @@ public final class Dispatcher {
     if (timeout.isNegative() || timeout.isZero()) {
       throw new IllegalArgumentException("timeout=" + timeout + " is not positive");
     }
-    execute(permits, () -> runCall(call, timeout, permits::release));
+    int group = call.getAwaitedGroup();
+    execute(permits, group, () -> runCall(call, timeout, () -> permits.release(group)));
     return call.future;
   }
 
@@ -67,9 +68,9 @@ public final class Dispatcher {
   }
 
   /** Runs {@code task}, which then owns one of {@code permits}. */
-  public synchronized void execute(Permits permits, Runnable task) {
+  public synchronized void execute(Permits permits, int group, Runnable task) {
     checkOpen();
-    permits.acquire();
+    permits.acquire(group);
     scheduler.execute(task);
   }
 

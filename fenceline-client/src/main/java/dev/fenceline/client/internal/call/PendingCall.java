@@ -20,6 +20,11 @@ public abstract class PendingCall<T> {
   /** Says what the call is waiting for, in a phrase that can follow "waiting for". */
   protected abstract String describeWait();
 
+  /** Returns the group whose share of the permits the call takes. Any thread may call this. */
+  protected int getAwaitedGroup() {
+    return Permits.NO_GROUP;
+  }
+
   protected void onTick(long nowNanos) {}
 
   /** Frees the call's resources, just before its future completes. */

@@ -71,7 +71,8 @@ public final class Coordinator {
   public Decision launchDecision(DecisionId id, List<Branch> branches, DecisionListener listener) {
     LiveDecision decision = createDecision(id, listener);
     List<EncodedBranch> encoded = encodeBranches(decision, branches);
-    dispatcher.execute(decisionPermits, () -> decision.open(encoded, decisionPermits));
+    dispatcher.execute(
+        decisionPermits, Permits.NO_GROUP, () -> decision.open(encoded, decisionPermits));
     return new DecisionHandle(this, dispatcher, encoder, decision, encoded);
   }
 

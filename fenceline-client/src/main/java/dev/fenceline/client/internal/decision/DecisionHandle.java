@@ -121,7 +121,7 @@ final class DecisionHandle implements Decision {
   @Override
   public synchronized CompletableFuture<Outcome> abort() {
     checkOpen();
-    CompletableFuture<Outcome> outcome = coordinator.abortDecision(decision.id);
+    CompletableFuture<Outcome> outcome = recordDecidedDate(coordinator.abortDecision(decision.id));
     isChosen = true;
     dispatcher.executeIfOpen(() -> decision.close(true));
     return outcome;
@@ -135,6 +135,25 @@ final class DecisionHandle implements Decision {
   @Override
   public void close() {
     end(true);
+  }
+
+  /** Lets {@link #getBranch} find a winner that has another date than the launch. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private CompletableFuture<Outcome> recordDecidedDate(CompletableFuture<Outcome> call) {
+    // A dependent stage would wrap the call's failure in a CompletionException.
+    CompletableFuture<Outcome> result = new CompletableFuture<>();
+    call.whenComplete(
+        (outcome, failure) -> {
+          if (failure != null) {
+            result.completeExceptionally(failure);
+            return;
+          }
+          if (!outcome.decision().equals(decision.id)) {
+            decision.decidedKey = outcome.decision().toKey();
+          }
+          result.complete(outcome);
+        });
+    return result;
   }
 
   private synchronized void end(boolean isWithdrawn) {

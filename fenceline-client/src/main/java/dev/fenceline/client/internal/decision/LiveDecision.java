@@ -231,7 +231,7 @@ final class LiveDecision {
 
   private void releasePermit() {
     if (permits != null) {
-      permits.release();
+      permits.release(Permits.NO_GROUP);
       permits = null;
     }
   }

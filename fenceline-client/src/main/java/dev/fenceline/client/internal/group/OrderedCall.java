@@ -35,6 +35,11 @@ public abstract class OrderedCall<T> extends PendingCall<T> {
   protected abstract void onResult(Result result, Certificate certificate);
 
   @Override
+  protected int getAwaitedGroup() {
+    return group;
+  }
+
+  @Override
   protected final void onStart() {
     sessions.getSession(group).submitter.submitRequest(submission, /* isUrgent= */ false);
   }

@@ -97,6 +97,11 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
   }
 
   @Override
+  protected int getAwaitedGroup() {
+    return group;
+  }
+
+  @Override
   protected void onStart() {
     GroupSession session = getSession();
     FencelineException distrust = session.health.findDistrust();

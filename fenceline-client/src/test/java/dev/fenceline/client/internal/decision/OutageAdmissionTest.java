@@ -5,6 +5,7 @@ import static dev.fenceline.client.internal.decision.ScriptedGroup.QUORUM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.Outcome;
 import java.util.ArrayList;
@@ -54,6 +55,21 @@ final class OutageAdmissionTest extends ScriptedTestBase {
     assertThatThrownBy(() -> commitDecision(0).join()).hasMessageContaining("client is closed");
     assertThatThrownBy(() -> client.readResource("T01/g0/a").join())
         .hasMessageContaining("client is closed");
+  }
+
+  @Test
+  void leavesPermitsForOtherGroupsBesideTheReadsOfASilentOne() {
+    startCluster(ClientOptions.DEFAULTS.withMaxRequestCount(100));
+    assertThatThrownBy(
+            () -> {
+              for (int count = 0; count <= 100; count++) {
+                assertThat(client.readResource("T01/g1/a")).isNotDone();
+              }
+            })
+        .hasMessageContaining("maxRequestCount=100");
+
+    assertThat(client.readResource("T01/g0/a")).isNotDone();
+    assertThat(commitDecision(0)).isNotDone();
   }
 
   /** The first of {@code groups} is the home group. */
