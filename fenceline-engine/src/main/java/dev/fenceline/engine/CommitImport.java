@@ -4,6 +4,7 @@ import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.Answer;
@@ -104,6 +105,9 @@ final class CommitImport {
     if (commit.timestamp < minimumTimestamp) {
       throw createRefusal("a commit with a later timestamp is already imported");
     }
+    if (state.rules.isAtLeast(RulesVersion.V3)) {
+      checkExpectedVersions(commit, writes);
+    }
     ResolvedPart remainder = resolveEffects(commit, writes);
     if (!writes.isEmpty()) {
       CandidateStatus status =
@@ -120,6 +124,28 @@ final class CommitImport {
     LeaseOrigins.restoreOrigins(commit.part, PartCodec.decodeLeaseOrigins(applied).iterator());
     addCommit(commit, writes, remainder);
     return true;
+  }
+
+  /**
+   * A resource that {@code writes} leave alone may have passed the expected version, since results
+   * that followed the commit are already reinstated.
+   */
+  private static void checkExpectedVersions(Commit commit, List<ResolvedEffect> writes)
+      throws RefusalException {
+    for (ResolvedEffect effect : commit.part.effects) {
+      long version = effect.resource.getCommittedVersion();
+      if (!effect.isWrite()
+          && version != effect.first
+          && (Long.compareUnsigned(version, effect.first) < 0
+              || writes.stream().anyMatch(write -> write.resource.equals(effect.resource)))) {
+        throw createRefusal(
+            "it expects version=%s of resource %s, which has version=%s in the restored state"
+                .formatted(
+                    Long.toUnsignedString(effect.first),
+                    Names.quote(effect.resource.getName()),
+                    version));
+      }
+    }
   }
 
   private Commit createCommit(Applied applied) throws RefusalException {

@@ -12,6 +12,7 @@ import dev.fenceline.engine.TestGroup.Reply;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.restore.Rebase;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Applied;
@@ -22,6 +23,7 @@ import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.ConsumerAcknowledgement;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.LeaseRecord;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ReleaseReason;
@@ -262,6 +264,78 @@ class RestoreTest {
     restore.runStep(restore.createStep().setResumeAfterTimestamp(lostTimestamp));
     assertThat(cluster.commitEffects(postLine(ACCOUNT, 1)).getCommitTimestamp())
         .isGreaterThan(lostTimestamp);
+  }
+
+  @Test
+  void refusesACommitWhoseExpectedVersionNoHolderHas() {
+    cluster.commitEffects(postLine(ACCOUNT, 900));
+    cluster.commitEffects(new Effect.ExpectVersion(ACCOUNT, 1), postLine(ACCOUNT, -900));
+    cluster.commitEffects(new Effect.ExpectVersion(ACCOUNT, 2), acquireLease(BERTH, 0, 10));
+    TestRestore restore = new TestRestore(cluster, 0, 0);
+    restore.acceptRestore();
+    assertThat(List.of(1, 2, 0, 1, 2))
+        .map(index -> restore.createStep().setCompleteCommit(restore.lostResults.get(index)))
+        .map(step -> TestRestore.submitStep(restore.group, step).result().hasAcknowledged())
+        .containsExactly(false, false, true, true, true);
+    assertThat(restore.group.readResource(ACCOUNT).getBalance()).isZero();
+  }
+
+  @Test
+  void commitsAPartWhoseExpectedVersionALaterResultHasPassed() {
+    cluster.commitEffects(new Effect.ExpectVersion(ACCOUNT, 0), acquireLease(BERTH, 0, 10));
+    cluster.commitEffects(postLine(ACCOUNT, 1));
+    TestRestore restore = new TestRestore(cluster, 0, 0);
+    Applied guarded = restore.lostResults.removeFirst();
+    restore.acceptRestore();
+    restore.reinstateResults(1);
+    restore.runStep(restore.createStep().setCompleteCommit(guarded));
+    assertThat(restore.group.readResource(BERTH).getLeasesList()).hasSize(1);
+  }
+
+  @Test
+  void continuesAnImportFromABackupThatHoldsItsCompletedCommits() {
+    commitLines(2);
+    TestRestore first = new TestRestore(cluster, 0, 0);
+    first.acceptRestore();
+    first.reinstateResults(1);
+    first.runStep(first.createStep().setCompleteCommit(first.lostResults.get(1)));
+    int backupSequence = first.group.blockResults.size();
+    assertThat(TestRestore.submitStep(first.group, first.createReinstatement(1)).getErrorCode())
+        .isEqualTo(ErrorCode.INVALID_ARGUMENT);
+    first.resumeGroup();
+    commitLines(1);
+
+    TestRestore second = new TestRestore(cluster, 0, backupSequence);
+    second.importEverything();
+    assertThat(second.group.readResource(ACCOUNT).getBalance()).isEqualTo(3);
+  }
+
+  @Test
+  void appliesNoReleasedReservationThatAReinstatedResultHasOvertaken() {
+    Attempt released = cluster.createAttempt(acquireLease(REMOTE_BERTH, 0, 10));
+    cluster.reserveAttempt(1, released);
+    cluster.cancelAttempt(released);
+    cluster.commitRemotely(acquireLease(REMOTE_BERTH, 5, 15));
+    cluster.commitRemotely(releaseLease(REMOTE_BERTH, 5));
+    Attempt winner = cluster.createRetry(released);
+    DecisionOutcome lost =
+        cluster.commitAttempt(winner, cluster.reserveAttempt(1, winner)).getOutcome();
+    TestRestore participant = new TestRestore(cluster, 1, 1);
+    participant.acceptRestore();
+    participant.reinstateResults(1);
+    participant.resumeGroup();
+    TestRestore home = new TestRestore(cluster, 0, 0);
+    home.acceptRestore();
+    home.importOutcome(
+        winner.getDecision(),
+        lost.toBuilder().clearAttemptId().clearEpoch().clearSequence().build());
+    home.resumeGroup();
+
+    cluster.finalizeVerdict(1, cluster.resolveAttempt(REMOTE_REPLICA, released));
+    assertThat(participant.group.readResource(REMOTE_BERTH).getLeasesList())
+        .extracting(LeaseRecord::getStart)
+        .containsExactly(5L);
+    assertThat(participant.group.engine.getReservationCount()).isZero();
   }
 
   @Test
