@@ -4,13 +4,11 @@ import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.RulesVersion;
-import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionRow;
 import dev.fenceline.protocol.wire.InspectedReservation;
-import dev.fenceline.protocol.wire.PartReference;
 import dev.fenceline.protocol.wire.QueuedCommitRow;
 import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.protocol.wire.RestoreInspection;
@@ -128,10 +126,7 @@ final class RestoreInspector {
         .setDecision(commit.getDecision())
         .setBranchId(commit.getBranchId())
         .setCommitTimestamp(commit.getCommitTimestamp())
-        .setPart(
-            PartReference.newBuilder()
-                .setGroup(state.group)
-                .setDigest(Digests.computeDigest(Digests.Domain.PART, commit.getPart())))
+        .setPart(Restores.describePart(state.group, commit.getPart()))
         .build();
   }
 }

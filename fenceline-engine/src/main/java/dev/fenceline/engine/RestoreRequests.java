@@ -83,6 +83,14 @@ final class RestoreRequests {
             RestoreAnswer.newBuilder()
                 .setResolution(resolveAttempt(sender, request.getResolveAttempt().getAttempt())));
       }
+      case MARK_MISSING_PART -> {
+        // The acceptance of another group can show that this one has lost a part.
+        if (!state.rules.isAtLeast(RulesVersion.V3)
+            || !state.restores.hasResumed(request.getRestartEpoch())) {
+          state.restores.checkImporting(request.getRestartEpoch());
+        }
+        markMissingPart(request.getMarkMissingPart());
+      }
       case ACCEPT -> {
         int byteCount = request.getAccept().size();
         checkArgument(
@@ -112,13 +120,16 @@ final class RestoreRequests {
       case REINSTATE_RESULT -> reinstateResult(request.getReinstateResult());
       case COMPLETE_COMMIT -> completeCommit(request.getCompleteCommit());
       case SETTLE_ATTEMPT -> settleAttempt(request.getSettleAttempt());
-      case MARK_MISSING_PART -> markMissingPart(request.getMarkMissingPart());
       case RESUME_AFTER_TIMESTAMP -> {
         checkTimestamp(request.getResumeAfterTimestamp());
         state.clock.observeTimestamp(request.getResumeAfterTimestamp());
         state.commitOrder.drainQueues();
         state.restores.endSuspension();
         parallelAttempts.settleImportedOutcomes();
+        if (state.rules.isAtLeast(RulesVersion.V3)) {
+          return encodeAnswer(
+              request, RestoreAnswer.newBuilder().setResumeTimestamp(state.clock.getTimestamp()));
+        }
       }
       default ->
           throw new RefusalException(ErrorCode.INVALID_ARGUMENT, "the request has no known step");

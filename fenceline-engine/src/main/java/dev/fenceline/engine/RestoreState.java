@@ -117,6 +117,13 @@ final class RestoreState {
     }
   }
 
+  /** Returns whether the group runs in the history that began with {@code restartEpoch}. */
+  boolean hasResumed(long restartEpoch) {
+    return !isSuspended
+        && !restores.isEmpty()
+        && restores.getLast().getRestartEpoch() == restartEpoch;
+  }
+
   void endSuspension() {
     isSuspended = false;
   }

@@ -72,7 +72,13 @@ final class LedgerHistory {
     if (status.hasRewind()) {
       throw new IOException("it is still changing to the new history of group=" + group);
     }
-    RestoreLineage.checkRestores(head, readLastReceipt(group, status).getRestoresList());
+    Receipt last = readLastReceipt(group, status);
+    RestoreLineage.checkRestores(head, last.getRestoresList());
+    if (last.getSequence() > 0 && last.getEpoch() < RestoreLineage.getKeptRestartEpoch(head)) {
+      // The shard has not followed an earlier restore, whose import the backup holds.
+      checkRecordComplete(status);
+      return;
+    }
     Restore restore = Restores.getLastRestore(head);
     LinkedReceipts linked = collectLinkedReceipts(group, restore);
     ReceiptVisitor checkLink =

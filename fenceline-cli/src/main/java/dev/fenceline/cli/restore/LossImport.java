@@ -21,12 +21,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
@@ -40,9 +38,6 @@ final class LossImport {
   private final Inspection restored;
   private final LossReport report;
   private final Map<Integer, Receipt> otherHeads;
-
-  /** The decisions whose part in the restored group is missing. */
-  private final Set<DecisionKey> missingParts = new HashSet<>();
 
   private final List<RestoreRequest.Builder> pendingSteps = new ArrayList<>();
 
@@ -70,15 +65,29 @@ final class LossImport {
     }
     recordHeads();
     completeCommits(lost.listIncompleteParts());
-    missingParts.addAll(
-        new MissingEffects(session, restored.getGroup(), report)
-            .reportMissingParts(lost, otherHeads));
-    for (DecisionKey decision : missingParts) {
-      addStep(createStep().setMarkMissingPart(decision));
-    }
-    flushSteps();
+    markMissingParts(lost);
     report.syncFile();
     runStep(createStep().setResumeAfterTimestamp(lost.getHighestTimestamp()));
+  }
+
+  private void markMissingParts(LostDecisions lost) throws IOException {
+    int group = restored.getGroup();
+    for (var missing :
+        new MissingEffects(session, group, report)
+            .reportMissingParts(lost, otherHeads)
+            .entrySet()) {
+      for (DecisionKey decision : missing.getValue()) {
+        RestoreRequest.Builder step = createStep().setMarkMissingPart(decision);
+        Receipt otherHead = otherHeads.get(missing.getKey());
+        if (otherHead == null) {
+          addStep(step);
+        } else {
+          step.setRestartEpoch(Restores.getRestartEpoch(otherHead));
+          RestoreSession.awaitResult(session.submitStep(otherHead.getGroup(), step));
+        }
+      }
+    }
+    flushSteps();
   }
 
   /** Commits {@code parts} and the reserved winners before them, in commit order. */
@@ -203,7 +212,7 @@ final class LossImport {
           || refusal.getCode() != FencelineException.Code.INVALID_ARGUMENT) {
         throw exception;
       }
-      missingParts.add(part.getDecision());
+      addStep(createStep().setMarkMissingPart(part.getDecision()));
       report.addMissingEffects(
           LostDecisions.describePart(restored.getGroup(), part),
           String.valueOf(refusal.getMessage()));

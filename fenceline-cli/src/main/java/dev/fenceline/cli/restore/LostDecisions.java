@@ -95,10 +95,7 @@ final class LostDecisions {
         .setDecision(applied.getDecision())
         .setBranchId(applied.getBranchId())
         .setCommitTimestamp(applied.getCommitTimestamp())
-        .setPart(
-            PartReference.newBuilder()
-                .setGroup(group)
-                .setDigest(Digests.computeDigest(Digests.Domain.PART, applied.getPart())))
+        .setPart(Restores.describePart(group, applied.getPart()))
         .build();
   }
 

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Reports the parts of lost commits that no group has applied, queued or reserved. */
@@ -25,9 +26,9 @@ final class MissingEffects {
     this.report = report;
   }
 
-  /** Returns the decisions that have, or may have, a missing part in the restored group. */
-  Set<DecisionKey> reportMissingParts(LostDecisions lost, Map<Integer, Receipt> otherHeads)
-      throws IOException {
+  /** Returns by group the decisions that have, or may have, a missing part in it. */
+  Map<Integer, Set<DecisionKey>> reportMissingParts(
+      LostDecisions lost, Map<Integer, Receipt> otherHeads) throws IOException {
     Set<DecisionKey> decisions = new LinkedHashSet<>();
     for (WinnerPart part : listMissingParts(group, lost.listAbsentParts())) {
       decisions.add(part.getDecision());
@@ -43,26 +44,32 @@ final class MissingEffects {
             commit, "no holder has one of its parts in another restored group");
       }
     }
+    Map<Integer, Set<DecisionKey>> decisionsByGroup = new TreeMap<>(Map.of(group, decisions));
     for (Receipt head : otherHeads.values()) {
       // A group that is still suspended reports its own parts.
       if (head.getRestoresCount() > 0 && !head.getIsSuspended()) {
-        reportRemoteParts(head.getGroup(), lost.listOtherOutcomes());
+        decisionsByGroup.put(
+            head.getGroup(), reportRemoteParts(head.getGroup(), lost.listOtherOutcomes()));
       }
     }
-    return decisions;
+    return decisionsByGroup;
   }
 
   /** The acceptance of {@code otherGroup} may have run before these outcomes were known. */
-  private void reportRemoteParts(int otherGroup, List<Verdict> verdicts) throws IOException {
+  private Set<DecisionKey> reportRemoteParts(int otherGroup, List<Verdict> verdicts)
+      throws IOException {
     List<WinnerPart> parts =
         verdicts.stream()
             .filter(verdict -> Restores.findPart(verdict.getOutcome(), otherGroup).isPresent())
             .map(Restores::describeCommit)
             .toList();
+    Set<DecisionKey> decisions = new LinkedHashSet<>();
     for (WinnerPart part : listMissingParts(otherGroup, parts)) {
+      decisions.add(part.getDecision());
       report.addMissingEffects(
           part, "an earlier restore has lost its effects in group=" + otherGroup);
     }
+    return decisions;
   }
 
   /** If the backup holds the winner's reservation, it is applied once the group has resumed. */

@@ -147,6 +147,14 @@ public final class Restores {
         && !Digests.computeBranchId(decision, outcome.getBranch()).equals(outcome.getBranchId());
   }
 
+  /** Returns the reference by which a branch names the encoded {@code part}. */
+  public static PartReference describePart(int group, ByteString part) {
+    return PartReference.newBuilder()
+        .setGroup(group)
+        .setDigest(Digests.computeDigest(Digests.Domain.PART, part))
+        .build();
+  }
+
   /** Returns the part in {@code group} that {@code outcome} lists. */
   public static Optional<PartReference> findPart(DecisionOutcome outcome, int group) {
     return outcome.getBranch().getPartsList().stream()
