@@ -8,6 +8,7 @@ import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.delivery.DeliveredEffect;
 import dev.fenceline.client.internal.query.AppliedParts;
+import dev.fenceline.client.internal.query.BranchParts;
 import dev.fenceline.client.stream.AppliedCursor;
 import dev.fenceline.protocol.Fragments;
 import dev.fenceline.protocol.Principal;
@@ -17,6 +18,7 @@ import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.AppliedEffectsAnswer;
 import dev.fenceline.protocol.wire.CommandAnswer;
 import dev.fenceline.protocol.wire.CommandQuery;
 import dev.fenceline.protocol.wire.CommandState;
@@ -39,6 +41,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -162,18 +165,45 @@ public final class LedgerClient implements AutoCloseable {
             .setDecision(decision)
             .setCommitTimestamp(commitTimestamp);
     int group = getConfig().getGroup(resource);
+    return readAppliedAnswer(group, decision)
+        .thenCompose(
+            answer -> {
+              List<Applied> results = AppliedParts.getCompleteResults(group, answer);
+              if (results.stream()
+                  .anyMatch(applied -> hasCommand(applied, resource, commitTimestamp))) {
+                return sendRequest(group, LedgerRequest.newBuilder().setCommand(query))
+                    .thenApply(LedgerReply::getCommand);
+              }
+              return (results.isEmpty() ? checkNoPart(group, decision) : CompletableFuture.allOf())
+                  .thenApply(
+                      unused ->
+                          CommandAnswer.newBuilder()
+                              .setState(CommandState.COMMAND_NOT_FOUND)
+                              .build());
+            });
+  }
+
+  /** Fails if the winner has, or may have, a part in {@code group}, which has no result of it. */
+  private CompletableFuture<Void> checkNoPart(int group, DecisionKey decision) {
     return getReplicas()
-        .runQuery(group, Query.newBuilder().setAppliedEffects(decision).build())
+        .runQuery(
+            getConfig().getGroup(decision.getHome()),
+            Query.newBuilder().setOutcome(decision).build())
         .thenCompose(
             result ->
-                AppliedParts.getCompleteResults(group, result.answer().getAppliedEffects()).stream()
-                        .anyMatch(applied -> hasCommand(applied, resource, commitTimestamp))
-                    ? sendRequest(group, LedgerRequest.newBuilder().setCommand(query))
-                        .thenApply(LedgerReply::getCommand)
-                    : CompletableFuture.completedFuture(
-                        CommandAnswer.newBuilder()
-                            .setState(CommandState.COMMAND_NOT_FOUND)
-                            .build()));
+                BranchParts.checkAbsence(
+                    getConfig().groupCount(),
+                    decision,
+                    result.answer().getOutcome().getOutcome(),
+                    other -> readAppliedAnswer(other, decision),
+                    group));
+  }
+
+  private CompletableFuture<AppliedEffectsAnswer> readAppliedAnswer(
+      int group, DecisionKey decision) {
+    return getReplicas()
+        .runQuery(group, Query.newBuilder().setAppliedEffects(decision).build())
+        .thenApply(result -> result.answer().getAppliedEffects());
   }
 
   /** As the operator, makes the service refuse a resource's commands, or accept them again. */

@@ -71,6 +71,10 @@ public final class BranchEncoder {
     return group;
   }
 
+  public int getGroupCount() {
+    return membership.getConfig().groupCount();
+  }
+
   EncodedBranch encodeBranch(DecisionKey decision, int homeGroup, Branch branch) {
     // A compensation repeats stored names and times.
     boolean isNewInput = !decision.getIsCompensation();

@@ -9,10 +9,11 @@ import dev.fenceline.client.internal.decision.Coordinator;
 import dev.fenceline.client.internal.decision.InfeasibleException;
 import dev.fenceline.client.internal.decision.Outcomes;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Applied;
-import dev.fenceline.protocol.wire.AppliedEffectsAnswer;
-import dev.fenceline.protocol.wire.Candidate;
+import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.OutcomeKind;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,17 +44,17 @@ public final class Compensator {
         .thenCompose(
             answer ->
                 answer.getOutcome().getKind() == OutcomeKind.COMMITTED
-                    ? reverseBranch(
-                        Outcomes.getDecidedId(original, answer), answer.getOutcome().getBranch())
+                    ? reverseBranch(Outcomes.getDecidedId(original, answer), answer.getOutcome())
                     : CompletableFuture.completedFuture(
                         createResult(Compensation.Status.NOT_COMMITTED, null, List.of(), null)));
   }
 
-  private CompletableFuture<Compensation> reverseBranch(DecisionId original, Candidate branch) {
+  private CompletableFuture<Compensation> reverseBranch(
+      DecisionId original, DecisionOutcome outcome) {
     DecisionId id = original.toCompensationId();
-    return mapConcurrently(
-            branch.getPartsList(), part -> readSurvivingReversal(original, part.getGroup()))
-        .thenApply(parts -> parts.stream().flatMap(Optional::stream).toList())
+    return queries
+        .readParts(original, outcome)
+        .thenApply(Compensator::createReversals)
         .thenCompose(
             reversals ->
                 readRecordedResult(id, reversals)
@@ -65,27 +66,23 @@ public final class Compensator {
   }
 
   /** A part that a restore has lost entirely has left nothing to reverse. */
-  private CompletableFuture<Optional<Reversal>> readSurvivingReversal(DecisionId id, int group) {
-    return queries
-        .readAppliedAnswer(id, group)
-        .thenApply(Optional::of)
-        .exceptionallyCompose(
-            failure ->
-                failure.getCause() instanceof FencelineException refusal
-                        && refusal.getCode() == FencelineException.Code.EFFECTS_LOST
-                    ? CompletableFuture.completedFuture(Optional.empty())
-                    : CompletableFuture.failedFuture(failure))
-        .thenApply(
-            surviving -> {
-              if (surviving.filter(AppliedEffectsAnswer::getIsCompensationMissing).isPresent()) {
-                throw new FencelineException(
-                    FencelineException.Code.EFFECTS_LOST,
-                    "the compensation has committed, but a restore has lost its effects in group="
-                        + group);
-              }
-              return surviving.map(
-                  answer -> createReversal(group, AppliedParts.getCompleteResults(group, answer)));
-            });
+  private static List<Reversal> createReversals(BranchParts parts) {
+    parts.checkAnswered();
+    if (!parts.unrecordedGroups.isEmpty()) {
+      throw createMissingRecordFailure(parts.unrecordedGroups.first());
+    }
+    List<Reversal> reversals = new ArrayList<>();
+    parts.appliedParts.forEach(
+        (group, answer) -> {
+          if (answer.getIsCompensationMissing()) {
+            throw new FencelineException(
+                FencelineException.Code.EFFECTS_LOST,
+                "the compensation has committed, but a restore has lost its effects in group="
+                    + group);
+          }
+          reversals.add(createReversal(group, AppliedParts.getCompleteResults(group, answer)));
+        });
+    return reversals;
   }
 
   private CompletableFuture<Reversal> readReversal(DecisionId id, int group) {
@@ -96,11 +93,22 @@ public final class Compensator {
 
   private static Reversal createReversal(int group, List<Applied> results) {
     if (results.isEmpty()) {
-      throw new FencelineException(
-          FencelineException.Code.UNAVAILABLE,
-          "group=" + group + " has no record of its part of the committed branch");
+      throw createMissingRecordFailure(group);
     }
     return Reversal.createReversal(group, results.get(0));
+  }
+
+  private static FencelineException createMissingRecordFailure(int group) {
+    return new FencelineException(
+        FencelineException.Code.UNAVAILABLE,
+        "group=" + group + " has no record of its part of the committed branch");
+  }
+
+  /** The outcome of a compensation whose parts a restore could not all find proves no reversal. */
+  private CompletableFuture<Void> checkReversed(DecisionId id, DecisionOutcome outcome) {
+    return Restores.isBranchIncomplete(id.toKey(), outcome)
+        ? queries.readParts(id, outcome).thenAccept(BranchParts::checkApplied)
+        : CompletableFuture.allOf();
   }
 
   /** Returns nothing if the home group has no outcome for the compensation {@code id}. */
@@ -111,8 +119,8 @@ public final class Compensator {
         .thenCompose(
             answer ->
                 answer.hasOutcome()
-                    ? coordinator
-                        .lookUpOutcome(id)
+                    ? checkReversed(id, answer.getOutcome())
+                        .thenCompose(unused -> coordinator.lookUpOutcome(id))
                         .thenApply(outcome -> Optional.of(convertOutcome(outcome, reversals)))
                     : CompletableFuture.completedFuture(Optional.empty()));
   }

@@ -115,13 +115,9 @@ public final class Explainer {
 
   private static void describeOutcome(Outcome.Certified certified, List<String> reasons) {
     DecisionOutcome outcome = Outcomes.parseOutcome(certified);
-    if (certified instanceof Outcome.Committed committed) {
-      reasons.add(
-          "Branch %s committed in epoch %d, with effects in the groups %s."
-              .formatted(committed.branchId(), committed.epoch(), committed.groups()));
-    } else if (certified instanceof Outcome.Aborted) {
+    if (certified instanceof Outcome.Aborted) {
       reasons.add("A coordinator aborted the decision in epoch " + outcome.getEpoch() + ".");
-    } else {
+    } else if (certified instanceof Outcome.Rejected) {
       reasons.add("The decision was rejected because no branch was feasible.");
       for (int index = 0; index < outcome.getFailuresCount(); index++) {
         EffectFailure failure = outcome.getFailures(index);
@@ -133,37 +129,44 @@ public final class Explainer {
     }
   }
 
-  /** Adds a reason for each part of the winner that its group does not confirm. */
+  /** Describes a winner first, and adds a reason for each part that its group does not confirm. */
   private CompletableFuture<Void> describeParts(Outcome.Certified outcome, List<String> reasons) {
-    List<CompletableFuture<Optional<String>>> descriptions =
-        Outcomes.parseOutcome(outcome).getBranch().getPartsList().stream()
-            .map(part -> describePart(outcome.decision(), part.getGroup()))
-            .toList();
-    return CompletableFuture.allOf(descriptions.toArray(CompletableFuture<?>[]::new))
-        .thenRun(
-            () -> descriptions.forEach(description -> description.join().ifPresent(reasons::add)));
+    if (!(outcome instanceof Outcome.Committed committed)) {
+      return CompletableFuture.allOf();
+    }
+    DecisionKey decision = outcome.decision().toKey();
+    Query query = Query.newBuilder().setAppliedEffects(decision).build();
+    return BranchParts.readParts(
+            config.groupCount(),
+            decision,
+            Outcomes.parseOutcome(outcome),
+            group ->
+                operations
+                    .runQuery(group, query, Duration.ofNanos(Timing.STALL_NANOS))
+                    .thenApply(result -> result.answer().getAppliedEffects()))
+        .thenAccept(parts -> describeWinner(committed, parts, reasons));
   }
 
-  private CompletableFuture<Optional<String>> describePart(DecisionId id, int group) {
-    Query query = Query.newBuilder().setAppliedEffects(id.toKey()).build();
-    // A read that the client refuses to start must not make the known outcome unknown.
-    return CompletableFuture.completedFuture(query)
-        .thenCompose(read -> operations.runQuery(group, read, Duration.ofNanos(Timing.STALL_NANOS)))
-        .thenApply(
-            result -> AppliedParts.getCompleteResults(group, result.answer().getAppliedEffects()))
-        .handle(
-            (unused, failure) ->
-                Optional.ofNullable(failure).map(thrown -> describePartFailure(group, thrown)));
-  }
-
-  private static String describePartFailure(int group, Throwable failure) {
-    Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
-    return cause instanceof FencelineException exception
-            && exception.getCode() == FencelineException.Code.EFFECTS_LOST
-        ? "A restore of group %d has lost effects of the branch, and they will never be applied."
-            .formatted(group)
-        : "Whether group %d has applied its effects is unknown: %s"
-            .formatted(group, cause.getMessage());
+  private static void describeWinner(
+      Outcome.Committed committed, BranchParts parts, List<String> reasons) {
+    reasons.add(
+        0,
+        "Branch %s committed in epoch %d, with effects in the groups %s."
+            .formatted(committed.branchId(), committed.epoch(), parts.listGroups()));
+    for (int group : parts.listMissingGroups()) {
+      reasons.add(
+          "A restore of group %d has lost effects of the branch, and they will never be applied."
+              .formatted(group));
+    }
+    if (parts.hasUnattributedLoss()) {
+      reasons.add(
+          "A restore has lost effects of the branch in an unknown group, and they will never be applied.");
+    }
+    parts.failures.forEach(
+        (group, cause) ->
+            reasons.add(
+                "Whether group %d has applied its effects is unknown: %s"
+                    .formatted(group, cause.getMessage())));
   }
 
   private CompletableFuture<Void> describeWaits(DecisionId id, List<String> reasons) {

@@ -19,6 +19,7 @@ import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.AppliedEffectsAnswer;
 import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.HistoryAnswer;
 import dev.fenceline.protocol.wire.HistoryQuery;
 import dev.fenceline.protocol.wire.HistoryRecord;
@@ -157,7 +158,13 @@ public final class Queries {
         .thenApply(answer -> AppliedParts.getCompleteResults(group, answer));
   }
 
-  CompletableFuture<AppliedEffectsAnswer> readAppliedAnswer(DecisionId id, int group) {
+  /** Reads what each group holds of the branch that {@code outcome} commits. */
+  public CompletableFuture<BranchParts> readParts(DecisionId id, DecisionOutcome outcome) {
+    return BranchParts.readParts(
+        encoder.getGroupCount(), id.toKey(), outcome, group -> readAppliedAnswer(id, group));
+  }
+
+  private CompletableFuture<AppliedEffectsAnswer> readAppliedAnswer(DecisionId id, int group) {
     return operations
         .runQuery(group, Query.newBuilder().setAppliedEffects(id.toKey()).build())
         .thenApply(result -> result.answer().getAppliedEffects());

@@ -195,6 +195,7 @@ final class CompensationTest extends ScriptedTestBase {
         .getOutcomeBuilder()
         .getOutcomeBuilder()
         .setKind(OutcomeKind.COMMITTED)
+        .setAttemptId(ByteString.copyFromUtf8("attempt"))
         .getBranchBuilder()
         .addPartsBuilder();
     home.answerReads(answer, ALL);
