@@ -229,11 +229,28 @@ function verifyKeySet(cluster, group, signed) {
     `the keys of epoch=${epoch} end with another receipt, at sequence=${pin.getInt64(3)}`,
   );
   if (new Set(later.map(({ index }) => index)).size < 3) return later;
+  // A damaged line can name the right parent, so the search keeps several candidates.
+  let linked = [hash];
   for (const next of cluster.readReceipts?.(group) ?? []) {
-    if (new Message(next).getBytes(8).equals(hash)) hash = computeHash(TAG.RECEIPT, next);
+    const parent = readParentHash(next);
+    if (!linked.some((each) => parent?.equals(each))) continue;
+    hash = computeHash(TAG.RECEIPT, next);
+    linked = [...linked.filter((each) => !each.equals(hash)).slice(-15), hash];
     if (replacements.some((each) => each.pin?.getBytes(4).equals(hash))) return later;
   }
   throw new Error(`the keys of epoch=${epoch} have expired, and no receipts lead to a pinned one`);
+}
+
+/**
+ * Returns undefined for a damaged line of the saved receipts.
+ * @type {(receipt: Buffer) => Buffer | undefined}
+ */
+function readParentHash(receipt) {
+  try {
+    return new Message(receipt).getBytes(8);
+  } catch {
+    return undefined;
+  }
 }
 
 /** @type {(included: Message, receipt: Message) => void} */

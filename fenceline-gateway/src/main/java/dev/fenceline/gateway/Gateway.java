@@ -58,6 +58,7 @@ public final class Gateway implements AutoCloseable {
             registry);
     var node = new NettyNode(directory, coordinator);
     node.addRetirementHandler(retirement::complete);
+    node.fetchChanges();
     client = NettyClients.startClient(node, directory.getRoot(), ClientOptions.DEFAULTS);
     ledger =
         new LedgerClient(

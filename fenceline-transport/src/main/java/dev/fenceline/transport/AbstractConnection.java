@@ -59,7 +59,12 @@ abstract class AbstractConnection implements Connection, Session.Owner {
 
   @Override
   public void onFrame(Session source, Frame frame) {
-    runFrameAction(source, connection -> context.getEndpoint().onFrame(connection, frame));
+    if (isHidden(source) && !frame.hasStatus()) {
+      source.closeWithFailure(
+          new PeerRefusedException("an auxiliary session may not send " + frame.getKindCase()));
+    } else {
+      runFrameAction(source, connection -> context.getEndpoint().onFrame(connection, frame));
+    }
   }
 
   void runFrameAction(Session source, Consumer<Connection> action) {
@@ -83,6 +88,9 @@ abstract class AbstractConnection implements Connection, Session.Owner {
   void attachSession(Session newSession) {
     session = newSession;
     context.limitSession(newSession, peer, isPeerServer());
+    if (isHidden(newSession)) {
+      return;
+    }
     if (context.worker != null) {
       newSession.setInputQueue(new InputQueue(this, newSession, context.worker));
     }
@@ -91,9 +99,17 @@ abstract class AbstractConnection implements Connection, Session.Owner {
 
   /** Closes the current session, if any, and tells the endpoint that the peer is unreachable. */
   void detachSession() {
+    boolean wasHidden = session != null && isHidden(session);
     closeSession();
     session = null;
-    context.loop.runCallback(() -> context.getEndpoint().onDisconnected(this));
+    if (!wasHidden) {
+      context.loop.runCallback(() -> context.getEndpoint().onDisconnected(this));
+    }
+  }
+
+  /** The endpoint is not told of an accepted auxiliary session, which may share a peer's name. */
+  private boolean isHidden(Session source) {
+    return source.isAuxiliary() && !isPeerServer();
   }
 
   void closeSession() {

@@ -24,6 +24,7 @@ final class Acceptor implements Session.Owner {
   private final Function<Principal, PersistentConnection> getGroupConnection;
   private final Map<Session, InetAddress> unauthenticated = new LinkedHashMap<>();
   private final Map<Principal, Set<Session>> sessionsByPeer = new HashMap<>();
+  private final Map<Principal, Set<Session>> auxiliarySessionsByPeer = new HashMap<>();
 
   Acceptor(NodeContext context, Function<Principal, PersistentConnection> getGroupConnection) {
     this.context = context;
@@ -38,12 +39,13 @@ final class Acceptor implements Session.Owner {
     }
   }
 
+  /** A change that follows the greeting may introduce the peer, so only that can refuse it. */
   @Override
   public void onHandshake(Session session, String peerName) {
-    Principal peer = context.findMember(peerName);
+    Principal peer = Principal.parseName(peerName);
     if (peer == null) {
-      refuseSession(session, Names.quote(peerName), "it is not in the cluster file");
-    } else if (context.isGroupPeer(peer)) {
+      refuseSession(session, Names.quote(peerName), "it is not the name of a member");
+    } else if (context.findMember(peerName) != null && context.isGroupPeer(peer)) {
       getGroupConnection.apply(peer).onHandshake(session, peerName);
     }
   }
@@ -58,7 +60,9 @@ final class Acceptor implements Session.Owner {
       session.close();
       return;
     }
-    Set<Session> peerSessions = sessionsByPeer.computeIfAbsent(peer, key -> new HashSet<>());
+    Set<Session> peerSessions =
+        (session.isAuxiliary() ? auxiliarySessionsByPeer : sessionsByPeer)
+            .computeIfAbsent(peer, key -> new HashSet<>());
     if (peerSessions.size() >= MAX_CONNECTIONS_PER_PRINCIPAL) {
       refuseSession(
           session, peerName, "it has " + MAX_CONNECTIONS_PER_PRINCIPAL + " connections already");
@@ -68,7 +72,7 @@ final class Acceptor implements Session.Owner {
     session.addCloseListener(() -> peerSessions.remove(session));
 
     Session.Owner connection =
-        context.isGroupPeer(peer)
+        context.isGroupPeer(peer) && !session.isAuxiliary()
             ? getGroupConnection.apply(peer)
             : new InboundConnection(context, peer);
     session.setOwner(connection);

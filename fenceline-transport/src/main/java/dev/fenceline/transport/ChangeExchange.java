@@ -1,10 +1,12 @@
 package dev.fenceline.transport;
 
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.MemberChange;
 import dev.fenceline.protocol.wire.SignedChange;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.util.List;
@@ -43,6 +45,22 @@ final class ChangeExchange {
   List<Frame> takeMissingChanges() {
     List<SignedChange> changes = membership.getConfig().log().listChangesAfter(peerGeneration);
     peerGeneration += changes.size();
+    return createFrames(changes);
+  }
+
+  /** Returns the missing changes up to the first that retires a key of {@code peer}, or none. */
+  List<Frame> listChangesThroughRetirement(Principal peer) {
+    List<SignedChange> changes = membership.getConfig().log().listChangesAfter(peerGeneration);
+    for (int index = 0; index < changes.size(); index++) {
+      MemberChange change = MembershipLog.parseChange(changes.get(index)).getMember();
+      if (change.getPrincipal() == peer.encode() && !change.getRetiredPublicKey().isEmpty()) {
+        return createFrames(changes.subList(0, index + 1));
+      }
+    }
+    return List.of();
+  }
+
+  private static List<Frame> createFrames(List<SignedChange> changes) {
     return changes.stream()
         .map(change -> Frame.newBuilder().setMembershipChange(change).build())
         .toList();

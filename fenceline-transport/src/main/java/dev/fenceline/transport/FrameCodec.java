@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The byte stream inside TLS. Each side first sends a greeting: the ASCII bytes {@code FNCL}, the
- * wire version, its membership generation and the signature of its {@link KeyProof}. Each frame is
- * then a length and a serialized {@link Frame}; a length of 0 is a keepalive. Integers have 4 bytes
- * and are big-endian.
+ * wire version, its membership generation and the signature of its {@link KeyProof}. The dialer of
+ * an auxiliary session sends {@code FNCA} instead of {@code FNCL}. Each frame is then a length and
+ * a serialized {@link Frame}; a length of 0 is a keepalive. Integers have 4 bytes and are
+ * big-endian.
  */
 final class FrameCodec {
   static final int VERSION = 3;
@@ -29,19 +30,20 @@ final class FrameCodec {
   static final int HEADER_BYTES = 4;
   private static final int MAGIC = 0x464e434c;
 
+  private static final int AUXILIARY_MAGIC = 0x464e4341;
   private static final int CHANGE_TAG =
       Frame.MEMBERSHIP_CHANGE_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
-  record Greeting(int generation, ByteString signature) {}
+  record Greeting(int generation, ByteString signature, boolean isAuxiliary) {}
 
   private FrameCodec() {}
 
-  static byte[] encodeGreeting(int generation, ByteString signature) {
+  static byte[] encodeGreeting(Greeting greeting) {
     return ByteBuffer.allocate(GREETING_BYTES)
-        .putInt(MAGIC)
+        .putInt(greeting.isAuxiliary() ? AUXILIARY_MAGIC : MAGIC)
         .putInt(VERSION)
-        .putInt(generation)
-        .put(signature.toByteArray())
+        .putInt(greeting.generation())
+        .put(greeting.signature().toByteArray())
         .array();
   }
 
@@ -50,7 +52,8 @@ final class FrameCodec {
     if (input.readableBytes() < GREETING_PREFIX_BYTES) {
       return null;
     }
-    if (input.getInt(input.readerIndex()) != MAGIC) {
+    int magic = input.getInt(input.readerIndex());
+    if (magic != MAGIC && magic != AUXILIARY_MAGIC) {
       throw new CorruptedFrameException("the peer did not send the Fenceline greeting");
     }
     int version = input.getInt(input.readerIndex() + Integer.BYTES);
@@ -67,7 +70,9 @@ final class FrameCodec {
       throw new CorruptedFrameException("the peer's greeting has generation=" + generation);
     }
     return new Greeting(
-        generation, ByteString.copyFrom(input.readSlice(KeyProof.SIGNATURE_BYTES).nioBuffer()));
+        generation,
+        ByteString.copyFrom(input.readSlice(KeyProof.SIGNATURE_BYTES).nioBuffer()),
+        magic == AUXILIARY_MAGIC);
   }
 
   static byte[] encodeFrame(Frame frame) {

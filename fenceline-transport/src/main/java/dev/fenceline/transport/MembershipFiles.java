@@ -2,7 +2,6 @@ package dev.fenceline.transport;
 
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
-import dev.fenceline.protocol.config.ClusterFileReader;
 import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.config.Membership;
 import java.io.IOException;
@@ -16,10 +15,12 @@ import org.slf4j.LoggerFactory;
 final class MembershipFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(MembershipFiles.class);
 
-  private final ClusterDirectory directory;
   private final Membership membership;
   private final NodeLoop loop;
-  private int savedGeneration;
+  private volatile ClusterDirectory directory;
+  private boolean isSavePending;
+  private int warnedGeneration;
+  private long warnedTimeMs = -1;
 
   /** -1 until the first reload, because the file may have changed since the process read it. */
   private long modifiedTimeMs = -1;
@@ -28,40 +29,60 @@ final class MembershipFiles {
     this.directory = directory;
     this.membership = membership;
     this.loop = loop;
-    membership.addListener(config -> loop.execute(this::saveChanges));
+    isSavePending = directory.hasLearnedChanges();
+    membership.addListener(
+        config -> {
+          isSavePending = config.getGeneration() > 0;
+          loop.execute(this::savePendingChanges);
+        });
   }
 
-  /** Blocks on the disk, so it must not run on the loop. */
+  /** Repeats a failed read at the next call. Blocks on the disk, so it must not run on the loop. */
   synchronized void reloadIfModified() {
     long newTimeMs = directory.getClusterFile().toFile().lastModified();
-    if (newTimeMs != modifiedTimeMs) {
-      modifiedTimeMs = newTimeMs;
-      runOrWarn(
-          () -> {
-            ClusterConfig file = ClusterFileReader.readFile(directory.getClusterFile());
-            loop.execute(() -> runOrWarn(() -> membership.replaceFile(file)));
-          });
+    if (newTimeMs == modifiedTimeMs) {
+      return;
     }
-  }
-
-  private static void runOrWarn(Runnable step) {
     try {
-      step.run();
+      ClusterDirectory reloaded = directory.reloadFiles();
+      modifiedTimeMs = newTimeMs;
+      loop.execute(() -> adoptFiles(reloaded));
     } catch (ConfigException exception) {
-      LOGGER.warn("Keeping the current members and addresses: {}", exception.getMessage());
+      if (newTimeMs != warnedTimeMs) {
+        warnedTimeMs = newTimeMs;
+        warnOfFile(exception);
+      }
     }
   }
 
-  private void saveChanges() {
+  private void adoptFiles(ClusterDirectory reloaded) {
+    try {
+      membership.replaceFile(reloaded.getConfig());
+      directory = reloaded;
+      isSavePending |= reloaded.hasLearnedChanges();
+    } catch (ConfigException exception) {
+      warnOfFile(exception);
+    }
+  }
+
+  private static void warnOfFile(ConfigException exception) {
+    LOGGER.warn("Keeping the current members and addresses: {}", exception.getMessage());
+  }
+
+  /** Repeats a failed write at the next call. Call it on the loop. */
+  void savePendingChanges() {
+    if (!isSavePending) {
+      return;
+    }
     ClusterConfig config = membership.getConfig();
-    if (config.getGeneration() > savedGeneration) {
-      savedGeneration = config.getGeneration();
-      try {
-        directory.withConfig(config).saveLearnedChanges();
-      } catch (IOException | ConfigException exception) {
+    try {
+      isSavePending = !directory.withConfig(config).saveLearnedChanges();
+    } catch (IOException | ConfigException exception) {
+      if (config.getGeneration() > warnedGeneration) {
+        warnedGeneration = config.getGeneration();
         LOGGER.warn(
-            "Cannot save generation={} in {}, so a restart must learn it again: {}",
-            savedGeneration,
+            "Cannot save generation={} in {}. Until a retry succeeds, a restart must learn it again: {}",
+            warnedGeneration,
             directory.getLearnedFile(),
             exception.toString());
       }

@@ -31,6 +31,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -45,6 +46,8 @@ import java.util.function.Function;
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class NettyNode implements Scheduler, Network, AutoCloseable {
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(3);
+
   private final Environment environment;
   private final EventLoopGroup eventLoopGroup;
   private final EventLoop eventLoop;
@@ -53,6 +56,10 @@ public final class NettyNode implements Scheduler, Network, AutoCloseable {
 
   /** Throws {@link ConfigException} if {@code directory} lacks valid keys for {@code principal}. */
   public NettyNode(ClusterDirectory directory, Principal principal) {
+    this(directory, principal, false);
+  }
+
+  private NettyNode(ClusterDirectory directory, Principal principal, boolean isAuxiliary) {
     var membership = new Membership(directory.getConfig());
     Keyring keyring = directory.loadKeyring(principal, membership);
     var tls = new TlsContext(directory, principal);
@@ -60,8 +67,36 @@ public final class NettyNode implements Scheduler, Network, AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory(principal.toString(), true), EpollIoHandler.newFactory());
     eventLoop = eventLoopGroup.next();
-    context = new NodeContext(keyring, eventLoop, tls, membership, directory);
+    context = new NodeContext(keyring, eventLoop, tls, membership, directory, isAuxiliary);
     environment = new Environment(membership, keyring, this, this, new SecureRandom());
+  }
+
+  /**
+   * Returns a node that may send only status requests. It displaces no connection of another
+   * process with the same key, so a tool can use the key of a running replica.
+   */
+  public static NettyNode createAuxiliary(ClusterDirectory directory, Principal principal) {
+    return new NettyNode(directory, principal, true);
+  }
+
+  /** Returns {@code directory} with the changes that {@link #fetchChanges} finds. */
+  public static ClusterDirectory fetchCurrentConfig(
+      ClusterDirectory directory, Principal principal) {
+    try (var node = new NettyNode(directory, principal)) {
+      node.fetchChanges();
+      return directory.withConfig(node.environment.config());
+    }
+  }
+
+  /**
+   * Adopts the membership changes that some replicas know, and from then on polls for those that no
+   * connection carries. Waits for at most 3 s. Call it once, off the loop and before {@link
+   * #start}.
+   */
+  public void fetchChanges() {
+    call(() -> new ChangePoller(context, environment.membership()).start())
+        .completeOnTimeout(null, FETCH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
   }
 
   /**

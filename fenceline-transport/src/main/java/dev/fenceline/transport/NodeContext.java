@@ -49,9 +49,11 @@ final class NodeContext {
   private static final Executor HANDSHAKE_EXECUTOR =
       createExecutor(
           "fenceline-handshake", Math.min(4, Runtime.getRuntime().availableProcessors()));
-  private static final Executor BLOCKING_EXECUTOR = createExecutor("fenceline-resolver", 4);
+  private static final Executor FILE_EXECUTOR = createExecutor("fenceline-files", 4);
+  private static final HostResolver RESOLVER = HostResolver.createSystemResolver();
 
   final Principal principal;
+  final boolean isAuxiliary;
   final NodeLoop loop;
   InputQueue.@Nullable Worker worker;
   private final EventLoop eventLoop;
@@ -70,7 +72,9 @@ final class NodeContext {
       EventLoop eventLoop,
       TlsContext tls,
       Membership membership,
-      ClusterDirectory directory) {
+      ClusterDirectory directory,
+      boolean isAuxiliary) {
+    this.isAuxiliary = isAuxiliary;
     this.principal = keyring.getPrincipal();
     this.keyring = keyring;
     this.eventLoop = eventLoop;
@@ -92,6 +96,7 @@ final class NodeContext {
   }
 
   void stop() {
+    files.savePendingChanges();
     loop.stop();
     List.copyOf(sessions).forEach(Session::close);
   }
@@ -100,13 +105,17 @@ final class NodeContext {
     return Objects.requireNonNull(endpoint, "the node is not started");
   }
 
+  boolean hasEstablishedSession() {
+    return sessions.stream().anyMatch(Session::isEstablished);
+  }
+
   boolean isGroupPeer(Principal peer) {
     return FrameLimits.getRole(peer, principal, false) == SenderRole.GROUP_PEER;
   }
 
   /** Applies the limits of {@code peer}. A group peer has one session, which needs no budget. */
   void limitSession(Session session, Principal peer, boolean isServer) {
-    boolean hasBudget = !isGroupPeer(peer);
+    boolean hasBudget = !isGroupPeer(peer) || session.isAuxiliary();
     if (hasBudget) {
       budget.addSession(peer, session);
     }
@@ -131,17 +140,22 @@ final class NodeContext {
     } else if (NetUtil.isValidIpV4Address(member.host())) {
       callback.accept(new InetSocketAddress(member.host(), member.port()));
     } else {
-      BLOCKING_EXECUTOR.execute(
-          () -> {
-            var address = new InetSocketAddress(member.host(), member.port());
-            loop.execute(
-                () -> {
-                  if (address.isUnresolved()) {
-                    logWarning("Cannot resolve " + member.host() + ", the host of " + peer);
-                  }
-                  callback.accept(address.isUnresolved() ? null : address);
-                });
-          });
+      RESOLVER
+          .resolveHost(member.host())
+          .thenAcceptAsync(
+              address -> {
+                if (address.isEmpty()) {
+                  logWarning("Cannot resolve " + member.host() + ", the host of " + peer);
+                }
+                callback.accept(
+                    address.map(ip -> new InetSocketAddress(ip, member.port())).orElse(null));
+              },
+              loop::execute)
+          .exceptionally(
+              failure -> {
+                loop.reportFailure(failure);
+                return null;
+              });
     }
   }
 
@@ -215,7 +229,8 @@ final class NodeContext {
   private void onTick() {
     loop.schedule(Session.TICK_NANOS, this::onTick);
     List.copyOf(sessions).forEach(Session::onTick);
-    BLOCKING_EXECUTOR.execute(files::reloadIfModified);
+    files.savePendingChanges();
+    FILE_EXECUTOR.execute(files::reloadIfModified);
   }
 
   /** A peer whose key is retired gets that change before its connection closes. */

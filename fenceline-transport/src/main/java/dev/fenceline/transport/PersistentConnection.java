@@ -41,7 +41,7 @@ final class PersistentConnection extends AbstractConnection {
   PersistentConnection(NodeContext context, Principal peer, Runnable onEnded) {
     super(context, peer);
     this.onEnded = onEnded;
-    isGroupPeer = context.isGroupPeer(peer);
+    isGroupPeer = context.isGroupPeer(peer) && !context.isAuxiliary;
     isArbiter = isGroupPeer && context.principal.index() < peer.index();
     context.loop.execute(this::resolveAddress);
   }
@@ -137,6 +137,8 @@ final class PersistentConnection extends AbstractConnection {
     dialedSession = address == null ? null : context.connect(address, this);
     if (dialedSession == null) {
       scheduleRedial();
+    } else if (context.isAuxiliary) {
+      dialedSession.markAuxiliary();
     }
   }
 

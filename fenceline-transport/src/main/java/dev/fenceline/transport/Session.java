@@ -1,6 +1,7 @@
 package dev.fenceline.transport;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.limit.FrameLimits;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.SenderRole;
@@ -15,6 +16,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -76,6 +78,7 @@ final class Session extends ByteToMessageDecoder {
    */
   private @Nullable ByteString unverifiedSignature;
 
+  private boolean isAuxiliary;
   private boolean hasSentGreeting;
   private boolean isClosed;
 
@@ -177,6 +180,21 @@ final class Session extends ByteToMessageDecoder {
     return failure;
   }
 
+  /** Returns whether the session serves only membership changes and status requests. */
+  boolean isAuxiliary() {
+    return isAuxiliary;
+  }
+
+  /** Call it before {@link #sendGreeting}, on the side that dials. */
+  void markAuxiliary() {
+    isAuxiliary = true;
+  }
+
+  /** Returns whether it is an open session with a member, other than an auxiliary one. */
+  boolean isEstablished() {
+    return !isClosed && peerSignature != null && !isAuxiliary;
+  }
+
   boolean isOpen() {
     return !isClosed;
   }
@@ -188,8 +206,7 @@ final class Session extends ByteToMessageDecoder {
   void sendGreeting() {
     if (!hasSentGreeting) {
       hasSentGreeting = true;
-      enqueueBytes(
-          FrameCodec.encodeGreeting(changes.getOwnGeneration(), authenticator.createSignature()));
+      enqueueGreeting();
       sendMissingChanges();
     }
   }
@@ -352,7 +369,9 @@ final class Session extends ByteToMessageDecoder {
       }
       changes.setPeerGeneration(greeting.generation());
       unverifiedSignature = greeting.signature();
-      if (!changes.isPeerAhead() || authenticator.isMemberSignature(greeting.signature())) {
+      isAuxiliary |= greeting.isAuxiliary() && !tls.engine().getUseClientMode();
+      if (!changes.isPeerAhead()
+          || (!isAuxiliary && authenticator.isMemberSignature(greeting.signature()))) {
         finishGreeting();
         return true;
       }
@@ -370,12 +389,32 @@ final class Session extends ByteToMessageDecoder {
   }
 
   private void finishGreeting() {
-    peerSignature = unverifiedSignature;
+    peerSignature = Objects.requireNonNull(unverifiedSignature);
+    if (isAuxiliary && !authenticator.isMemberSignature(peerSignature)) {
+      sendRetirement();
+    }
     closeUnlessMember();
     if (!isClosed) {
       sendMissingChanges();
       owner.onGreeting(this);
     }
+  }
+
+  /** Tells a peer that was off when its key was retired. It gets no later change. */
+  private void sendRetirement() {
+    Principal peer = Principal.parseName(Objects.requireNonNull(getPeerName()));
+    List<Frame> frames = peer == null ? List.of() : changes.listChangesThroughRetirement(peer);
+    if (!frames.isEmpty() && !hasSentGreeting) {
+      enqueueGreeting();
+    }
+    frames.forEach(frame -> enqueueBytes(FrameCodec.encodeFrame(frame)));
+  }
+
+  private void enqueueGreeting() {
+    enqueueBytes(
+        FrameCodec.encodeGreeting(
+            new FrameCodec.Greeting(
+                changes.getOwnGeneration(), authenticator.createSignature(), isAuxiliary)));
   }
 
   private void receiveChange(byte[] content) {

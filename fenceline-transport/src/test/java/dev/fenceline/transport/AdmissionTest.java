@@ -333,7 +333,9 @@ class AdmissionTest extends TransportFixture {
   }
 
   private Socket exchangeGreetings(SSLSocket socket, ByteString signature) throws IOException {
-    socket.getOutputStream().write(FrameCodec.encodeGreeting(0, signature));
+    socket
+        .getOutputStream()
+        .write(FrameCodec.encodeGreeting(new FrameCodec.Greeting(0, signature, false)));
     FrameCodec.Greeting greeting =
         FrameCodec.readGreeting(
             Unpooled.wrappedBuffer(socket.getInputStream().readNBytes(FrameCodec.GREETING_BYTES)));

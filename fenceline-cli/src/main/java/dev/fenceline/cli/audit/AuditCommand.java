@@ -12,6 +12,7 @@ import dev.fenceline.protocol.evidence.EvidenceFiles;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.transport.NettyNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -49,8 +50,12 @@ public final class AuditCommand implements Callable<Integer> {
   boolean isOffline;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     ClusterDirectory directory = directoryOption.open();
+    if (!isOffline) {
+      directory =
+          NettyNode.fetchCurrentConfig(directory, principalOption.selectPrincipal(directory));
+    }
     PrintWriter output = spec.commandLine().getOut();
     Auditor auditor =
         new Auditor(
@@ -67,11 +72,15 @@ public final class AuditCommand implements Callable<Integer> {
                   directory.getRoot().resolve(EvidenceFiles.DIRECTORY_NAME), fork));
     }
     printRestores(directory, auditor, output);
+    auditor.listFailures().forEach(spec.commandLine().getErr()::println);
     if (!auditor.listForks().isEmpty() || !auditor.getPendingRestores().isEmpty()) {
       return 1;
     }
     if (!isOffline && auditor.getReplicaCount() == 0) {
       throw new IOException("no replica answers; --offline searches only files");
+    }
+    if (!auditor.listFailures().isEmpty()) {
+      throw new IOException("the audit is incomplete, so a fork or a lost commit is not ruled out");
     }
     output.printf(
         "No conflict in %d proofs; %d of %d replicas answered.%n",
@@ -82,6 +91,7 @@ public final class AuditCommand implements Callable<Integer> {
   }
 
   private void searchFiles(Auditor auditor) throws IOException {
+    auditor.searchSavedEvidence();
     for (Path file : evidenceFiles) {
       try {
         auditor.addEvidenceFile(file);
@@ -90,7 +100,6 @@ public final class AuditCommand implements Callable<Integer> {
             file + " is not valid evidence: " + exception.getMessage(), exception);
       }
     }
-    auditor.searchSavedEvidence();
     files.visitCertificates(auditor::addCertificate);
   }
 

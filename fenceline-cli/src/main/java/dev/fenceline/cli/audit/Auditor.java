@@ -1,6 +1,5 @@
 package dev.fenceline.cli.audit;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.protocol.Principal;
@@ -19,12 +18,10 @@ import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
-import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.Restore;
-import dev.fenceline.protocol.wire.StreamPage;
 import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.transport.NettyNode;
 import java.io.IOException;
@@ -53,7 +50,7 @@ import java.util.stream.Stream;
 final class Auditor {
   private static final int RECEIPT_WINDOW = 1 << 16;
   private static final int OUTCOME_WINDOW = 1 << 20;
-  private static final int MAX_ANCESTOR_COUNT = 16_384;
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
   static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private final ClusterDirectory directory;
@@ -62,22 +59,27 @@ final class Auditor {
   private final CertificateVerifier verifier;
   private final ForkDetector detector;
 
-  /** For each group, the last proof of each source. Each is compared with every replica's chain. */
-  private final Map<Integer, Map<String, CommitProof>> anchors = new HashMap<>();
-
+  private final Map<Integer, ChainComparison> comparisons = new HashMap<>();
+  private final Set<Fork> savedForks = new HashSet<>();
+  private final Set<Principal> answeringReplicas = new HashSet<>();
+  private final List<String> failures = new ArrayList<>();
   private final Map<Integer, Restore> pendingRestores = new TreeMap<>();
 
   /** The latest receipt that a replica of each group has proven. */
   private final Map<Integer, Receipt> heads = new TreeMap<>();
 
   private long proofCount;
-  private boolean hasSkippedExpiredProof;
-  private int replicaCount;
 
   /** {@code warnings} receives a line for each source that is invalid or does not answer. */
   Auditor(ClusterDirectory directory, Consumer<String> warnings) {
     this.directory = directory;
-    this.warnings = warnings;
+    Set<String> printedWarnings = new HashSet<>();
+    this.warnings =
+        warning -> {
+          if (printedWarnings.add(warning)) {
+            warnings.accept(warning);
+          }
+        };
     ClusterConfig config = directory.getConfig();
     membership = new Membership(config);
     verifier = new CertificateVerifier(membership, Ed25519Keyring.createVerifier(config));
@@ -86,7 +88,7 @@ final class Auditor {
 
   List<Fork> listForks() {
     return Stream.concat(detector.listForks().stream(), detector.listUnattributedForks().stream())
-        .filter(this::isStillProven)
+        .filter(fork -> savedForks.contains(fork) || isStillProven(fork))
         .toList();
   }
 
@@ -115,11 +117,16 @@ final class Auditor {
 
   /** Returns the number of replicas that answered. */
   int getReplicaCount() {
-    return replicaCount;
+    return answeringReplicas.size();
+  }
+
+  /** Lists what the audit could not read or compare, so that it cannot report "no conflict". */
+  List<String> listFailures() {
+    return failures;
   }
 
   /** Reads the evidence files of the cluster directory and of its members' data directories. */
-  void searchSavedEvidence() throws IOException {
+  void searchSavedEvidence() {
     List<Path> parents = new ArrayList<>(List.of(directory.getRoot()));
     directory
         .getConfig()
@@ -127,13 +134,22 @@ final class Auditor {
         .keySet()
         .forEach(member -> parents.add(directory.getDataDirectory(member)));
     for (Path parent : parents) {
-      for (Path file : EvidenceFiles.listFiles(parent.resolve(EvidenceFiles.DIRECTORY_NAME))) {
-        try {
-          addEvidenceFile(file);
-        } catch (InvalidCertificateException exception) {
-          warnings.accept(file + " is not valid evidence: " + exception.getMessage());
-        }
+      try {
+        EvidenceFiles.listFiles(parent.resolve(EvidenceFiles.DIRECTORY_NAME))
+            .forEach(this::addSavedFile);
+      } catch (IOException exception) {
+        failures.add("cannot list the saved evidence: " + exception);
       }
+    }
+  }
+
+  private void addSavedFile(Path file) {
+    try {
+      Fork fork = EvidenceFiles.loadSavedFork(file, verifier);
+      savedForks.add(fork);
+      detector.addFork(fork);
+    } catch (IOException exception) {
+      failures.add("cannot load evidence: " + exception);
     }
   }
 
@@ -158,7 +174,7 @@ final class Auditor {
   }
 
   /** Compares the service's positions and the replicas' chains, and tells them of any fork. */
-  void searchCluster(Principal principal) {
+  void searchCluster(Principal principal) throws InterruptedException {
     try (NettyNode node = new NettyNode(directory, principal);
         LedgerClient ledger = new LedgerClient(directory, principal, TIMEOUT)) {
       node.getEnvironment()
@@ -208,16 +224,51 @@ final class Auditor {
     }
   }
 
-  private void searchGroup(ReplicaProbe probe, int group) {
+  /**
+   * The replicas may learn of a commit after its client, so a proof above their heads is retried.
+   */
+  private void searchGroup(ReplicaProbe probe, int group) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    List<ChainComparison.Anchor> uncompared = compareReplicas(probe, group);
+    while (!uncompared.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(RETRY_INTERVAL);
+      uncompared = compareReplicas(probe, group);
+    }
+    long prunedCount = getComparison(group).countPrunedAnchors();
+    if (prunedCount > 0) {
+      warnings.accept(
+          "group=%d has pruned the blocks of %d proofs, so they are compared only with each other"
+              .formatted(group, prunedCount));
+    }
+    if (!uncompared.isEmpty()) {
+      ChainComparison.Anchor last = uncompared.getLast();
+      Receipt head = heads.get(group);
+      failures.add(
+          "no replica of group=%d serves the blocks of %d proofs, such as sequence=%d from %s; %s"
+              .formatted(
+                  group,
+                  uncompared.size(),
+                  last.sequence(),
+                  last.source(),
+                  head == null
+                      ? "none has proven a head"
+                      : "the highest proven head is sequence=" + head.getSequence()));
+    }
+  }
+
+  /** Returns the proofs that are neither compared, nor explained by a fork or a restore. */
+  private List<ChainComparison.Anchor> compareReplicas(ReplicaProbe probe, int group) {
     Map<Principal, CompletableFuture<Optional<ReplicaStatus>>> statuses = new LinkedHashMap<>();
     listReplicas(group).forEach(replica -> statuses.put(replica, probe.readStatus(replica)));
-    Map<Principal, Long> headSequences = new LinkedHashMap<>();
+    Map<Principal, ChainComparison.Anchor> replicaHeads = new LinkedHashMap<>();
     statuses.forEach(
         (replica, future) ->
             future
                 .join()
                 .ifPresentOrElse(
-                    status -> headSequences.put(replica, addStatus(replica, status)),
+                    status ->
+                        addStatus(replica, status)
+                            .ifPresent(anchor -> replicaHeads.put(replica, anchor)),
                     () -> warnings.accept(replica + " does not answer")));
     Receipt head = heads.getOrDefault(group, Receipt.getDefaultInstance());
     Restore pending =
@@ -228,37 +279,24 @@ final class Auditor {
     if (pending != null) {
       pendingRestores.put(group, pending);
     }
-    List<CommitProof> sortedAnchors =
-        anchors.getOrDefault(group, Map.of()).values().stream()
-            .filter(proof -> !isLost(head, parseReceipt(proof)))
-            .sorted(Comparator.comparingLong(Auditor::getSequence))
-            .toList();
-    headSequences.forEach(
-        (replica, headSequence) -> compareAnchors(probe, replica, headSequence, sortedAnchors));
+    ChainComparison comparison = getComparison(group);
+    replicaHeads.forEach(
+        (replica, replicaHead) -> comparison.compareReplica(probe, replica, replicaHead, head));
+    return pending != null || detector.isForked(group)
+        ? List.of()
+        : comparison.listUncomparedAnchors(head);
   }
 
-  private void compareAnchors(
-      ReplicaProbe probe, Principal replica, long headSequence, List<CommitProof> sortedAnchors) {
-    // The page that is read for one anchor usually covers the next ones.
-    Set<ByteString> servedReceipts = new HashSet<>();
-    for (CommitProof anchor : sortedAnchors) {
-      if (!detector.isForked(replica.group())
-          && getSequence(anchor) < headSequence
-          && !servedReceipts.contains(anchor.getReceipts(0))
-          && !compareChain(probe, replica, anchor, servedReceipts)) {
-        warnings.accept(
-            replica + " does not serve its blocks from sequence=" + getSequence(anchor));
-        return;
-      }
-    }
+  private ChainComparison getComparison(int group) {
+    return comparisons.computeIfAbsent(group, _ -> new ChainComparison(group, detector, warnings));
   }
 
-  /** Returns the sequence that the replica proves. */
-  private long addStatus(Principal replica, ReplicaStatus status) {
-    replicaCount++;
+  /** Returns the head that the replica proves. */
+  private Optional<ChainComparison.Anchor> addStatus(Principal replica, ReplicaStatus status) {
+    answeringReplicas.add(replica);
     status.getEvidenceList().forEach(detector::observeEvidence);
     if (!status.hasHead() || !addProof(replica.toString(), status.getHead())) {
-      return 0;
+      return Optional.empty();
     }
     Receipt head = parseReceipt(status.getHead());
     heads.merge(
@@ -266,41 +304,12 @@ final class Auditor {
         head,
         BinaryOperator.maxBy(
             Comparator.comparingLong(Receipt::getEpoch).thenComparingLong(Receipt::getSequence)));
-    return head.getSequence();
-  }
-
-  /** Follows a replica's receipts from the anchor's block to a proof. Returns false if it fails. */
-  private boolean compareChain(
-      ReplicaProbe probe, Principal replica, CommitProof anchor, Set<ByteString> servedReceipts) {
-    List<ByteString> receipts = new ArrayList<>();
-    while (receipts.size() < MAX_ANCESTOR_COUNT) {
-      StreamPage page =
-          probe
-              .readPage(replica, getSequence(anchor) + receipts.size())
-              .join()
-              .orElse(StreamPage.getDefaultInstance());
-      if (page.getBlocksCount() == 0) {
-        return page.getRefusal().getCode() == ErrorCode.DATE_OUT_OF_RETENTION;
-      }
-      page.getBlocksList().forEach(block -> receipts.add(block.getReceipt()));
-      if (receipts.getFirst().equals(anchor.getReceipts(0))) {
-        servedReceipts.clear();
-        servedReceipts.addAll(receipts);
-        return true;
-      }
-      if (page.hasProof()) {
-        return detector.observeEvidence(
-            EvidenceVerifier.createEvidence(
-                anchor, receipts.subList(0, receipts.size() - 1), page.getProof()));
-      }
-    }
-    return false;
+    return Optional.of(createAnchor(replica.toString(), status.getHead()));
   }
 
   private boolean skipExpiredProof(CommitProof proof) {
     boolean isExpired = verifier.hasExpiredKeys(proof);
-    if (isExpired && !hasSkippedExpiredProof) {
-      hasSkippedExpiredProof = true;
+    if (isExpired) {
       warnings.accept(
           "skipping the proofs of expired key sets, which cannot prove a fork; check them with `fenceline certificate verify`");
     }
@@ -314,7 +323,10 @@ final class Auditor {
     try {
       Receipt receipt = verifier.verifyProof(proof);
       detector.observeProof(proof, receipt);
-      anchors.computeIfAbsent(receipt.getGroup(), _ -> new LinkedHashMap<>()).put(source, proof);
+      CommitProof signed =
+          proof.toBuilder().clearReceipts().addReceipts(proof.getReceiptsList().getLast()).build();
+      getComparison(receipt.getGroup()).addAnchor(createAnchor(source, proof));
+      getComparison(receipt.getGroup()).addAnchor(createAnchor(source, signed));
       proofCount++;
       return true;
     } catch (InvalidCertificateException exception) {
@@ -323,12 +335,10 @@ final class Auditor {
     }
   }
 
-  private static boolean isLost(Receipt head, Receipt receipt) {
-    return Restores.findLoss(head, receipt.getEpoch(), receipt.getSequence()) != null;
-  }
-
-  private static long getSequence(CommitProof verifiedProof) {
-    return parseReceipt(verifiedProof).getSequence();
+  private static ChainComparison.Anchor createAnchor(String source, CommitProof verifiedProof) {
+    Receipt receipt = parseReceipt(verifiedProof);
+    return new ChainComparison.Anchor(
+        source, verifiedProof, receipt.getEpoch(), receipt.getSequence());
   }
 
   private static Receipt parseReceipt(CommitProof verifiedProof) {

@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** Asks single replicas for their status and their receipts. It verifies nothing. */
-final class ReplicaProbe implements Endpoint {
+public final class ReplicaProbe implements Endpoint {
   private record Exchange(
       Frame request, Frame.KindCase replyKind, CompletableFuture<Optional<Frame>> reply) {}
 
@@ -28,14 +28,19 @@ final class ReplicaProbe implements Endpoint {
   /** At most one for each replica. */
   private final Map<Principal, Exchange> exchanges = new HashMap<>();
 
-  ReplicaProbe(Environment environment, Duration timeout) {
+  public ReplicaProbe(Environment environment, Duration timeout) {
     this.environment = environment;
     this.timeout = timeout;
   }
 
   /** Completes with nothing if the replica is unreachable or silent. Any thread may call it. */
-  CompletableFuture<Optional<ReplicaStatus>> readStatus(Principal replica) {
-    Frame request = Frame.newBuilder().setStatus(StatusRequest.getDefaultInstance()).build();
+  public CompletableFuture<Optional<ReplicaStatus>> readStatus(Principal replica) {
+    return readStatus(replica, StatusRequest.getDefaultInstance());
+  }
+
+  public CompletableFuture<Optional<ReplicaStatus>> readStatus(
+      Principal replica, StatusRequest statusRequest) {
+    Frame request = Frame.newBuilder().setStatus(statusRequest).build();
     return exchangeFrames(replica, request, Frame.KindCase.STATUS_REPLY)
         .thenApply(reply -> reply.map(Frame::getStatusReply));
   }

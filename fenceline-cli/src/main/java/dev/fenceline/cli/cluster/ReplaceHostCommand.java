@@ -6,13 +6,15 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ClusterFileReader;
-import dev.fenceline.protocol.config.ClusterFileWriter;
+import dev.fenceline.protocol.config.ReplacementSteps;
+import dev.fenceline.protocol.wire.ReplicaStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,6 +27,8 @@ import picocli.CommandLine.Spec;
     name = "replace-host",
     description = "Move a dead host's members to a new host, and write its bundle with no data.")
 final class ReplaceHostCommand implements Callable<Integer> {
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+
   @Spec CommandSpec spec;
   @Mixin DirectoryOption directoryOption;
 
@@ -41,8 +45,16 @@ final class ReplaceHostCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClusterDirectory directory = directoryOption.open();
+    try (var _ = directory.acquireMembershipLock()) {
+      replaceHost(directory.reloadFiles());
+    }
+    return 0;
+  }
+
+  private void replaceHost(ClusterDirectory directory) throws IOException {
     Path bundleRoot = ClusterDirectory.getBundleRoot(directory.getRoot());
     List<Principal> movedMembers = findMovedMembers(directory, bundleRoot);
+    checkHistories(directory, movedMembers);
     ClusterConfig config = directory.getConfig().moveMembers(movedMembers, newHost);
     // The old bundle's data directories claim that their replicas never voted, so they stay behind.
     Path retiredBundle = Files.createTempDirectory(directory.getRoot(), "retired-");
@@ -51,20 +63,40 @@ final class ReplaceHostCommand implements Callable<Integer> {
     }
     ClusterDirectory bundle = ClusterDirectory.ofConfig(bundleRoot.resolve(newHost), config);
     directory.copyKeys(bundle, movedMembers);
-    String text = ClusterFileWriter.formatFile(config);
     for (String host : ClusterInitializer.groupByHost(config).keySet()) {
       if (Files.isDirectory(bundleRoot.resolve(host))) {
-        Files.writeString(ClusterDirectory.getClusterFile(bundleRoot.resolve(host)), text);
+        ClusterDirectory.ofConfig(bundleRoot.resolve(host), config).saveClusterFile();
       }
     }
-    Path temporaryFile = Files.writeString(directory.getRoot().resolve("cluster.json.new"), text);
-    Files.move(temporaryFile, directory.getClusterFile(), StandardCopyOption.ATOMIC_MOVE);
+    directory.withConfig(config).saveClusterFile();
     spec.commandLine()
         .getOut()
         .printf(
             "Moved %s. Copy %s to %s and start it there. Copy %s to every other host; running processes reload it.%n",
             movedMembers, bundle.getRoot(), newHost, directory.getClusterFile());
-    return 0;
+  }
+
+  /** A host that is only stopped may hold a history that its group has not finished copying. */
+  private static void checkHistories(ClusterDirectory directory, List<Principal> movedMembers) {
+    try (var monitor = new ClusterMonitor(directory)) {
+      List<Principal> peers =
+          monitor.listReplicas().stream()
+              .filter(
+                  peer -> movedMembers.stream().anyMatch(moved -> moved.isReplicaOf(peer.group())))
+              .toList();
+      List<ReplicaReport> reports = monitor.readReports(peers, STATUS_TIMEOUT);
+      for (Principal moved : movedMembers) {
+        Map<Integer, ReplicaStatus> statuses = new TreeMap<>();
+        reports.stream()
+            .filter(report -> moved.isReplicaOf(report.replica().group()))
+            .forEach(
+                report ->
+                    report
+                        .status()
+                        .ifPresent(status -> statuses.put(report.replica().index(), status)));
+        ReplacementSteps.checkHistories(moved, statuses);
+      }
+    }
   }
 
   private List<Principal> findMovedMembers(ClusterDirectory directory, Path bundleRoot) {

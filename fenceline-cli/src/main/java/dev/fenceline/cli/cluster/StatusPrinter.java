@@ -5,8 +5,12 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Principal.Role;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.crypto.Ed25519Keyring;
+import dev.fenceline.protocol.evidence.Fork;
+import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.ReplicaStatus;
@@ -21,6 +25,7 @@ import java.util.OptionalLong;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Prints a cluster's status as a table or as JSON. */
@@ -87,8 +92,22 @@ final class StatusPrinter {
     return json;
   }
 
-  /** A host may see only its own replica of a group, so each alarm says how many report it. */
   private List<String> listAlarms() {
+    ClusterConfig config = directory.getConfig();
+    var detector =
+        new ForkDetector(
+            new CertificateVerifier(config, Ed25519Keyring.createVerifier(config)), _ -> {});
+    reports.stream()
+        .flatMap(report -> report.status().stream())
+        .flatMap(status -> status.getEvidenceList().stream())
+        .forEach(detector::observeEvidence);
+    return Stream.concat(
+            detector.listForks().stream().map(Fork::formatAlarm), listRestoreAlarms().stream())
+        .toList();
+  }
+
+  /** A host may see only its own replica of a group, so each alarm says how many report it. */
+  private List<String> listRestoreAlarms() {
     Map<Integer, Integer> countsByGroup = new TreeMap<>();
     reports.stream()
         .filter(report -> report.status().filter(ReplicaStatus::hasPendingRestore).isPresent())

@@ -30,6 +30,10 @@ abstract class ChangeCommand implements Callable<Integer> {
   /** Runs after the wait for the groups, even if one of them has not applied the changes. */
   void finishChanges(OperatorSession session) throws IOException, InterruptedException {}
 
+  boolean isSigning() {
+    return true;
+  }
+
   Principal selectPrincipal(ClusterDirectory directory) {
     return Principal.OPERATOR;
   }
@@ -38,7 +42,7 @@ abstract class ChangeCommand implements Callable<Integer> {
   public final Integer call() throws IOException, InterruptedException {
     ClusterDirectory directory = directoryOption.open();
     try (var session = new OperatorSession(directory, selectPrincipal(directory), getTimeout())) {
-      session.fetchChanges();
+      session.fetchChanges(isSigning());
       int generation = session.getConfig().getGeneration();
       publishChanges(session);
       for (SignedChange change : session.getConfig().log().listChangesAfter(generation)) {

@@ -47,7 +47,7 @@ abstract class MemberChangeCommand extends ChangeCommand {
     deleteUnusedJournals(bundle.getRoot());
     DurableFiles.deleteRecursively(bundle.getKeyDirectory());
     directory.copyKeys(bundle, List.of(getMember()));
-    bundle.saveClusterFile();
+    bundle.saveBundleFiles(getMember());
     printLine("The new keys of %s are in %s.".formatted(memberName, bundle.getRoot()));
     return bundle;
   }

@@ -1,5 +1,6 @@
 package dev.fenceline.cli.membership;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.ledger.LedgerDirectory;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -7,8 +8,11 @@ import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.config.MemberSecrets;
 import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.server.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -37,19 +41,33 @@ public final class MemberCommand {
     void publishChanges(OperatorSession session) throws IOException {
       Principal principal = getMember();
       ClusterConfig config = session.getConfig();
-      checkUsage(!config.members().containsKey(principal), principal + " is already a member");
       checkUsage(
           access.terminals != null || access.groups != null,
           "a coordinator needs --terminals, and a consumer --groups");
-      MemberSecrets secrets = generateSecrets(session.getDirectory());
-      var member =
-          new ClusterConfig.Member(secrets.getPublicKey(), "localhost", 0, 0, Set.of(), List.of());
-      session.publishChange(
-          MembershipChanges.createMemberChange(
-              config,
-              principal,
-              address.applyTo(config, principal, access.applyTo(principal, member))),
-          secrets);
+      // It holds the new key from before the change is signed until the bundle is complete.
+      Path marker = session.getDirectory().getRoot().resolve(memberName + ".adding");
+      if (!config.members().containsKey(principal)) {
+        MemberSecrets secrets = generateSecrets(session.getDirectory());
+        var member =
+            new ClusterConfig.Member(
+                secrets.getPublicKey(), "localhost", 0, 0, Set.of(), List.of());
+        MembershipChange.Builder change =
+            MembershipChanges.createMemberChange(
+                config,
+                principal,
+                address.applyTo(config, principal, access.applyTo(principal, member)));
+        session.checkChange(change);
+        DurableFiles.replaceFile(marker, secrets.getPublicKey().toByteArray());
+        session.publishChange(change, secrets);
+      } else {
+        checkUsage(
+            Files.exists(marker)
+                && config
+                    .getPublicKey(principal)
+                    .equals(ByteString.copyFrom(Files.readAllBytes(marker))),
+            principal + " is already a member");
+        printLine("Completing the interrupted addition, with the key and options that it chose.");
+      }
       ClusterDirectory directory = session.getDirectory();
       ClusterDirectory bundle = writeBundle(directory);
       ClusterDirectory shardDirectory =
@@ -60,6 +78,8 @@ public final class MemberCommand {
           && !Files.exists(shardDirectory.getDataDirectory(principal))) {
         new LedgerDirectory(shardDirectory, principal).format();
       }
+      Files.delete(marker);
+      DurableFiles.syncFile(directory.getRoot());
     }
   }
 
@@ -101,6 +121,11 @@ public final class MemberCommand {
       description =
           "Exchange changes between the cluster file and every group. Any member's key suffices.")
   static final class Sync extends ChangeCommand {
+    @Override
+    boolean isSigning() {
+      return false;
+    }
+
     @Override
     Principal selectPrincipal(ClusterDirectory directory) {
       return directory.getConfig().members().keySet().stream()

@@ -1,30 +1,35 @@
 package dev.fenceline.cli.membership;
 
+import dev.fenceline.cli.audit.ReplicaProbe;
 import dev.fenceline.cli.cluster.GroupStatuses;
-import dev.fenceline.client.ClientOptions;
-import dev.fenceline.client.FencelineClient;
-import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ClusterFileReader;
+import dev.fenceline.protocol.config.ConfigException;
+import dev.fenceline.protocol.config.LockFile;
 import dev.fenceline.protocol.config.MemberSecrets;
 import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.protocol.wire.StatusRequest;
 import dev.fenceline.transport.NettyNode;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,33 +38,46 @@ import org.jspecify.annotations.Nullable;
 final class OperatorSession implements AutoCloseable {
   private static final Duration SUCCESSOR_POLL_DELAY = Duration.ofSeconds(2);
 
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+  private static final long MAX_LOCK_BACKOFF_MS = 1_000;
+
+  private final Principal principal;
   private final Duration timeout;
-  private final FileChannel lockChannel;
+  private final LockFile lock;
   private ClusterDirectory directory;
   private NettyNode node;
-  private FencelineClient client;
+  private ReplicaProbe probe;
   private @Nullable Principal ignoredReplica;
 
-  OperatorSession(ClusterDirectory directory, Principal principal, Duration timeout)
+  OperatorSession(ClusterDirectory openedDirectory, Principal principal, Duration timeout)
       throws IOException {
-    this.directory = directory;
+    this.principal = principal;
     this.timeout = timeout;
-    lockChannel =
-        FileChannel.open(
-            directory.getRoot().resolve("membership.lock"),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE);
+    lock = openedDirectory.acquireMembershipLock();
     try {
-      if (lockChannel.tryLock() == null) {
-        throw new IOException("another command is changing the members of " + directory.getRoot());
-      }
+      directory = openedDirectory.reloadFiles();
       StagedKeys.installKeys(directory);
-      node = new NettyNode(directory, principal);
-      client = NettyClients.startClient(node, directory.getRoot(), ClientOptions.DEFAULTS);
+      node = createNode(directory, principal);
+      probe = startProbe(node);
     } catch (IOException | RuntimeException exception) {
-      lockChannel.close();
+      lock.close();
       throw exception;
     }
+  }
+
+  private static NettyNode createNode(ClusterDirectory directory, Principal principal) {
+    return principal.role() == Principal.Role.REPLICA
+        ? NettyNode.createAuxiliary(directory, principal)
+        : new NettyNode(directory, principal);
+  }
+
+  private static ReplicaProbe startProbe(NettyNode node) {
+    return node.start(environment -> new ReplicaProbe(environment, STATUS_TIMEOUT));
+  }
+
+  private void startNode() {
+    node = createNode(directory, principal);
+    probe = startProbe(node);
   }
 
   ClusterDirectory getDirectory() {
@@ -71,18 +89,75 @@ final class OperatorSession implements AutoCloseable {
   }
 
   /**
-   * Adopts the changes that a quorum of some group knows, so that no generation is signed twice.
+   * Adopts the changes that the groups know, so that no generation is signed twice.
+   *
+   * @param isExclusive whether to acquire the lock of 5 replicas in each group that answers. It
+   *     keeps a command in a copy of this directory from signing until this session closes.
    */
-  void fetchChanges() throws IOException, InterruptedException {
-    waitUntil(
-        () ->
-            IntStream.range(0, getConfig().groupCount())
-                .boxed()
-                .filter(group -> readStatuses(group).join().size() >= Quorums.QUORUM)
-                .findFirst(),
-        () -> "no group has 5 replicas that answer, so the cluster file may lack changes");
-    directory = directory.withConfig(client.getConfig());
-    directory.saveClusterFile();
+  void fetchChanges(boolean isExclusive) throws IOException, InterruptedException {
+    var request = StatusRequest.newBuilder().setAcquireMembershipLock(isExclusive).build();
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      List<Map<Integer, ReplicaStatus>> groups =
+          waitUntil(
+              () -> Optional.of(readQuorumStatuses(request)).filter(found -> !found.isEmpty()),
+              () -> "no group has 5 replicas that answer, so the cluster file may lack changes");
+      groups.forEach(this::checkSameLog);
+      directory = directory.withConfig(node.getEnvironment().config());
+      if (!isExclusive || groups.stream().allMatch(OperatorSession::hasLock)) {
+        directory.saveClusterFile();
+        return;
+      }
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IOException(
+            "a command in another directory is changing the members of this cluster; nothing is signed");
+      }
+      // Two commands may each hold a part of the locks, which only closing releases.
+      node.close();
+      Thread.sleep(ThreadLocalRandom.current().nextLong(MAX_LOCK_BACKOFF_MS));
+      startNode();
+    }
+  }
+
+  /** Returns the statuses of each group in which 5 replicas answer. */
+  private List<Map<Integer, ReplicaStatus>> readQuorumStatuses(StatusRequest request) {
+    List<CompletableFuture<Map<Integer, ReplicaStatus>>> groups =
+        IntStream.range(0, getConfig().groupCount())
+            .mapToObj(group -> readStatuses(group, request))
+            .toList();
+    return groups.stream()
+        .map(CompletableFuture::join)
+        .filter(statuses -> statuses.size() >= Quorums.QUORUM)
+        .toList();
+  }
+
+  private static boolean hasLock(Map<Integer, ReplicaStatus> statuses) {
+    return statuses.values().stream().filter(ReplicaStatus::getHasMembershipLock).count()
+        >= Quorums.QUORUM;
+  }
+
+  /** Throws if an honest replica of a group has applied a change that this session's log lacks. */
+  private void checkSameLog(Map<Integer, ReplicaStatus> statuses) {
+    if (statuses.values().stream().filter(status -> !hasSameLog(status)).count()
+        >= Quorums.WEAK_QUORUM) {
+      throw new ConfigException(
+          ("the cluster has applied a change from another directory in place of one in %s. "
+                  + "Copy cluster.json from that directory, delete %s, and repeat the change")
+              .formatted(directory.getClusterFile(), directory.getLearnedFile()));
+    }
+  }
+
+  /** A replica sends its changes before its status, so the node has the applied one. */
+  private boolean hasSameLog(ReplicaStatus status) {
+    MembershipLog log = node.getEnvironment().config().log();
+    return status.getConfigGeneration() <= log.getGeneration()
+        && log.computeDigestAt((int) status.getConfigGeneration()).equals(status.getConfigDigest());
+  }
+
+  private boolean isApplied(Map<Integer, ReplicaStatus> statuses, int generation) {
+    checkSameLog(statuses);
+    statuses.values().removeIf(status -> !hasSameLog(status));
+    return GroupStatuses.countApplied(statuses, generation) >= Quorums.QUORUM;
   }
 
   /**
@@ -100,14 +175,23 @@ final class OperatorSession implements AutoCloseable {
         changed.log().isRetired(getConfig().getPublicKey(Principal.OPERATOR));
     directory = directory.withConfig(changed);
     directory.saveClusterFile();
-    StagedKeys.installKeys(directory);
+    Membership membership = node.getEnvironment().membership();
+    try {
+      node.call(
+          Executors.callable(() -> membership.restoreChanges(changed.log().listChangesAfter(0))));
+    } catch (ConfigException exception) {
+      directory = directory.withConfig(membership.getConfig());
+      directory.saveClusterFile();
+      throw new IOException(
+          "another directory has signed generation=%d first, so this change is dropped; run the command again"
+              .formatted(changed.getGeneration()),
+          exception);
+    } finally {
+      StagedKeys.installKeys(directory);
+    }
     if (hasNewOperatorKey) {
-      client.close();
-      node = new NettyNode(directory, Principal.OPERATOR);
-      client = NettyClients.startClient(node, directory.getRoot(), ClientOptions.DEFAULTS);
-    } else {
-      Membership membership = node.getEnvironment().membership();
-      node.execute(() -> membership.restoreChanges(changed.log().listChangesAfter(0)));
+      node.close();
+      startNode();
     }
   }
 
@@ -130,11 +214,7 @@ final class OperatorSession implements AutoCloseable {
         .forEach(group -> pendingGroups.put(group, readStatuses(group)));
     waitUntil(
         () -> {
-          pendingGroups
-              .values()
-              .removeIf(
-                  statuses ->
-                      GroupStatuses.countApplied(statuses.join(), generation) >= Quorums.QUORUM);
+          pendingGroups.values().removeIf(statuses -> isApplied(statuses.join(), generation));
           if (System.nanoTime() - startNanos > SUCCESSOR_POLL_DELAY.toNanos()) {
             // The successor of ignoredReplica may be the fifth replica of its group.
             ignoredReplica = null;
@@ -149,7 +229,34 @@ final class OperatorSession implements AutoCloseable {
 
   /** Completes with the status of each replica of {@code group} that answers, by index. */
   CompletableFuture<Map<Integer, ReplicaStatus>> readStatuses(int group) {
-    return GroupStatuses.readStatuses(client, group, replica -> !replica.equals(ignoredReplica));
+    return readStatuses(group, StatusRequest.getDefaultInstance());
+  }
+
+  private CompletableFuture<Map<Integer, ReplicaStatus>> readStatuses(
+      int group, StatusRequest request) {
+    Map<Integer, ReplicaStatus> statuses = new ConcurrentHashMap<>();
+    return CompletableFuture.allOf(
+            IntStream.range(0, Quorums.GROUP_SIZE)
+                .mapToObj(index -> Principal.ofReplica(group, index))
+                .filter(replica -> !replica.equals(ignoredReplica))
+                .map(
+                    replica ->
+                        probe
+                            .readStatus(replica, request)
+                            .thenAccept(
+                                reply ->
+                                    reply.ifPresent(
+                                        status -> statuses.put(replica.index(), status))))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> statuses);
+  }
+
+  boolean isAnswering(Principal replica) {
+    return probe.readStatus(replica).join().isPresent();
+  }
+
+  CertificateVerifier createVerifier() {
+    return node.getEnvironment().createVerifier();
   }
 
   /**
@@ -175,7 +282,7 @@ final class OperatorSession implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    client.close();
-    lockChannel.close();
+    node.close();
+    lock.close();
   }
 }

@@ -3,18 +3,24 @@ package dev.fenceline.cli.membership;
 import dev.fenceline.cli.cluster.LocalCluster;
 import dev.fenceline.cli.verify.ReceiptDownload;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.config.KeyReplacement;
 import dev.fenceline.protocol.config.MemberSecrets;
 import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.ReplacementSteps;
+import dev.fenceline.protocol.evidence.EvidenceFiles;
+import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.protocol.wire.ReplicaStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "rotate",
@@ -22,6 +28,12 @@ import picocli.CommandLine.Mixin;
         "Give a member new keys, and optionally a new host. It restarts a process that runs from D.")
 final class RotateCommand extends MemberChangeCommand {
   @Mixin AddressOptions address;
+
+  @Option(
+      names = "--discard-data",
+      description =
+          "Move a replica that still answers without its data, because its host is compromised.")
+  boolean discardsData;
 
   private boolean wasRunning;
 
@@ -36,6 +48,7 @@ final class RotateCommand extends MemberChangeCommand {
     } else {
       KeyReplacement last = session.getConfig().log().findLastReplacement(principal.group());
       session.ignoreReplica(principal);
+      checkNotForked(session, principal.group());
       if (last == null || last.pin() != null || !last.replica().equals(principal)) {
         replaceKey(session, principal);
       } else {
@@ -54,7 +67,7 @@ final class RotateCommand extends MemberChangeCommand {
                 .formatted(principal));
       }
       pinReceipt(session, principal);
-      bundle.withConfig(session.getConfig()).saveClusterFile();
+      bundle.withConfig(session.getConfig()).saveBundleFiles(principal);
     }
   }
 
@@ -94,9 +107,36 @@ final class RotateCommand extends MemberChangeCommand {
     session.checkChange(change);
     try (LocalCluster cluster = LocalCluster.openDetached(session.getDirectory())) {
       wasRunning = cluster.getProcess(principal).isPresent();
+      if (principal.role() == Principal.Role.REPLICA
+          && !member.host().equals(config.getMember(principal).host())
+          && !wasRunning
+          && !discardsData
+          && session.isAnswering(principal)) {
+        throw new ConfigException(
+            ("%s is running, and with an empty disk on %s it would be one more faulty member. Stop it, copy its data directory there, "
+                    + "and run this command again. If its host is compromised, pass --discard-data")
+                .formatted(principal, member.host()));
+      }
       cluster.stopMember(principal);
     }
     session.publishChange(change, secrets);
+  }
+
+  /** New keys would make the evidence unverifiable for whoever has not saved it. */
+  private static void checkNotForked(OperatorSession session, int group) {
+    CertificateVerifier verifier = session.createVerifier();
+    var detector = new ForkDetector(verifier, _ -> {});
+    EvidenceFiles.loadSavedForks(
+            session.getDirectory().getRoot().resolve(EvidenceFiles.DIRECTORY_NAME), verifier)
+        .forEach(detector::addFork);
+    for (ReplicaStatus status : session.readStatuses(group).join().values()) {
+      status.getEvidenceList().forEach(detector::observeEvidence);
+    }
+    if (detector.isForked(group)) {
+      throw new ConfigException(
+          "group=%d has forked, and replacing its keys would invalidate the evidence; `fenceline audit` shows it"
+              .formatted(group));
+    }
   }
 
   private static void pinReceipt(OperatorSession session, Principal replica)

@@ -27,13 +27,14 @@ public final class ReceiptDownload {
 
   /**
    * Saves the receipts up to the group's head, and returns a summary. {@code timeout} applies to
-   * each page.
+   * each page, and to the wait for another command that saves them.
    */
   public static String saveReceipts(
       ClusterDirectory directory, Principal principal, int group, Duration timeout)
-      throws IOException {
+      throws IOException, InterruptedException {
     var file = new ReceiptFile(directory, group);
-    try (EffectConsumer consumer = NettyClients.openConsumer(directory, principal, _ -> {})) {
+    try (var _ = file.acquireLock(timeout);
+        EffectConsumer consumer = NettyClients.openConsumer(directory, principal, _ -> {})) {
       Position head = consumer.readHead(group, timeout).join();
       return new ReceiptDownload(file, consumer, timeout)
           .saveThrough(file.prepareAppending(), head);

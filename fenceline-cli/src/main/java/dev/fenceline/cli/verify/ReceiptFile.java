@@ -1,9 +1,11 @@
 package dev.fenceline.cli.verify;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.LockFile;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.server.storage.DurableFiles;
@@ -14,9 +16,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Base64;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A group's saved receipts: a version line, and then one receipt in Base64 on each line, in order.
@@ -27,6 +33,17 @@ final class ReceiptFile {
 
   /** Holds two lines of the largest receipt. */
   private static final int TAIL_BYTES = 4096;
+
+  /** A damaged line can name the right parent, so a search keeps several candidates. */
+  private static final int LINKED_HASH_COUNT = 16;
+
+  private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(50);
+
+  private record SavedReceipt(ByteString bytes, Receipt receipt) {
+    ByteString computeHash() {
+      return Digests.computeDigest(Digests.Domain.RECEIPT, bytes);
+    }
+  }
 
   private final ClusterDirectory directory;
   private final int group;
@@ -47,23 +64,44 @@ final class ReceiptFile {
     }
     Set<ByteString> pinnedHashes = directory.getConfig().log().collectPinnedHashes(group);
     ByteString hash = Digests.computeDigest(Digests.Domain.RECEIPT, receipt);
+    Set<ByteString> linkedHashes = new LinkedHashSet<>(List.of(hash));
     try (BufferedReader reader = openReader()) {
       for (String line = reader.readLine();
           line != null && !pinnedHashes.contains(hash);
           line = reader.readLine()) {
-        byte[] next = Base64.getDecoder().decode(line);
-        if (Receipt.parseFrom(next).getParentReceiptHash().equals(hash)) {
-          hash = Digests.computeDigest(Digests.Domain.RECEIPT, next);
+        SavedReceipt next = parseLine(line);
+        if (next != null && linkedHashes.contains(next.receipt().getParentReceiptHash())) {
+          hash = next.computeHash();
+          linkedHashes.add(hash);
+          if (linkedHashes.size() > LINKED_HASH_COUNT) {
+            linkedHashes.remove(linkedHashes.iterator().next());
+          }
         }
       }
     }
     return pinnedHashes.contains(hash);
   }
 
+  /** Waits until no other command writes the file. Every write needs this lock. */
+  LockFile acquireLock(Duration timeout) throws IOException, InterruptedException {
+    Path parent = Objects.requireNonNull(getPath().getParent());
+    DurableFiles.createDirectories(parent);
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      LockFile lock = LockFile.tryAcquire(parent, "group-" + group + ".lock");
+      if (lock != null) {
+        return lock;
+      }
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IOException("another command is still writing " + getPath());
+      }
+      Thread.sleep(LOCK_POLL_INTERVAL);
+    }
+  }
+
   /** Creates the file or removes an incomplete last line, and returns the last saved block. */
   Position prepareAppending() throws IOException {
     if (!Files.exists(getPath())) {
-      DurableFiles.createDirectories(directory.getRoot().resolve("receipts"));
       DurableFiles.replaceFile(getPath(), (HEADER + "\n").getBytes(StandardCharsets.US_ASCII));
     }
     openReader().close();
@@ -101,10 +139,11 @@ final class ReceiptFile {
     try (BufferedReader reader = openReader();
         var file = new RandomAccessFile(getPath().toFile(), "rw")) {
       for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-        ByteString receipt = ByteString.copyFrom(Base64.getDecoder().decode(line));
+        SavedReceipt saved = parseLine(line);
         offset += line.length() + 1;
-        if (Receipt.parseFrom(receipt).getSequence() <= sequence
-            || pinnedHashes.contains(Digests.computeDigest(Digests.Domain.RECEIPT, receipt))) {
+        if (saved != null
+            && (saved.receipt().getSequence() <= sequence
+                || pinnedHashes.contains(saved.computeHash()))) {
           keptLength = offset;
         }
       }
@@ -112,8 +151,18 @@ final class ReceiptFile {
     }
   }
 
+  /** Returns null for a damaged line, which breaks only the chains that need its receipt. */
+  private static @Nullable SavedReceipt parseLine(String line) {
+    try {
+      ByteString bytes = ByteString.copyFrom(Base64.getDecoder().decode(line));
+      return new SavedReceipt(bytes, Receipt.parseFrom(bytes));
+    } catch (InvalidProtocolBufferException | IllegalArgumentException exception) {
+      return null;
+    }
+  }
+
   private BufferedReader openReader() throws IOException {
-    BufferedReader reader = Files.newBufferedReader(getPath());
+    BufferedReader reader = Files.newBufferedReader(getPath(), StandardCharsets.ISO_8859_1);
     if (!HEADER.equals(reader.readLine())) {
       reader.close();
       throw new IOException(getPath() + " does not start with the line " + Names.quote(HEADER));

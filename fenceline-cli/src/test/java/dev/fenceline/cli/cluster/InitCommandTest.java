@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -210,9 +211,13 @@ class InitCommandTest {
 
   @Test
   void replacementHostGetsKeysButNoData() throws IOException {
-    initializeWithHosts(REPLICA_HOSTS).getOutput();
+    // The command asks the replicas for their status, so their addresses are unused local ones.
+    Path hosts =
+        Files.writeString(root.resolve("hosts.txt"), REPLICA_HOSTS.replace("host-", "127.0.0.1"));
+    initialize("--hosts=" + hosts, "--base-port=" + FreePorts.findRange(32)).getOutput();
 
-    runCommand("cluster", "replace-host", "--directory", root, "--old", "host-0", "--new", "spare")
+    runCommand(
+            "cluster", "replace-host", "--directory", root, "--old", "127.0.0.10", "--new", "spare")
         .getOutput();
 
     ClusterDirectory bundle = ClusterDirectory.open(root.resolve("hosts/spare"));
@@ -220,7 +225,7 @@ class InitCommandTest {
         .isEqualTo(Principal.ofReplica(0, 0));
     assertThat(bundle.getDataRoot()).doesNotExist();
     assertThat(
-            ClusterDirectory.open(root.resolve("hosts/host-1"))
+            ClusterDirectory.open(root.resolve("hosts/127.0.0.11"))
                 .getConfig()
                 .getMember(Principal.ofReplica(0, 0))
                 .host())
@@ -269,18 +274,18 @@ class InitCommandTest {
     return initialize("--hosts=" + Files.writeString(root.resolve("hosts.txt"), hosts));
   }
 
-  private CommandResult initialize(String option) {
+  private CommandResult initialize(String... options) {
     return runCommand(
-        "cluster",
-        "init",
-        "--directory",
-        root,
-        "--groups",
-        2,
-        "--terminals",
-        2,
-        "--coordinators",
-        2,
-        option);
+        Stream.concat(
+                Stream.of(
+                    "cluster",
+                    "init",
+                    "--directory",
+                    root,
+                    "--groups=2",
+                    "--terminals=2",
+                    "--coordinators=2"),
+                Arrays.stream(options))
+            .toArray());
   }
 }

@@ -143,7 +143,9 @@ class ClusterFileIT {
   }
 
   /** Any member may read a status, so its failure shows that the connection is refused. */
-  private static void assertRefusedByEveryReplica(ClusterDirectory directory) {
+  private static void assertRefusedByEveryReplica(ClusterDirectory directory) throws IOException {
+    // A client that has saved the retirement of its key would not even connect.
+    Files.deleteIfExists(directory.getLearnedFile());
     try (FencelineClient client = FencelineClient.open(directory.getRoot(), SECOND.index())) {
       for (Principal replica : REPLICAS) {
         assertThat(

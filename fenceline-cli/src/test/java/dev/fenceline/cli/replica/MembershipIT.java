@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.fenceline.cli.CommandResult;
+import dev.fenceline.cli.audit.ReplicaProbe;
 import dev.fenceline.cli.cluster.FreePorts;
 import dev.fenceline.cli.cluster.LocalCluster;
 import dev.fenceline.client.Branch;
@@ -23,7 +24,10 @@ import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.protocol.wire.SignedChange;
+import dev.fenceline.protocol.wire.StatusRequest;
 import dev.fenceline.server.storage.DurableFiles;
+import dev.fenceline.transport.NettyNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,6 +67,8 @@ class MembershipIT {
             Files.writeString(
                 root.resolve("certificate.json"),
                 CertificateJson.formatCertificate(early.certificate()).toString());
+        refuseChangesOfTwoDirectories();
+        completeInterruptedAddition();
         addEditAndRevokeCoordinator();
         replaceThreeKeys(certificate);
 
@@ -107,10 +113,70 @@ class MembershipIT {
                     .getConfig()
                     .getGeneration())
             .isEqualTo(2);
+        restartWithoutChanges(cluster, replicas.getFirst());
       } finally {
         cluster.kill(replicas);
       }
     }
+  }
+
+  /** The group had no block before the change, so its state does not hold that change. */
+  private static void restartWithoutChanges(LocalCluster cluster, Principal replica)
+      throws Exception {
+    cluster.kill(List.of(replica));
+    cluster.getDirectory().saveClusterFile();
+    Files.delete(cluster.getDirectory().getLearnedFile());
+    cluster.start(List.of(replica));
+  }
+
+  private void refuseChangesOfTwoDirectories() throws IOException {
+    ClusterDirectory directory = ClusterDirectory.open(root);
+    ClusterConfig config = directory.getConfig();
+    try (var node = new NettyNode(directory, Principal.OPERATOR)) {
+      ReplicaProbe probe =
+          node.start(environment -> new ReplicaProbe(environment, CommitLoad.TIMEOUT));
+      var request = StatusRequest.newBuilder().setAcquireMembershipLock(true).build();
+      for (Principal replica : config.getPrincipals(Principal.Role.REPLICA)) {
+        await()
+            .atMost(CommitLoad.TIMEOUT)
+            .until(
+                () ->
+                    probe
+                        .readStatus(replica, request)
+                        .join()
+                        .filter(ReplicaStatus::getHasMembershipLock)
+                        .isPresent());
+      }
+      assertThat(runCommand("member", "edit", "coordinator-0", "--timeout-ms=1").exitCode())
+          .isEqualTo(1);
+      assertThat(ClusterDirectory.open(root).getConfig()).isEqualTo(config);
+    }
+
+    SignedChange unsent =
+        MembershipChanges.signChange(
+            config,
+            directory.loadKeyring(Principal.OPERATOR),
+            MembershipChanges.createMemberChange(config, Principal.ofCoordinator(0), null));
+    ClusterDirectory copy =
+        ClusterDirectory.ofConfig(
+            root.resolve("copy"), MembershipChanges.applyChanges(config, List.of(unsent)));
+    directory.copyKeys(copy, List.of(Principal.OPERATOR));
+    copy.saveClusterFile();
+    runCommand("member", "edit", "coordinator-0").getOutput();
+    assertThat(CommandResult.runCommand("member", "sync", "--directory", copy.getRoot()).errors())
+        .contains("a change from another directory");
+  }
+
+  private void completeInterruptedAddition() throws IOException {
+    Path bundle = Files.createDirectories(root.resolve("members")).resolve("coordinator-8");
+    Files.createFile(bundle);
+    Object[] addition = {"member", "add", "coordinator-8", "--terminals", "T01,T02"};
+    assertThat(runCommand(addition).exitCode()).isEqualTo(1);
+    Files.delete(bundle);
+
+    assertThat(runCommand(addition).getOutput()).contains("Completing");
+    assertThat(ClusterDirectory.open(bundle).hasKeys(Principal.ofCoordinator(8))).isTrue();
+    assertThat(runCommand(addition).errors()).contains("already a member");
   }
 
   private void addTerminal() {
@@ -161,6 +227,8 @@ class MembershipIT {
           .contains("Restarted");
       assertThat(runCommand("certificate", "verify", certificate).getOutput()).startsWith("VALID");
     }
+    CommandResult.runCommand("member", "sync", "--directory", root.resolve("members/replica-0-0"))
+        .getOutput();
     Path movedReceipts = Files.move(root.resolve("receipts"), root.resolve("moved-receipts"));
     assertThat(runCommand("certificate", "verify", certificate).output())
         .startsWith("INVALID")

@@ -4,7 +4,6 @@ import dev.fenceline.client.Branch;
 import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.client.ClientEndpoint;
 import dev.fenceline.client.ClientOptions;
-import dev.fenceline.client.ClusterOperations;
 import dev.fenceline.client.Compensation;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionId;
@@ -177,7 +176,7 @@ public final class ClientNode implements ClientEndpoint {
   }
 
   @Override
-  public ClusterOperations getOperations() {
+  public Operations getOperations() {
     return operations;
   }
 

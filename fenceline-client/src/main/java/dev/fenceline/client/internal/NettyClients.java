@@ -2,23 +2,19 @@ package dev.fenceline.client.internal;
 
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.client.stream.ConsumerEndpoint;
 import dev.fenceline.client.stream.StreamConsumer;
 import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.evidence.EvidenceFiles;
-import dev.fenceline.protocol.evidence.EvidenceVerifier;
 import dev.fenceline.protocol.evidence.Fork;
-import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.transport.NettyNode;
 import io.netty.util.concurrent.DefaultEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -41,7 +37,9 @@ public final class NettyClients {
   private NettyClients() {}
 
   public static FencelineClient openClient(Path root, Principal principal, ClientOptions options) {
-    return startClient(new NettyNode(ClusterDirectory.open(root), principal), root, options);
+    var node = new NettyNode(ClusterDirectory.open(root), principal);
+    node.fetchChanges();
+    return startClient(node, root, options);
   }
 
   /**
@@ -50,16 +48,16 @@ public final class NettyClients {
   public static FencelineClient startClient(NettyNode node, Path root, ClientOptions options) {
     Path evidenceDirectory = root.resolve(EvidenceFiles.DIRECTORY_NAME);
     try {
-      List<Fork> forks = loadForks(evidenceDirectory, node.getEnvironment());
+      List<Fork> forks = loadForks(evidenceDirectory, node);
       ClientNode client =
           node.start(
               environment ->
                   new ClientNode(
                       environment,
                       options,
-                      fork -> saveFork(evidenceDirectory, fork),
+                      fork -> saveFork(node, evidenceDirectory, fork),
                       node::close));
-      forks.forEach(fork -> client.getOperations().reportEvidence(fork.evidence()));
+      forks.forEach(client.getOperations()::addSavedFork);
       return client;
     } catch (RuntimeException exception) {
       node.close();
@@ -72,6 +70,7 @@ public final class NettyClients {
       ClusterDirectory directory, Principal principal, Consumer<Fork> onFork) {
     Path evidenceDirectory = directory.getRoot().resolve(EvidenceFiles.DIRECTORY_NAME);
     NettyNode node = new NettyNode(directory, principal);
+    node.fetchChanges();
     EventExecutor handlerExecutor =
         new DefaultEventExecutor(new DefaultThreadFactory(principal + "-handler", true));
     AtomicReference<Runnable> awaitStreams = new AtomicReference<>(() -> {});
@@ -91,19 +90,19 @@ public final class NettyClients {
           }
         };
     try {
-      List<Fork> savedForks = loadForks(evidenceDirectory, node.getEnvironment());
+      List<Fork> savedForks = loadForks(evidenceDirectory, node);
       var consumer =
           new ConsumerEndpoint(
               node.getEnvironment(),
               group -> handlerExecutor,
-              onFork.andThen(fork -> saveFork(evidenceDirectory, fork)),
+              onFork.andThen(fork -> saveFork(node, evidenceDirectory, fork)),
               closeThreads,
               UNPROVEN_BYTE_COUNT);
       awaitStreams.set(consumer::awaitStreamClosure);
       node.setFailureHandler(consumer::failSubscriptions);
       node.addRetirementHandler(consumer::onKeyRetired);
       StreamConsumer streams = node.start(environment -> consumer.getStreams());
-      node.execute(() -> savedForks.forEach(fork -> streams.observeEvidence(fork.evidence())));
+      node.execute(() -> savedForks.forEach(streams::addSavedFork));
       return consumer;
     } catch (RuntimeException exception) {
       closeThreads.run();
@@ -111,28 +110,16 @@ public final class NettyClients {
     }
   }
 
-  private static List<Fork> loadForks(Path directory, Environment environment) {
-    var verifier = new EvidenceVerifier(environment.createVerifier());
-    List<Fork> forks = new ArrayList<>();
-    try {
-      for (Path file : EvidenceFiles.listFiles(directory)) {
-        try {
-          forks.add(EvidenceFiles.loadFork(file, verifier));
-        } catch (InvalidCertificateException exception) {
-          LOGGER.warn("Ignored {}: {}", file, exception.getMessage());
-        }
-      }
-    } catch (IOException exception) {
-      throw new UncheckedIOException("cannot read the evidence in " + directory, exception);
-    }
-    return forks;
+  private static List<Fork> loadForks(Path directory, NettyNode node) {
+    return EvidenceFiles.loadSavedForks(directory, node.getEnvironment().createVerifier());
   }
 
-  private static void saveFork(Path directory, Fork fork) {
+  private static void saveFork(NettyNode node, Path directory, Fork fork) {
     try {
       LOGGER.error("Saved the evidence as {}", EvidenceFiles.saveFork(directory, fork));
     } catch (IOException exception) {
-      LOGGER.error("Cannot save the evidence in {}", directory, exception);
+      LOGGER.error("Cannot save the evidence in {}; retrying: {}", directory, exception.toString());
+      node.schedule(Timing.EVIDENCE_RETRY_NANOS, () -> saveFork(node, directory, fork));
     }
   }
 }

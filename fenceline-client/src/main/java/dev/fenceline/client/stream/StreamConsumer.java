@@ -83,7 +83,7 @@ public final class StreamConsumer implements Endpoint {
    * Streams the blocks after {@code position}, and closes the group's previous stream: a connection
    * carries one stream at a time.
    *
-   * @throws IllegalArgumentException if the group is unknown, or the position's proof is invalid
+   * @throws IllegalArgumentException if the group is unknown
    */
   public GroupStream subscribe(int group, StreamPosition position, StreamListener listener) {
     return openStream(position.toPosition(group), StreamMode.BLOCKS, listener);
@@ -110,7 +110,12 @@ public final class StreamConsumer implements Endpoint {
     return stream;
   }
 
-  /** Verifies saved or received evidence, and stops the stream of the group that it names. */
+  /** Stops the stream of the group of a fork that was verified when it was saved. */
+  public void addSavedFork(Fork fork) {
+    context.forkDetector().addFork(fork);
+  }
+
+  /** Verifies received evidence, and stops the stream of the group that it names. */
   public void observeEvidence(Evidence evidence) {
     context.forkDetector().observeEvidence(evidence);
   }
@@ -185,8 +190,8 @@ public final class StreamConsumer implements Endpoint {
           .forkDetector()
           .observeProof(proof, context.verifier().withExpiredKeys().verifyProof(proof));
     } catch (InvalidCertificateException exception) {
-      throw new IllegalArgumentException(
-          "the position's proof is invalid: " + exception.getMessage(), exception);
+      // Its keys may be in a change that this process has yet to learn. The stream still checks
+      // that the next block extends the position's receipt.
     }
   }
 

@@ -60,10 +60,17 @@ public final class CertificateVerifier {
     }
   }
 
+  /** Which proofs of a replaced key set count. */
+  private enum ReplacedKeys {
+    UNEXPIRED_UP_TO_PIN,
+    UP_TO_PIN,
+    ALL
+  }
+
   private static final int CACHE_SIZE = 1024;
 
   private final Membership membership;
-  private final boolean acceptsExpiredKeys;
+  private final ReplacedKeys replacedKeys;
   private final Keyring keyring;
 
   // The key includes the signatures. A cache keyed by receipt would accept a forged proof only on
@@ -75,24 +82,24 @@ public final class CertificateVerifier {
   }
 
   public CertificateVerifier(Membership membership, Keyring keyring) {
-    this(membership, keyring, new LinkedHashMap<>(), false);
+    this(membership, keyring, new LinkedHashMap<>(), ReplacedKeys.UNEXPIRED_UP_TO_PIN);
   }
 
   private CertificateVerifier(
       Membership membership,
       Keyring keyring,
       Map<ProofKey, Receipt> verifiedProofs,
-      boolean acceptsExpiredKeys) {
+      ReplacedKeys replacedKeys) {
     this.membership = membership;
     this.keyring = keyring;
     this.verifiedProofs = verifiedProofs;
-    this.acceptsExpiredKeys = acceptsExpiredKeys;
+    this.replacedKeys = replacedKeys;
   }
 
   /** Returns a verifier that shares this one's cache, for one generation of the same cluster. */
   public CertificateVerifier withConfig(ClusterConfig newConfig) {
     return new CertificateVerifier(
-        new Membership(newConfig), keyring, verifiedProofs, acceptsExpiredKeys);
+        new Membership(newConfig), keyring, verifiedProofs, replacedKeys);
   }
 
   /**
@@ -100,7 +107,12 @@ public final class CertificateVerifier {
    * so the caller must establish by other means that the receipt is in the group's history.
    */
   public CertificateVerifier withExpiredKeys() {
-    return new CertificateVerifier(membership, keyring, verifiedProofs, true);
+    return new CertificateVerifier(membership, keyring, verifiedProofs, ReplacedKeys.UP_TO_PIN);
+  }
+
+  /** Returns a verifier for proofs that were verified and saved before their keys were replaced. */
+  public CertificateVerifier withoutPins() {
+    return new CertificateVerifier(membership, keyring, verifiedProofs, ReplacedKeys.ALL);
   }
 
   /** Returns whether an expired key set has signed {@code proof}. False if it is malformed. */
@@ -231,6 +243,7 @@ public final class CertificateVerifier {
         log.listReplacementsAfter(signed.getGroup(), signed.getEpoch());
     ReceiptPin pin = replacements.isEmpty() ? null : replacements.get(0).pin();
     if (pin == null
+        || replacedKeys == ReplacedKeys.ALL
         || pin.getReceiptHash()
             .equals(Digests.computeDigest(Digests.Domain.RECEIPT, signedBytes))) {
       return;
@@ -240,7 +253,8 @@ public final class CertificateVerifier {
           "the keys of epoch=%d end with another receipt, at sequence=%d"
               .formatted(signed.getEpoch(), pin.getSequence()));
     }
-    if (!acceptsExpiredKeys && log.isKeySetExpired(signed.getGroup(), signed.getEpoch())) {
+    if (replacedKeys == ReplacedKeys.UNEXPIRED_UP_TO_PIN
+        && log.isKeySetExpired(signed.getGroup(), signed.getEpoch())) {
       throw new InvalidCertificateException(
           "%d or more keys of epoch=%d are retired, so the proof needs the receipts of group=%d from sequence=%d to the pinned sequence=%d"
               .formatted(

@@ -11,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 
 /** A cluster file, with the private keys, data and logs of the members that run from it. */
@@ -20,7 +21,12 @@ public final class ClusterDirectory {
   private final Path logRoot;
   private final ClusterConfig config;
 
-  private ClusterDirectory(Path root, Path dataRoot, Path logRoot, ClusterConfig config) {
+  /** The cluster file as it was read, without the learned changes. */
+  private final ClusterConfig fileConfig;
+
+  private ClusterDirectory(
+      Path root, Path dataRoot, Path logRoot, ClusterConfig config, ClusterConfig fileConfig) {
+    this.fileConfig = fileConfig;
     this.root = root.toAbsolutePath().normalize();
     this.dataRoot = dataRoot.toAbsolutePath().normalize();
     this.logRoot = logRoot.toAbsolutePath().normalize();
@@ -32,37 +38,103 @@ public final class ClusterDirectory {
    * invalid.
    */
   public static ClusterDirectory open(Path root) {
-    return ofConfig(root, ClusterFileReader.readFile(getClusterFile(root))).loadLearnedChanges();
+    return ofConfig(root, ClusterFileReader.readFile(getClusterFile(root)))
+        .loadBundledChanges()
+        .loadLearnedChanges();
+  }
+
+  /** Like {@link #open}, with the data root and the log root of this directory. */
+  public ClusterDirectory reloadFiles() {
+    return open(root).withDataRoot(dataRoot).withLogRoot(logRoot);
   }
 
   /** Returns the paths under {@code root} for {@code config}, without reading anything. */
   public static ClusterDirectory ofConfig(Path root, ClusterConfig config) {
-    return new ClusterDirectory(root, root.resolve("data"), root.resolve("logs"), config);
+    return new ClusterDirectory(root, root.resolve("data"), root.resolve("logs"), config, config);
   }
 
   public ClusterDirectory withDataRoot(Path newDataRoot) {
-    return new ClusterDirectory(root, newDataRoot, logRoot, config).loadLearnedChanges();
+    return new ClusterDirectory(root, newDataRoot, logRoot, config, fileConfig)
+        .loadLearnedChanges();
   }
 
   public ClusterDirectory withConfig(ClusterConfig newConfig) {
-    return new ClusterDirectory(root, dataRoot, logRoot, newConfig);
+    return new ClusterDirectory(root, dataRoot, logRoot, newConfig, fileConfig);
   }
 
   private ClusterDirectory loadLearnedChanges() {
-    return withConfig(
-        MembershipChanges.applyChanges(
-            config, MembershipJson.readLearnedFile(getLearnedFile(), config.clusterId())));
+    return withConfig(readChanges(getLearnedFile()).applyTo(config, fileConfig));
+  }
+
+  private ClusterDirectory loadBundledChanges() {
+    ClusterConfig extended = config;
+    try {
+      for (Path file : ConfigFiles.listJsonFiles(getBundledChangesDirectory())) {
+        extended = readChanges(file).applyTo(extended, fileConfig);
+      }
+    } catch (IOException exception) {
+      throw new ConfigException("cannot read " + getBundledChangesDirectory() + ": " + exception);
+    }
+    return withConfig(extended);
+  }
+
+  private LearnedChanges readChanges(Path file) {
+    return MembershipJson.readLearnedFile(file, config.clusterId());
   }
 
   /**
-   * Saves the changes of the configuration in the data root, unless another process has done so.
+   * Returns whether the configuration has changes that the cluster file lacked when it was read.
    */
-  public void saveLearnedChanges() throws IOException {
-    if (MembershipJson.readLearnedFile(getLearnedFile(), config.clusterId()).size()
-        < config.getGeneration()) {
-      Files.createDirectories(dataRoot);
-      ConfigFiles.writePublicFile(getLearnedFile(), MembershipJson.formatLearnedFile(config));
+  public boolean hasLearnedChanges() {
+    return config.getGeneration() > fileConfig.getGeneration();
+  }
+
+  /**
+   * Adds the changes of the configuration to those in the data root. Returns false if another
+   * process is writing there, so that the caller must try again.
+   */
+  public boolean saveLearnedChanges() throws IOException {
+    LearnedChanges saved = readChanges(getLearnedFile());
+    if (saved.mergeWith(config, fileConfig).equals(saved)) {
+      return true;
     }
+    ConfigFiles.createDirectories(dataRoot);
+    try (LockFile lock = LockFile.tryAcquire(dataRoot, "membership.json.lock")) {
+      if (lock != null) {
+        writeChanges(getLearnedFile(), readChanges(getLearnedFile()).mergeWith(config, fileConfig));
+      }
+      return lock != null;
+    }
+  }
+
+  /**
+   * Saves the cluster file of the bundle of {@code member}, and a copy of its changes that the
+   * bundle of no other member overwrites. So bundles can be copied to a host in any order.
+   */
+  public void saveBundleFiles(Principal member) throws IOException {
+    ConfigFiles.createDirectories(getBundledChangesDirectory());
+    writeChanges(
+        getBundledChangesDirectory().resolve(member + ".json"),
+        new LearnedChanges(config.log().listChangesAfter(0), Map.of()));
+    saveClusterFile();
+  }
+
+  private void writeChanges(Path file, LearnedChanges changes) throws IOException {
+    ConfigFiles.writePublicFile(
+        file, MembershipJson.formatLearnedFile(config.clusterId(), changes));
+  }
+
+  private Path getBundledChangesDirectory() {
+    return root.resolve("changes");
+  }
+
+  /** Acquires the lock that a command needs to rewrite the cluster file, or throws. */
+  public LockFile acquireMembershipLock() throws IOException {
+    LockFile lock = LockFile.tryAcquire(root, "membership.lock");
+    if (lock == null) {
+      throw new IOException("another command is changing the members of " + root);
+    }
+    return lock;
   }
 
   public void saveClusterFile() throws IOException {
@@ -75,7 +147,7 @@ public final class ClusterDirectory {
   }
 
   public ClusterDirectory withLogRoot(Path newLogRoot) {
-    return new ClusterDirectory(root, dataRoot, newLogRoot, config);
+    return new ClusterDirectory(root, dataRoot, newLogRoot, config, fileConfig);
   }
 
   public ClusterConfig getConfig() {
@@ -190,7 +262,7 @@ public final class ClusterDirectory {
 
   /** Creates the key directory of {@code bundle}, with the private keys of {@code members}. */
   public void copyKeys(ClusterDirectory bundle, List<Principal> members) throws IOException {
-    Files.createDirectories(bundle.getRoot());
+    ConfigFiles.createDirectories(bundle.getRoot());
     Files.copy(getKeyDirectory(), bundle.getKeyDirectory(), StandardCopyOption.COPY_ATTRIBUTES);
     for (Principal member : members) {
       Files.copy(
@@ -205,5 +277,6 @@ public final class ClusterDirectory {
             StandardCopyOption.COPY_ATTRIBUTES);
       }
     }
+    ConfigFiles.syncKeys(bundle);
   }
 }

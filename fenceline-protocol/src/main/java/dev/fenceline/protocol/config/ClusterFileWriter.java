@@ -39,7 +39,7 @@ public final class ClusterFileWriter {
         formatField("operator", encodeMember(config, Principal.OPERATOR))
             + (config.getGeneration() == 0
                 ? ""
-                : ",\n  " + MembershipJson.formatChanges(config.log()))
+                : ",\n  " + MembershipJson.formatChanges(config.log().listChangesAfter(0)))
             + "\n}\n");
   }
 

@@ -5,7 +5,6 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig.Member;
 import dev.fenceline.protocol.crypto.CertificateAuthority;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Collection;
@@ -52,8 +51,7 @@ public final class ClusterGenerator {
     ClusterDirectory directory = ClusterDirectory.ofConfig(root, config);
     writeKeys(directory, config.members().keySet());
     ConfigFiles.writeSecretFile(directory.getAuthorityKeyFile(), authority.getPrivateKey());
-    Files.writeString(directory.getClusterFile(), clusterFileText);
-    return directory;
+    return finishDirectory(directory);
   }
 
   /** Writes the cluster file and the private keys of {@code principals} alone. */
@@ -61,7 +59,13 @@ public final class ClusterGenerator {
       throws IOException {
     ClusterDirectory directory = ClusterDirectory.ofConfig(root, config);
     writeKeys(directory, principals);
-    Files.writeString(directory.getClusterFile(), clusterFileText);
+    return finishDirectory(directory);
+  }
+
+  /** Writes the cluster file last, so that a directory with that file has durable keys. */
+  private ClusterDirectory finishDirectory(ClusterDirectory directory) throws IOException {
+    ConfigFiles.syncKeys(directory);
+    ConfigFiles.writePublicFile(directory.getClusterFile(), clusterFileText);
     return directory;
   }
 

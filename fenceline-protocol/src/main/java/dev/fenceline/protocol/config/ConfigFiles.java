@@ -3,14 +3,18 @@ package dev.fenceline.protocol.config;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
-/** Writes the files of a cluster directory. */
-final class ConfigFiles {
+/** Lists and writes the files of a cluster directory. */
+public final class ConfigFiles {
   private ConfigFiles() {}
 
   /** Replaces {@code file}, without a sync. */
@@ -22,7 +26,7 @@ final class ConfigFiles {
   }
 
   /** Replaces {@code file} atomically and durably. Several processes may do so at once. */
-  static void writePublicFile(Path file, String text) throws IOException {
+  public static void writePublicFile(Path file, String text) throws IOException {
     Path directory = Objects.requireNonNull(file.getParent());
     Path temporary = Files.createTempFile(directory, file.getFileName().toString(), ".tmp");
     try {
@@ -32,7 +36,44 @@ final class ConfigFiles {
     } finally {
       Files.deleteIfExists(temporary);
     }
-    try (FileChannel channel = FileChannel.open(directory)) {
+    syncPath(directory);
+  }
+
+  /** Creates {@code directory} and its missing ancestors, and syncs their entries. */
+  public static void createDirectories(Path directory) throws IOException {
+    Path existing = directory.toAbsolutePath();
+    List<Path> changedDirectories = new ArrayList<>();
+    while (!Files.exists(existing)) {
+      existing = Objects.requireNonNull(existing.getParent());
+      changedDirectories.add(existing);
+    }
+    Files.createDirectories(directory);
+    for (Path changed : changedDirectories) {
+      syncPath(changed);
+    }
+  }
+
+  /** Lists the JSON files of {@code directory}, which need not exist, in name order. */
+  public static List<Path> listJsonFiles(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.filter(file -> file.toString().endsWith(".json")).sorted().toList();
+    } catch (NoSuchFileException exception) {
+      return List.of();
+    }
+  }
+
+  /** Syncs the key files of {@code directory}, and the entries that lead to them from its root. */
+  static void syncKeys(ClusterDirectory directory) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory.getKeyDirectory())) {
+      for (Path path : paths.toList()) {
+        syncPath(path);
+      }
+    }
+    syncPath(directory.getRoot());
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     }
   }

@@ -34,7 +34,7 @@ public final class MemberSecrets {
 
   /** Writes the member's key files, and replaces any that it had. */
   public void writeTo(ClusterDirectory directory) throws IOException {
-    Files.createDirectories(directory.getRoot());
+    ConfigFiles.createDirectories(directory.getRoot());
     Files.createDirectories(
         directory.getKeyDirectory(),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));

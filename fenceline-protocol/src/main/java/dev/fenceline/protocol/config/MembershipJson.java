@@ -1,15 +1,18 @@
 package dev.fenceline.protocol.config;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.SignedChange;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The JSON form of a membership log, in the cluster file and in a host's file of learned changes.
@@ -20,9 +23,9 @@ final class MembershipJson {
   private MembershipJson() {}
 
   /** Returns the field {@code changes}, with one line for each. */
-  static String formatChanges(MembershipLog log) {
+  static String formatChanges(List<SignedChange> changes) {
     return ClusterFileWriter.formatBlock(
-        "\"changes\": [", log.listChangesAfter(0).stream().map(MembershipJson::formatChange), "]");
+        "\"changes\": [", changes.stream().map(MembershipJson::formatChange), "]");
   }
 
   private static String formatChange(SignedChange change) {
@@ -49,29 +52,36 @@ final class MembershipJson {
     }
   }
 
-  static String formatLearnedFile(ClusterConfig config) {
-    return "{\n  \"version\": %d,\n  \"cluster_id\": \"%s\",\n  %s\n}\n"
+  static String formatLearnedFile(ByteString clusterId, LearnedChanges learned) {
+    ObjectNode addresses = JsonNodeFactory.instance.objectNode();
+    learned.fileAddresses().forEach(addresses::put);
+    return "{\n  \"version\": %d,\n  \"cluster_id\": \"%s\",\n  %s,\n  \"file_addresses\": %s\n}\n"
         .formatted(
             LEARNED_FILE_VERSION,
-            Digests.formatHex(config.clusterId()),
-            formatChanges(config.log()));
+            Digests.formatHex(clusterId),
+            formatChanges(learned.changes()),
+            addresses);
   }
 
   /** Returns no change if {@code file} does not exist. */
-  static List<SignedChange> readLearnedFile(Path file, ByteString clusterId) {
-    if (!Files.exists(file)) {
-      return List.of();
-    }
+  static LearnedChanges readLearnedFile(Path file, ByteString clusterId) {
     try {
       ConfigNode root = ConfigNode.parseFile(file);
       ClusterFileReader.checkVersion(root, LEARNED_FILE_VERSION);
-      root.checkKeys("version", "cluster_id", "changes");
+      root.checkKeys("version", "cluster_id", "changes", "file_addresses");
       if (!root.getField("cluster_id")
           .getHex(ClusterFileReader.CLUSTER_ID_BYTES)
           .equals(clusterId)) {
         throw root.createError("cluster_id is not that of the cluster file");
       }
-      return readChanges(root.getField("changes"));
+      Map<String, String> addresses = new TreeMap<>();
+      root.findField("file_addresses")
+          .map(ConfigNode::getFields)
+          .orElse(List.of())
+          .forEach(field -> addresses.put(field.getKey(), field.getString()));
+      return new LearnedChanges(readChanges(root.getField("changes")), addresses);
+    } catch (NoSuchFileException exception) {
+      return LearnedChanges.EMPTY;
     } catch (IOException exception) {
       throw new ConfigException("cannot read " + file + ": " + exception);
     }

@@ -47,9 +47,13 @@ public final class MembershipLog {
 
   /** Returns the {@code parent_digest} of the next change. */
   public ByteString computeHeadDigest() {
-    return changes.isEmpty()
-        ? ByteString.EMPTY
-        : computeDigest(changes.get(changes.size() - 1).getChange());
+    return computeDigestAt(changes.size());
+  }
+
+  /** Returns the digest of the change with {@code generation}, or no bytes if there is none. */
+  public ByteString computeDigestAt(int generation) {
+    SignedChange change = findChange(generation);
+    return change == null ? ByteString.EMPTY : computeDigest(change.getChange());
   }
 
   static ByteString computeDigest(ByteString change) {

@@ -29,7 +29,8 @@ public final class ReplacementSteps {
    * Returns the change that gives {@code replica} the entry {@code member}. Its start epoch is at
    * most {@code nowMs}, because a restore restarts a group in the epoch that equals the time.
    *
-   * @throws ConfigException if the group could not commit without {@code replica}
+   * @throws ConfigException if the group could not commit, or copy its history, without {@code
+   *     replica}
    */
   public static MembershipChange.Builder createReplacement(
       ClusterConfig config,
@@ -43,6 +44,7 @@ public final class ReplacementSteps {
           "only %d other replicas of group=%d are ACTIVE; %d must be before the key of %s is retired"
               .formatted(others.size(), replica.group(), Quorums.QUORUM, replica));
     }
+    checkHistories(replica, others);
     if (others.values().stream().filter(ReplicaStatus::hasPendingRestore).count()
         >= Quorums.WEAK_QUORUM) {
       throw new ConfigException(
@@ -69,6 +71,25 @@ public final class ReplacementSteps {
         .getMemberBuilder()
         .setStartEpoch(maxEpoch - (maxEpoch - leaderEpoch) % Quorums.GROUP_SIZE);
     return change;
+  }
+
+  /**
+   * Throws {@link ConfigException} while fewer than 5 of the other replicas have the whole history,
+   * and some are fetching it. They may still need the copy of {@code replica}.
+   */
+  public static void checkHistories(Principal replica, Map<Integer, ReplicaStatus> statuses) {
+    Map<Integer, ReplicaStatus> others = selectActivePeers(replica, statuses);
+    List<Principal> incomplete =
+        others.entrySet().stream()
+            .filter(peer -> peer.getValue().getMissingHistoryBlockCount() != 0)
+            .map(peer -> Principal.ofReplica(replica.group(), peer.getKey()))
+            .toList();
+    int completeCount = others.size() - incomplete.size();
+    if (!incomplete.isEmpty() && completeCount < Quorums.QUORUM) {
+      throw new ConfigException(
+          "only %d other replicas of group=%d have the whole history, and %s are still fetching it; wait until %d are ready before replacing %s"
+              .formatted(completeCount, replica.group(), incomplete, Quorums.QUORUM, replica));
+    }
   }
 
   /**

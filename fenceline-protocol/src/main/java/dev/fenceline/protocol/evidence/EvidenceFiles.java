@@ -5,21 +5,19 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.certificate.SignedJson;
+import dev.fenceline.protocol.config.ConfigFiles;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.wire.Evidence;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 
 /** Saves and loads evidence as JSON files: readable fields, and the exact bytes in Base64. */
 public final class EvidenceFiles {
@@ -36,16 +34,8 @@ public final class EvidenceFiles {
     Path file =
         directory.resolve(
             "group-%d-%s.json".formatted(fork.group(), Digests.formatHex(digest.substring(0, 8))));
-    Files.createDirectories(directory);
-    Path temporaryFile = Files.createTempFile(directory, "evidence", ".tmp");
-    Files.writeString(
-        temporaryFile,
-        Json.formatIndented(formatFork(fork)) + "\n",
-        StandardOpenOption.WRITE,
-        StandardOpenOption.SYNC);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-    syncDirectory(directory);
-    syncDirectory(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
+    ConfigFiles.createDirectories(directory);
+    ConfigFiles.writePublicFile(file, Json.formatIndented(formatFork(fork)) + "\n");
     return file;
   }
 
@@ -64,14 +54,39 @@ public final class EvidenceFiles {
     return fork;
   }
 
+  /**
+   * Loads a file that a process has saved. It was verified then, so no later replacement of a key
+   * invalidates it. Throws if it does not verify, because skipping it would clear an alarm.
+   */
+  public static Fork loadSavedFork(Path file, CertificateVerifier verifier) throws IOException {
+    try {
+      return loadFork(file, new EvidenceVerifier(verifier.withoutPins()));
+    } catch (InvalidCertificateException exception) {
+      throw new IOException(
+          ("the saved evidence %s does not verify: %s. Replace a damaged file by another member's copy, "
+                  + "or an outdated cluster.json by the current one; remove evidence of another cluster")
+              .formatted(file, exception.getMessage()),
+          exception);
+    }
+  }
+
+  /** Applies {@link #loadSavedFork} to each file of {@code directory}. */
+  public static List<Fork> loadSavedForks(Path directory, CertificateVerifier verifier) {
+    try {
+      List<Fork> forks = new ArrayList<>();
+      for (Path file : listFiles(directory)) {
+        forks.add(loadSavedFork(file, verifier));
+      }
+      return forks;
+    } catch (IOException exception) {
+      throw new UncheckedIOException(
+          "cannot load the evidence in " + directory + ": " + exception, exception);
+    }
+  }
+
   /** Lists the evidence files in {@code directory}, which need not exist, in name order. */
   public static List<Path> listFiles(Path directory) throws IOException {
-    if (!Files.isDirectory(directory)) {
-      return List.of();
-    }
-    try (Stream<Path> files = Files.list(directory)) {
-      return files.filter(file -> file.toString().endsWith(".json")).sorted().toList();
-    }
+    return ConfigFiles.listJsonFiles(directory);
   }
 
   public static ObjectNode formatFork(Fork fork) {
@@ -82,11 +97,5 @@ public final class EvidenceFiles {
     fork.doubleSigners().forEach(json.putArray("double_signers")::add);
     return json.put(
         SignedJson.BYTES_FIELD, Base64.getEncoder().encodeToString(fork.evidence().toByteArray()));
-  }
-
-  private static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
-    }
   }
 }

@@ -139,7 +139,7 @@ public final class ForkDetector {
     return Restores.awaitsAcceptance(receipt) ? -1 : Restores.getRestartEpoch(receipt);
   }
 
-  /** Verifies evidence from an untrusted peer or a file, and returns whether it proves a fork. */
+  /** Verifies evidence from an untrusted source, and returns whether it proves a fork. */
   public boolean observeEvidence(Evidence evidence) {
     Fork fork;
     try {
@@ -147,12 +147,17 @@ public final class ForkDetector {
     } catch (InvalidCertificateException exception) {
       return false;
     }
+    addFork(fork);
+    return true;
+  }
+
+  /** Adds a fork that the caller has verified, such as a saved one whose keys are retired now. */
+  public void addFork(Fork fork) {
     if (!fork.identifiesGroup()) {
       unattributedForks.putIfAbsent(fork.group(), fork);
     } else if (forks.putIfAbsent(fork.group(), fork) == null) {
       onFork.accept(fork);
     }
-    return true;
   }
 
   public boolean isForked(int group) {

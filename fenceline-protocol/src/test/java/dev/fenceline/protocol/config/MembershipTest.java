@@ -9,10 +9,14 @@ import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.ReceiptPin;
+import dev.fenceline.protocol.wire.ReplicaState;
+import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.SignedChange;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -152,6 +156,67 @@ class MembershipTest {
 
     assertThat(GroupConfigs.applyConfig(membership.getConfig(), 0, applied))
         .isEqualTo(GroupConfigs.applyConfig(original, 0, applied));
+  }
+
+  @Test
+  void refusesAReplacementUntilFiveOthersHaveTheHistory() {
+    Principal replica = Principal.ofReplica(0, 0);
+    Map<Integer, ReplicaStatus> statuses = new HashMap<>();
+    ReplicaStatus complete = ReplicaStatus.newBuilder().setState(ReplicaState.ACTIVE).build();
+    for (int index = 0; index < 7; index++) {
+      statuses.put(index, complete.toBuilder().setMissingHistoryBlockCount(index / 5).build());
+    }
+    ClusterConfig.Member member = createRotatedMember(replica);
+
+    assertThatThrownBy(
+            () -> ReplacementSteps.createReplacement(original, replica, member, statuses, 10_000))
+        .hasMessageContaining("[replica-0-5, replica-0-6] are still fetching");
+
+    statuses.put(5, complete);
+    learnChange(ReplacementSteps.createReplacement(original, replica, member, statuses, 10_000));
+  }
+
+  @Test
+  void keepsAnAddressThatIsEditedAfterAChangeUntilTheNextChange() throws IOException {
+    changeMember(COORDINATOR, original.getMember(COORDINATOR).withAddress("signed", 1, 0));
+    directory.withConfig(membership.getConfig()).saveLearnedChanges();
+    assertThat(directory.reloadFiles().getConfig().getMember(COORDINATOR).host())
+        .isEqualTo("signed");
+
+    directory.withConfig(original.moveMembers(List.of(COORDINATOR), "edited")).saveClusterFile();
+    ClusterDirectory edited = directory.reloadFiles();
+    edited.saveLearnedChanges();
+    assertThat(edited.reloadFiles().getConfig().getMember(COORDINATOR).host()).isEqualTo("edited");
+
+    changeMember(COORDINATOR, original.getMember(COORDINATOR).withAddress("later", 1, 0));
+    edited.withConfig(membership.getConfig()).saveLearnedChanges();
+    assertThat(edited.reloadFiles().getConfig().getMember(COORDINATOR).host()).isEqualTo("later");
+  }
+
+  @Test
+  void savesNoChangeWhileAnotherProcessHoldsTheLock() throws IOException {
+    changeMember(COORDINATOR, null);
+    ClusterDirectory changed = directory.withConfig(membership.getConfig());
+    Files.createDirectories(directory.getDataRoot());
+
+    try (LockFile lock = LockFile.tryAcquire(directory.getDataRoot(), "membership.json.lock")) {
+      assertThat(lock).isNotNull();
+      assertThat(changed.saveLearnedChanges()).isFalse();
+      assertThat(directory.getLearnedFile()).doesNotExist();
+    }
+    assertThat(changed.saveLearnedChanges()).isTrue();
+  }
+
+  @Test
+  void acceptsBundlesThatAreCopiedInReverseOrder() throws IOException {
+    changeMember(COORDINATOR, createRotatedMember(COORDINATOR));
+    ClusterConfig older = membership.getConfig();
+    replaceKey(0, 100);
+
+    directory.withConfig(membership.getConfig()).saveBundleFiles(Principal.ofReplica(0, 0));
+    directory.withConfig(older).saveBundleFiles(COORDINATOR);
+
+    assertThat(directory.reloadFiles().getConfig()).isEqualTo(membership.getConfig());
   }
 
   private void replaceKey(int index, long startEpoch) {

@@ -1,5 +1,6 @@
 package dev.fenceline.server.process;
 
+import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.evidence.EvidenceFiles;
 import dev.fenceline.protocol.evidence.EvidenceVerifier;
@@ -10,7 +11,6 @@ import dev.fenceline.server.replica.ReplicaObserver;
 import dev.fenceline.server.storage.StorageException;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,29 +20,21 @@ final class EvidenceStore implements ReplicaObserver {
   private static final Logger LOGGER = LoggerFactory.getLogger(EvidenceStore.class);
 
   private final Path directory;
-  private final EvidenceVerifier verifier;
+  private final CertificateVerifier verifier;
 
   EvidenceStore(Path directory, Environment environment) {
     this.directory = directory;
-    verifier = new EvidenceVerifier(environment.createVerifier());
+    verifier = environment.createVerifier();
   }
 
-  List<Evidence> loadEvidence() throws IOException {
-    List<Evidence> evidence = new ArrayList<>();
-    for (Path file : EvidenceFiles.listFiles(directory)) {
-      try {
-        evidence.add(EvidenceFiles.loadFork(file, verifier).evidence());
-      } catch (InvalidCertificateException exception) {
-        LOGGER.warn("ignoring invalid evidence file {}: {}", file, exception.getMessage());
-      }
-    }
-    return evidence;
+  List<Fork> loadForks() {
+    return EvidenceFiles.loadSavedForks(directory, verifier);
   }
 
   @Override
   public void onEvidence(Evidence evidence) {
     try {
-      Fork fork = verifier.verifyEvidence(evidence);
+      Fork fork = new EvidenceVerifier(verifier.withoutPins()).verifyEvidence(evidence);
       LOGGER.error("saved the evidence to {}", EvidenceFiles.saveFork(directory, fork));
     } catch (IOException | InvalidCertificateException exception) {
       throw new StorageException("save evidence to " + directory, exception);

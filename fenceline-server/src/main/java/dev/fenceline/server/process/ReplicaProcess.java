@@ -6,6 +6,7 @@ import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ConfigException;
+import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.FramePreparer;
@@ -114,6 +115,8 @@ public final class ReplicaProcess {
             network.getEnvironment(),
             hasSpareCore,
             ReplicaProcess::haltProcess);
+    // The state may need changes that this host has lost, or a key may have been retired meanwhile.
+    network.fetchChanges();
     ReplicaMetrics metrics = new ReplicaMetrics(principal, storage);
     ReplicaProcess process =
         new ReplicaProcess(
@@ -146,7 +149,7 @@ public final class ReplicaProcess {
       throws IOException {
     EvidenceStore evidence =
         new EvidenceStore(storage.directory().getEvidencePath(), network.getEnvironment());
-    List<Evidence> savedEvidence = evidence.loadEvidence();
+    List<Fork> savedForks = evidence.loadForks();
     long restartEpoch = RestartMarker.readEpoch(storage.directory());
     CompletableFuture<Replica> started = new CompletableFuture<>();
     network.start(
@@ -165,7 +168,7 @@ public final class ReplicaProcess {
           }
           node.replica.setRestartEpoch(restartEpoch);
           node.start.run();
-          savedEvidence.forEach(node.replica::addEvidence);
+          savedForks.forEach(node.replica::addSavedFork);
           started.complete(node.replica);
           return node.endpoint;
         });

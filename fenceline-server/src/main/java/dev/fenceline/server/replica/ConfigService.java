@@ -1,6 +1,7 @@
 package dev.fenceline.server.replica;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -8,6 +9,7 @@ import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.config.GroupConfigs;
 import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.GroupConfig;
@@ -41,6 +43,7 @@ final class ConfigService {
   private final ExecutionChain chain;
   private final Consumer<ClusterConfig> onApplied;
   private @Nullable GroupConfig appliedConfig;
+  private @Nullable Connection lockHolder;
   private long appliedKeyEpoch;
   private long learnedKeyEpoch;
   private long orderingDeadlineNanos;
@@ -94,6 +97,19 @@ final class ConfigService {
 
   int getGeneration() {
     return appliedConfig == null ? 0 : appliedConfig.getGeneration();
+  }
+
+  ByteString computeAppliedDigest() {
+    return membership.getConfig().log().computeDigestAt(getGeneration());
+  }
+
+  /** Gives the lock of {@code StatusRequest} to one open connection of the operator at a time. */
+  boolean tryAcquireLock(Connection connection) {
+    if (connection.getPeer().equals(Principal.OPERATOR)
+        && (lockHolder == null || !lockHolder.isConnected())) {
+      lockHolder = connection;
+    }
+    return connection.equals(lockHolder);
   }
 
   boolean isChangePending() {

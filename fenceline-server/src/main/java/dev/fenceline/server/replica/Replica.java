@@ -2,12 +2,12 @@ package dev.fenceline.server.replica;
 
 import dev.fenceline.consensus.WriteAheadLog;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.FramePreparer;
 import dev.fenceline.protocol.runtime.InputFailures;
-import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.server.storage.StateStore;
@@ -55,9 +55,8 @@ public final class Replica implements Endpoint, FramePreparer {
     services.consensus.startHandover();
   }
 
-  /** Adds evidence, if it verifies. */
-  public void addEvidence(Evidence evidence) {
-    services.forkDetector.observeEvidence(evidence);
+  public void addSavedFork(Fork fork) {
+    services.forkDetector.addFork(fork);
   }
 
   public ReplicaStatus getStatus(boolean includeDetails) {

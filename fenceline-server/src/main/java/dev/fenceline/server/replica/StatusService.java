@@ -91,6 +91,7 @@ final class StatusService {
             .setCommittedDecisionCount(chain.getCommittedDecisionCount())
             .setStaleEpochCount(chain.getStaleEpochCount())
             .setConfigGeneration(configService.getGeneration())
+            .setConfigDigest(configService.computeAppliedDigest())
             .setIsConfigChangePending(configService.isChangePending())
             .setPin(configService.getCommittedPin())
             .setRefusalCount(
@@ -146,7 +147,12 @@ final class StatusService {
         getStatus(request.getIncludeDetails() && streamService.mayReadGroup(connection.getPeer()));
     connection.send(
         Frame.newBuilder()
-            .setStatusReply(status.toBuilder().setRequestId(request.getRequestId()))
+            .setStatusReply(
+                status.toBuilder()
+                    .setRequestId(request.getRequestId())
+                    .setHasMembershipLock(
+                        request.getAcquireMembershipLock()
+                            && configService.tryAcquireLock(connection)))
             .build());
   }
 }

@@ -87,6 +87,9 @@ public final class Timing {
   /** One relayed reply lowers a replica's clock offset by at most this time. */
   public static final long MAX_CLOCK_DRIFT_MS = 2;
 
+  /** Between attempts to save evidence of a fork. */
+  public static final long EVIDENCE_RETRY_NANOS = 10_000_000_000L;
+
   private Timing() {}
 
   /**

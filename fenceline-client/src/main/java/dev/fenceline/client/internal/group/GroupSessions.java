@@ -85,6 +85,10 @@ public final class GroupSessions implements Endpoint {
     relayPolicy.isEnabled = isEnabled;
   }
 
+  public void addSavedFork(Fork fork) {
+    authenticator.forkDetector.addFork(fork);
+  }
+
   public void observeEvidence(Evidence evidence) {
     authenticator.forkDetector.observeEvidence(evidence);
   }

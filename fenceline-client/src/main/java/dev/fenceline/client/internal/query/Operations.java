@@ -8,6 +8,7 @@ import dev.fenceline.client.internal.group.OrderedCall;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.Evidence;
@@ -104,6 +105,11 @@ public final class Operations implements ClusterOperations {
   @Override
   public void reportEvidence(Evidence evidence) {
     dispatcher.execute(() -> sessions.observeEvidence(evidence));
+  }
+
+  /** Distrusts the group of a fork that was verified when it was saved. */
+  public void addSavedFork(Fork fork) {
+    dispatcher.execute(() -> sessions.addSavedFork(fork));
   }
 
   private CompletableFuture<Void> submitRequest(int group, Request.Builder request) {

@@ -1,0 +1,131 @@
+package dev.fenceline.cli.audit;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.evidence.EvidenceVerifier;
+import dev.fenceline.protocol.evidence.ForkDetector;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.Evidence;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.StreamPage;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Compares the proofs that an audit holds for one group with the chains of its replicas. */
+final class ChainComparison {
+  private static final int MAX_ANCESTOR_COUNT = 16_384;
+
+  /** A verified proof, and its first receipt. */
+  record Anchor(String source, CommitProof proof, long epoch, long sequence) {
+    ByteString getReceiptBytes() {
+      return proof.getReceipts(0);
+    }
+  }
+
+  private enum Finding {
+    COMPARED,
+    PRUNED,
+    NOT_SERVED
+  }
+
+  private final int group;
+  private final ForkDetector detector;
+  private final Consumer<String> warnings;
+
+  /** By receipt. A later one vouches for an earlier one only on the same chain, so all are kept. */
+  private final Map<ByteString, Anchor> anchors = new LinkedHashMap<>();
+
+  private final Set<ByteString> comparedReceipts = new HashSet<>();
+  private final Set<ByteString> prunedReceipts = new HashSet<>();
+
+  ChainComparison(int group, ForkDetector detector, Consumer<String> warnings) {
+    this.group = group;
+    this.detector = detector;
+    this.warnings = warnings;
+  }
+
+  void addAnchor(Anchor anchor) {
+    anchors.putIfAbsent(anchor.getReceiptBytes(), anchor);
+  }
+
+  /** Lists the anchors in ascending sequence, without those that a restore in {@code head} lost. */
+  private Stream<Anchor> listAnchors(Receipt head) {
+    return anchors.values().stream()
+        .filter(anchor -> Restores.findLoss(head, anchor.epoch(), anchor.sequence()) == null)
+        .sorted(Comparator.comparingLong(Anchor::sequence));
+  }
+
+  /** Lists the anchors that no replica has served or reported as pruned. */
+  List<Anchor> listUncomparedAnchors(Receipt head) {
+    return listAnchors(head)
+        .filter(anchor -> !comparedReceipts.contains(anchor.getReceiptBytes()))
+        .filter(anchor -> !prunedReceipts.contains(anchor.getReceiptBytes()))
+        .toList();
+  }
+
+  long countPrunedAnchors() {
+    return prunedReceipts.stream().filter(receipt -> !comparedReceipts.contains(receipt)).count();
+  }
+
+  /** Compares the anchors up to {@code replicaHead}. {@code head} is the latest of the group. */
+  void compareReplica(ReplicaProbe probe, Principal replica, Anchor replicaHead, Receipt head) {
+    comparedReceipts.add(replicaHead.getReceiptBytes());
+    // The page that is read for one anchor usually covers the next ones.
+    Set<ByteString> servedReceipts = new HashSet<>();
+    for (Anchor anchor : listAnchors(head).toList()) {
+      if (detector.isForked(group) || anchor.sequence() > replicaHead.sequence()) {
+        return;
+      }
+      ByteString receipt = anchor.getReceiptBytes();
+      Finding finding =
+          servedReceipts.contains(receipt) || receipt.equals(replicaHead.getReceiptBytes())
+              ? Finding.COMPARED
+              : compareChain(probe, replica, anchor, servedReceipts);
+      if (finding == Finding.NOT_SERVED) {
+        warnings.accept(replica + " does not serve its blocks from sequence=" + anchor.sequence());
+        return;
+      }
+      (finding == Finding.PRUNED ? prunedReceipts : comparedReceipts).add(receipt);
+    }
+  }
+
+  /** Follows a replica's receipts from the anchor's block to a proof. */
+  private Finding compareChain(
+      ReplicaProbe probe, Principal replica, Anchor anchor, Set<ByteString> servedReceipts) {
+    List<ByteString> receipts = new ArrayList<>();
+    while (receipts.size() < MAX_ANCESTOR_COUNT) {
+      StreamPage page =
+          probe
+              .readPage(replica, anchor.sequence() + receipts.size())
+              .join()
+              .orElse(StreamPage.getDefaultInstance());
+      if (page.getBlocksCount() == 0) {
+        return page.getRefusal().getCode() == ErrorCode.DATE_OUT_OF_RETENTION
+            ? Finding.PRUNED
+            : Finding.NOT_SERVED;
+      }
+      page.getBlocksList().forEach(block -> receipts.add(block.getReceipt()));
+      if (receipts.getFirst().equals(anchor.getReceiptBytes())) {
+        servedReceipts.clear();
+        servedReceipts.addAll(receipts);
+        return Finding.COMPARED;
+      }
+      if (page.hasProof()) {
+        Evidence evidence =
+            EvidenceVerifier.createEvidence(
+                anchor.proof(), receipts.subList(0, receipts.size() - 1), page.getProof());
+        return detector.observeEvidence(evidence) ? Finding.COMPARED : Finding.NOT_SERVED;
+      }
+    }
+    return Finding.NOT_SERVED;
+  }
+}

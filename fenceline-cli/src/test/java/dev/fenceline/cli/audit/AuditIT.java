@@ -1,0 +1,111 @@
+package dev.fenceline.cli.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fenceline.cli.CommandResult;
+import dev.fenceline.cli.ScriptedReplicasFixture;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.delivery.EffectConsumer;
+import dev.fenceline.client.delivery.Position;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.certificate.CertificateJson;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.MembershipLog;
+import dev.fenceline.protocol.evidence.EvidenceFiles;
+import dev.fenceline.protocol.evidence.Fork;
+import dev.fenceline.protocol.wire.Evidence;
+import dev.fenceline.protocol.wire.ReceiptPin;
+import dev.fenceline.server.storage.DurableFiles;
+import dev.fenceline.testkit.fixture.SigningGroup;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class AuditIT extends ScriptedReplicasFixture {
+  @Test
+  void comparesEveryCertificateOfOneSourceWithTheChain() throws Exception {
+    SigningGroup lost = group.createFork(0);
+    var auditor = new Auditor(directory, _ -> {});
+    auditor.addCertificate("history", commitDecision(lost, "first"));
+    for (int count = 0; count < 40; count++) {
+      group.appendBlock();
+    }
+    auditor.addCertificate("history", commitDecision(group, "second"));
+
+    auditor.searchCluster(Principal.OPERATOR);
+
+    assertThat(auditor.listForks())
+        .extracting(Fork::description)
+        .singleElement()
+        .asString()
+        .endsWith("sequence=1");
+  }
+
+  @Test
+  void failsIfTheGroupIsBelowACertificate() throws IOException {
+    commitDecision(group, "kept");
+    SigningGroup lost = group.createFork(1);
+    Path certificate =
+        Files.writeString(
+            root.resolve("certificate.json"),
+            CertificateJson.formatCertificate(commitDecision(lost, "lost")).toString());
+
+    CommandResult audit = runOnCluster("audit", "--certificate", certificate);
+
+    assertThat(audit.exitCode()).isEqualTo(1);
+    assertThat(audit.errors()).contains("sequence=2 from", "highest proven head is sequence=1");
+  }
+
+  @Test
+  void keepsASavedAlarmAfterTheSignersKeysAreReplaced() throws IOException {
+    Evidence evidence = forkGroup();
+    sources.getFirst().setStatusFilter(status -> status.addEvidence(evidence));
+    assertThat(runOnCluster("cluster", "status").output()).contains("ALARM: fork in group=0");
+    assertThat(runOnCluster("audit").output()).startsWith("ALARM: fork in group=0");
+
+    replaceThreeKeys();
+
+    assertThat(runOnCluster("audit", "--offline").output()).startsWith("ALARM: fork in group=0");
+    try (FencelineClient client = FencelineClient.open(root, 0);
+        EffectConsumer consumer = EffectConsumer.open(root, Principal.OPERATOR)) {
+      assertThatThrownBy(() -> client.readResource("T01/quay/crane").join())
+          .hasMessageContaining("fork in group=0");
+      assertThatThrownBy(
+              () ->
+                  consumer
+                      .subscribe(Position.createStart(0), _ -> {})
+                      .getTermination()
+                      .get(1, TimeUnit.MINUTES))
+          .hasMessageContaining("fork");
+    }
+  }
+
+  @Test
+  void failsIfSavedEvidenceIsDamagedOrUnreadable() throws IOException {
+    Path evidence = Files.createDirectory(root.resolve(EvidenceFiles.DIRECTORY_NAME));
+    Path damaged = Files.writeString(evidence.resolve("group-0-0011223344556677.json"), "{");
+
+    CommandResult audit = runOnCluster("audit", "--offline");
+    assertThat(audit.exitCode()).isEqualTo(1);
+    assertThat(audit.errors()).contains(damaged.toString());
+    assertThatThrownBy(() -> FencelineClient.open(root, 0))
+        .hasMessageContaining(damaged.toString());
+
+    // Unlike a missing permission, a cycle of links also stops root.
+    DurableFiles.deleteRecursively(evidence);
+    Files.createSymbolicLink(evidence, evidence);
+    assertThat(runOnCluster("audit", "--offline").errors()).contains("cannot list");
+  }
+
+  /** Each pin is below both sides of the fork. */
+  private void replaceThreeKeys() throws IOException {
+    ClusterConfig config = directory.getConfig();
+    for (int index = 0; index < MembershipLog.EXPIRY_KEY_COUNT; index++) {
+      config = replaceKey(config, index, ReceiptPin.newBuilder());
+    }
+    directory.withConfig(config).saveClusterFile();
+  }
+}

@@ -1,0 +1,62 @@
+package dev.fenceline.cli.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.cli.CommandResult;
+import dev.fenceline.cli.ScriptedReplicasFixture;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.wire.Evidence;
+import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.testkit.fixture.StreamSource;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What the commands that take a replica out of its group refuse. */
+class ReplacementChecksIT extends ScriptedReplicasFixture {
+  @BeforeEach
+  void grantLocks() {
+    setStatuses(sources, _ -> {});
+  }
+
+  @Test
+  void refusesToReplaceAReplicaWhileTwoOthersFetchTheHistory() throws IOException {
+    setStatuses(sources.subList(5, 7), status -> status.setMissingHistoryBlockCount(1));
+    String host = directory.getConfig().getMember(Principal.ofReplica(0, 0)).host();
+    Files.createDirectory(ClusterDirectory.getBundleRoot(root));
+
+    assertRefused("still fetching", "member", "rotate", "replica-0-0");
+    assertRefused("still fetching", "cluster", "replace-host", "--old", host, "--new", "127.0.0.2");
+  }
+
+  @Test
+  void refusesToMoveARunningReplicaWithoutItsData() {
+    assertRefused("copy its data", "member", "rotate", "replica-0-0", "--host", "127.0.0.2");
+  }
+
+  @Test
+  void refusesToReplaceAKeyOfAForkedGroup() {
+    Evidence evidence = forkGroup();
+    setStatuses(sources.subList(6, 7), status -> status.addEvidence(evidence));
+
+    assertRefused("has forked", "member", "rotate", "replica-0-0");
+  }
+
+  private void assertRefused(String expectedError, Object... arguments) {
+    CommandResult result = runOnCluster(arguments);
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.errors()).contains(expectedError);
+    assertThat(directory.reloadFiles().getConfig()).isEqualTo(directory.getConfig());
+  }
+
+  private static void setStatuses(
+      List<StreamSource> replicas, Consumer<ReplicaStatus.Builder> filter) {
+    replicas.forEach(
+        source ->
+            source.setStatusFilter(status -> filter.accept(status.setHasMembershipLock(true))));
+  }
+}
