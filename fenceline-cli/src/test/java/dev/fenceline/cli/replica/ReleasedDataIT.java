@@ -1,70 +1,37 @@
 package dev.fenceline.cli.replica;
 
-import static dev.fenceline.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.fenceline.cli.CommandResult;
-import dev.fenceline.cli.cluster.FreePorts;
 import dev.fenceline.cli.cluster.LocalCluster;
 import dev.fenceline.client.Branch;
-import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.Compensation;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
-import dev.fenceline.protocol.config.ClusterDirectory;
-import dev.fenceline.protocol.config.ClusterLayout;
 import dev.fenceline.protocol.effect.Effect;
-import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.server.storage.DurableFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Opens what release 0.1.0 stored. src/test/releases/write-data-set shows how it was written. */
-class ReleasedDataIT {
-  private static final Path ARCHIVE = Path.of("src/test/releases/0.1.0.tar.xz");
-  private static final Pattern PORT = Pattern.compile("(?<=port\":)[0-9]+");
+class ReleasedDataIT extends ReleasedDataTestBase {
   private static final String BERTH = "T01/quay-1/saved-berth";
   private static final String ACCOUNT = "T01/quay-2/saved-account";
   private static final DecisionId SAVED_DECISION =
       new DecisionId("T01/quay-1", 1_799_366_400L, "saved-call");
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  Path root;
-
-  private ClusterDirectory directory;
-
   @BeforeEach
   void unpackDataSet() throws IOException, InterruptedException {
-    Process tar =
-        new ProcessBuilder("tar", "-xf", ARCHIVE.toString(), "-C", root.toString()).start();
-    assertThat(tar.waitFor()).isZero();
-    Path clusterRoot = root.resolve("cluster");
-    int portOffset =
-        FreePorts.findRange(new ClusterLayout.Size(2, 1, 2, 1).getLocalPortCount())
-            - ClusterDirectory.open(clusterRoot)
-                .getConfig()
-                .getMember(Principal.ofReplica(0, 0))
-                .port();
-    Path file = ClusterDirectory.getClusterFile(clusterRoot);
-    Files.writeString(
-        file,
-        PORT.matcher(Files.readString(file))
-            .replaceAll(port -> Integer.toString(Integer.parseInt(port.group()) + portOffset)));
-    directory = ClusterDirectory.open(clusterRoot);
+    unpackDataSet("0.1.0.tar.xz");
   }
 
   @Test
@@ -146,25 +113,5 @@ class ReleasedDataIT {
         runOnCluster("audit", "--offline", "--evidence", root.resolve("evidence.json"));
     assertThat(audit.exitCode()).isEqualTo(1);
     assertThat(audit.output()).contains("fork in group=0");
-  }
-
-  private FencelineClient openClient() {
-    return FencelineClient.open(
-        directory.getRoot(),
-        Principal.ofCoordinator(0),
-        ClientOptions.DEFAULTS.withTimeout(CommitLoad.TIMEOUT));
-  }
-
-  private CommandResult runOnCluster(Object... arguments) {
-    return runCommand(
-        Stream.concat(Stream.of(arguments), Stream.of("--directory", directory.getRoot()))
-            .toArray());
-  }
-
-  private static int countReservations(LocalCluster cluster) {
-    return cluster.getStatus().stream()
-        .flatMap(report -> report.status().stream())
-        .mapToInt(ReplicaStatus::getReservationCount)
-        .sum();
   }
 }
