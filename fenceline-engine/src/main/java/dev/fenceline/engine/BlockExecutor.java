@@ -9,6 +9,7 @@ import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.wire.AdvanceClockRequest;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.ConsumerAcknowledgement;
@@ -290,8 +291,7 @@ final class BlockExecutor {
       case FINALIZE -> settlements.finalizeVerdict(request.getFinalize().getVerdict());
       case ACKNOWLEDGE -> recordAcknowledgement(sender, request.getAcknowledge());
       case REPORT_WATERMARK -> recordWatermark(request.getReportWatermark().getWatermark());
-      case ADVANCE_CLOCK ->
-          Authorizer.checkRole(sender.isReplicaOf(state.group), sender, "advance the clock");
+      case ADVANCE_CLOCK -> recordTimeReport(sender, request.getAdvanceClock());
       case MEMBERSHIP_CHANGE -> state.applyMembershipChange(request.getMembershipChange());
       case RESUME_PRUNING -> resumePruning(sender, request.getResumePruning());
       default ->
@@ -363,6 +363,14 @@ final class BlockExecutor {
           "sequence=" + Long.toUnsignedString(sequence) + " is not below " + state.sequence);
     }
     state.retention.recordAcknowledgement(sender.index(), sequence);
+  }
+
+  private void recordTimeReport(Principal sender, AdvanceClockRequest request)
+      throws RefusalException {
+    Authorizer.checkRole(sender.isReplicaOf(state.group), sender, "advance the clock");
+    if (state.rules.isAtLeast(RulesVersion.V3)) {
+      state.retention.recordTimeReport(sender.index(), request.getReportedTimeMs());
+    }
   }
 
   private void recordWatermark(Certificate certificate) throws RefusalException {

@@ -7,8 +7,10 @@ import java.util.Arrays;
 
 /** The dates that have a decision row, which a request with an implicit date searches. */
 final class DecisionDates {
-  /** Bounds a search in each direction. It covers 7 days at a granularity of one hour. */
+  /** Rules version 2 searches this many dates in each direction. More need an index by name. */
   static final int MAX_SEARCHED_COUNT = 256;
+
+  static final long NO_DATE = Long.MAX_VALUE;
 
   private final Retention retention;
 
@@ -38,25 +40,32 @@ final class DecisionDates {
     }
   }
 
-  /**
-   * Lists the retained dates before {@code date} and then those after it, nearest first. Lists none
-   * if {@code date} itself is past retention.
-   */
-  LongArrayList listOtherDates(long date) {
+  /** Returns the first date from {@code minimumDate} on, or {@link #NO_DATE}. */
+  long findNextDate(long minimumDate) {
+    int found = searchDate(minimumDate);
+    int index = found < 0 ? -found - 1 : found;
+    return index == dates.size() ? NO_DATE : dates.getLong(index);
+  }
+
+  /** Returns the highest date that is not pruned, or 0. */
+  long getLastDate() {
+    long date = dates.isEmpty() ? 0 : dates.getLong(dates.size() - 1);
+    return retention.isPruned(date) ? 0 : date;
+  }
+
+  /** Returns the retained dates near {@code date} that rules version 2 searches, ascending. */
+  LongArrayList listNearDates(long date) {
     int found = searchDate(date);
     int earlierCount = found < 0 ? -found - 1 : found;
     int laterIndex = found < 0 ? earlierCount : found + 1;
-    LongArrayList others = new LongArrayList();
-    for (int index = earlierCount - 1;
-        index >= Math.max(0, earlierCount - MAX_SEARCHED_COUNT);
-        index--) {
-      others.add(dates.getLong(index));
-    }
-    others.addAll(
-        dates.subList(laterIndex, Math.min(dates.size(), laterIndex + MAX_SEARCHED_COUNT)));
+    LongArrayList nearDates =
+        new LongArrayList(
+            dates.subList(
+                Math.max(0, earlierCount - MAX_SEARCHED_COUNT),
+                Math.min(dates.size(), laterIndex + MAX_SEARCHED_COUNT)));
     long dateFloor = retention.getDateFloor();
-    others.removeIf((long other) -> Math.min(date, other) < dateFloor);
-    return others;
+    nearDates.removeIf((long other) -> other < dateFloor);
+    return nearDates;
   }
 
   private int searchDate(long date) {

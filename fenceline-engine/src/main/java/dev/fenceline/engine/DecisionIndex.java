@@ -6,7 +6,9 @@ import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.engine.state.WriteBuffer;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedAttempt;
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -17,7 +19,9 @@ import dev.fenceline.protocol.wire.Release;
 import dev.fenceline.protocol.wire.Result;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The outcomes, released attempts and applied parts of the decisions that are not pruned. */
@@ -35,16 +39,24 @@ final class DecisionIndex {
   /** A part can be applied in one block for each of its resources, and each block can be large. */
   private static final int MAX_BLOCKS_PER_READ = 2;
 
+  final DecisionNameIndex names;
+
   private final WriteBuffer rows;
   private final DecisionFilter filter;
   private final DecisionDates dates;
   private final Retention retention;
   private final MessageWriter writer = new MessageWriter();
 
-  DecisionIndex(StateReader reader, WriteBuffer rows, Retention retention) {
+  DecisionIndex(
+      ClusterConfig config,
+      StateReader reader,
+      WriteBuffer rows,
+      Retention retention,
+      long firstIndexedDate) {
     this.rows = rows;
     this.filter = new DecisionFilter(reader);
     this.dates = new DecisionDates(reader, retention);
+    this.names = new DecisionNameIndex(config, rows, dates, firstIndexedDate);
     this.retention = retention;
   }
 
@@ -63,6 +75,12 @@ final class DecisionIndex {
     return new RowKey(key);
   }
 
+  static DecisionKey parseDecision(RowKey decisionId) {
+    byte[] key = decisionId.getBytes();
+    return KeySpace.parseRow(
+        DecisionKey.parser(), Arrays.copyOfRange(key, 1 + Long.BYTES, key.length));
+  }
+
   static boolean isDecided(DecisionRow row) {
     return row.getOutcome().getKind() != OutcomeKind.OUTCOME_KIND_UNSPECIFIED;
   }
@@ -77,21 +95,33 @@ final class DecisionIndex {
   }
 
   /**
-   * Returns the date that an implicit date stands for: the first on which the home and name have an
-   * outcome, in the order of {@link DecisionDates#listOtherDates} after the date itself. Without an
-   * outcome it is the date itself. A compensation has the date of its original.
+   * Returns the date that an implicit date stands for: the nearest retained one up to it on which
+   * the home and name have an outcome, or else the nearest later one. Without an outcome, or if it
+   * is past retention, it is the date itself. A compensation has the date of its original.
    */
-  long resolveImplicitDate(DecisionKey decision) {
-    LongArrayList searchedDates = dates.listOtherDates(decision.getDate());
-    searchedDates.add(0, decision.getDate());
+  long resolveImplicitDate(DecisionKey decision, RulesVersion rules) {
+    long date = decision.getDate();
     DecisionKey.Builder original = decision.toBuilder().setIsCompensation(false);
-    for (int index = 0; index < searchedDates.size(); index++) {
-      if (isDecided(
-          getRow(createDecisionId(original.setDate(searchedDates.getLong(index)).build())))) {
-        return original.getDate();
+    LongPredicate hasOutcome =
+        other -> isDecided(getRow(createDecisionId(original.setDate(other).build())));
+    if (date < retention.getDateFloor() || hasOutcome.test(date)) {
+      return date;
+    }
+    LongArrayList candidates =
+        rules.isAtLeast(RulesVersion.V3)
+            ? names.listCandidateDates(decision, retention.getDateFloor())
+            : dates.listNearDates(date);
+    for (int index = candidates.size() - 1; index >= 0; index--) {
+      if (candidates.getLong(index) < date && hasOutcome.test(candidates.getLong(index))) {
+        return candidates.getLong(index);
       }
     }
-    return decision.getDate();
+    for (int index = 0; index < candidates.size(); index++) {
+      if (candidates.getLong(index) > date && hasOutcome.test(candidates.getLong(index))) {
+        return candidates.getLong(index);
+      }
+    }
+    return date;
   }
 
   /** Reads the memory that {@link #getRow} needs for new decisions. */
@@ -107,13 +137,13 @@ final class DecisionIndex {
 
   /** Requires an undecided decision that is not pruned. */
   void recordRelease(ParsedAttempt attempt, RowKey decisionId, byte[] release) {
-    putRow(decisionId, UNDECIDED_ROW);
+    writeRow(decisionId, UNDECIDED_ROW);
     rows.putRow(createReleaseKey(attempt), release);
   }
 
   /** Records that this participant never votes on {@code attempt}, whatever its expiry. */
   void recordDecline(ParsedAttempt attempt) {
-    putRow(createDeclineKey(attempt), UNDECIDED_ROW);
+    writeRow(createDeclineKey(attempt), UNDECIDED_ROW);
   }
 
   boolean isDeclined(ParsedAttempt attempt) {
@@ -126,7 +156,16 @@ final class DecisionIndex {
   }
 
   void recordOutcome(RowKey decisionId, byte[] outcome) {
-    putRow(decisionId, writer.putBytes(DecisionRow.OUTCOME_FIELD_NUMBER, outcome).takeMessage());
+    writeRow(decisionId, writer.putBytes(DecisionRow.OUTCOME_FIELD_NUMBER, outcome).takeMessage());
+    names.addOutcome(decisionId);
+  }
+
+  /** Replaces a decision's row, which may have a new outcome. */
+  void putRow(RowKey decisionId, byte[] row) {
+    writeRow(decisionId, row);
+    if (isDecided(KeySpace.parseRow(DecisionRow.parser(), row))) {
+      names.addOutcome(decisionId);
+    }
   }
 
   /**
@@ -164,7 +203,7 @@ final class DecisionIndex {
             .takeMessage();
     byte[] prefix = commit.isHome ? rows.getRow(commit.decisionId) : null;
     if (prefix == null) {
-      putRow(commit.decisionId, suffix);
+      writeRow(commit.decisionId, suffix);
     } else {
       // Concatenating two protobuf encodings merges their fields.
       rows.putRow(
@@ -185,7 +224,7 @@ final class DecisionIndex {
     return retention.isPruned(KeySpace.getNumber(decisionId.getBytes()));
   }
 
-  void putRow(RowKey decisionId, byte[] value) {
+  private void writeRow(RowKey decisionId, byte[] value) {
     filter.addDecision(decisionId);
     dates.addDate(KeySpace.getNumber(decisionId.getBytes()));
     rows.putRow(decisionId, value);

@@ -217,6 +217,16 @@ public final class Engine implements StateMachine {
   }
 
   @Override
+  public long getConfirmedTimeMs() {
+    return state.retention.getConfirmedTimeMs();
+  }
+
+  @Override
+  public long findDueTimeReportMs(int replicaIndex, long steadyTimeMs) {
+    return state.retention.findDueTimeReportMs(replicaIndex, steadyTimeMs);
+  }
+
+  @Override
   public List<Integer> listAwaitedWatermarks() {
     return state.retention.listAwaitedWatermarks();
   }

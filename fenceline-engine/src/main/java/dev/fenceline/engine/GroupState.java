@@ -111,7 +111,13 @@ final class GroupState {
             cache,
             new OccupancyCache(config.getSetting(Setting.ENGINE_CACHE_BYTES) / 16));
     redoLog = new ResourceRedoLog(config, rules, resources, cache, row.getFlushedAtMs());
-    decisions = new DecisionIndex(reader, new WriteBuffer(reader, hashSeed), retention);
+    decisions =
+        new DecisionIndex(
+            config,
+            reader,
+            new WriteBuffer(reader, hashSeed),
+            retention,
+            row.getFirstIndexedDate());
     quotas = new Quotas(config, rules);
     reservations = new Reservations(group, quotas);
     claims = new Claims(config, rules, authorizer, clock, quotas);
@@ -133,6 +139,9 @@ final class GroupState {
 
   void startBlock(StateMachine.BlockInput block) {
     rules.advanceVersion(block.rules());
+    if (rules.isAtLeast(RulesVersion.V3)) {
+      decisions.names.startIndex();
+    }
     restores.startBlock(block.restartEpoch(), lastReceipt, clock.getTimestamp());
     GroupConfig blockConfig = block.config();
     if (blockConfig != null && (groupConfig == null || !rules.isAtLeast(RulesVersion.V2))) {
@@ -269,7 +278,7 @@ final class GroupState {
     outbox.captureChanges(checkpoint);
     if (redoLog.captureChanges(checkpoint, clock.getNowMs())) {
       // Only now does the redo log need no block.
-      retention.pruneRows(checkpoint, rules.isAtLeast(RulesVersion.V3) ? clock.getTimestamp() : 0);
+      retention.pruneRows(checkpoint, rules, clock.getTimestamp());
     }
     EngineRow row =
         EngineRow.newBuilder()
@@ -277,7 +286,8 @@ final class GroupState {
             .setLastReceipt(lastReceipt)
             .setFlushedAtMs(redoLog.getFlushedAtMs())
             .setClock(clock.captureState())
-            .setRetention(retention.captureState())
+            .setRetention(retention.captureState(rules))
+            .setFirstIndexedDate(decisions.names.captureFirstIndexedDate())
             .build();
     checkpoint.addChange(writer -> writer.put(KeySpace.ENGINE.createKey(0), row.toByteArray()));
     if (rules.isAtLeast(RulesVersion.V2)) {

@@ -145,7 +145,7 @@ final class HomeRequests {
     if (!state.rules.isAtLeast(RulesVersion.V2)) {
       return null;
     }
-    long date = state.decisions.resolveImplicitDate(decision);
+    long date = state.decisions.resolveImplicitDate(decision, state.rules.getVersion());
     return date == decision.getDate()
         ? null
         : Release.newBuilder()

@@ -92,7 +92,7 @@ final class Queries {
         case RESOURCE -> answer.setResource(readResource(query.getResource()));
         case HISTORY -> answer.setHistory(readHistory(query.getHistory(), rules));
         case OUTCOME ->
-            answer.setOutcome(readOutcome(query.getOutcome(), query.getIsDateImplicit()));
+            answer.setOutcome(readOutcome(query.getOutcome(), query.getIsDateImplicit(), rules));
         case APPLIED_EFFECTS ->
             answer.setAppliedEffects(readApplied(reader, query.getAppliedEffects()));
         case RESOURCE_LIST -> {
@@ -242,12 +242,12 @@ final class Queries {
         .build();
   }
 
-  private OutcomeAnswer readOutcome(DecisionKey requested, boolean isDateImplicit)
-      throws RefusalException {
+  private OutcomeAnswer readOutcome(
+      DecisionKey requested, boolean isDateImplicit, RulesVersion rules) throws RefusalException {
     OutcomeAnswer.Builder answer = OutcomeAnswer.newBuilder();
     DecisionKey decision = requested;
     if (isDateImplicit) {
-      answer.setDate(state.decisions.resolveImplicitDate(requested));
+      answer.setDate(state.decisions.resolveImplicitDate(requested, rules));
       decision = requested.toBuilder().setDate(answer.getDate()).build();
     }
     DecisionRow row = readDecision(decision);

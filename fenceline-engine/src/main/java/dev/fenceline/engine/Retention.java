@@ -25,6 +25,7 @@ import java.util.TreeMap;
  */
 final class Retention {
   private static final int MARKS_PER_RETENTION = 64;
+  private static final int TIME_REPORTS_PER_RETENTION = 64;
   private static final int MAX_MARK_COUNT = 1024;
   private static final long MIN_FUTURE_SECONDS = 86_400;
 
@@ -40,7 +41,11 @@ final class Retention {
   /** Samples of the retention time at blocks that are not pruned, in ascending order. */
   private final ArrayDeque<RetentionMark> marks;
 
+  private final ConfirmedTime confirmedTime;
+
+  /** The highest block time outside a pause. The confirmed time never exceeds it. */
   private long timeMs;
+
   private long blockTimeMs;
   private long pausedAtSequence;
   private long prunedSequence;
@@ -64,6 +69,10 @@ final class Retention {
     granularitySeconds = config.getSetting(Setting.DATE_GRANULARITY_SECONDS);
     forwardJumpMs = config.getSetting(Setting.CLOCK_JUMP_THRESHOLD_SECONDS) * 1000;
     timeMs = state.getTimeMs();
+    confirmedTime = new ConfirmedTime(state.getConfirmedTime());
+    if (!state.hasConfirmedTime()) {
+      confirmedTime.resetTime(timeMs);
+    }
     pausedAtSequence = state.getPausedAtSequence();
     prunedSequence = state.getPrunedSequence();
     prunedTimestamp = state.getPrunedTimestamp();
@@ -84,22 +93,67 @@ final class Retention {
     consumers.forEach(consumer -> acknowledgedSequences.putIfAbsent(consumer, 0L));
   }
 
-  /** A large step forward stops the retention time until the clock returns or an operator acts. */
+  /**
+   * A block time far above the confirmed time pauses retention until the clock returns or an
+   * operator acts.
+   */
   void advanceTime(long sequence, long newBlockTimeMs, ExecutionRules rules) {
     blockTimeMs = newBlockTimeMs;
     if (isStartContradicted(blockTimeMs) || (sequence == 1 && rules.isAtLeast(RulesVersion.V2))) {
       contradictedTimeMs = Math.max(contradictedTimeMs, timeMs);
       unconfirmedStartMs = blockTimeMs;
       timeMs = blockTimeMs;
+      confirmedTime.resetTime(timeMs);
       marks.clear();
     }
-    if (sequence == 1 || blockTimeMs - timeMs <= forwardJumpMs) {
-      timeMs = Math.max(timeMs, blockTimeMs);
-      pausedAtSequence = 0;
+    if (sequence == 1 || isBlockTimePlausible()) {
+      acceptBlockTime();
     } else if (pausedAtSequence == 0) {
       pausedAtSequence = sequence;
     }
-    if (timeMs - unconfirmedStartMs >= retentionSeconds * 1000) {
+    if (!rules.isAtLeast(RulesVersion.V3)) {
+      confirmedTime.resetTime(timeMs);
+    }
+    confirmStartIfDue();
+  }
+
+  long getConfirmedTimeMs() {
+    return confirmedTime.getTimeMs();
+  }
+
+  /** Returns the report of a replica that has reached {@code steadyTimeMs}, or 0 if none is due. */
+  long findDueTimeReportMs(int replicaIndex, long steadyTimeMs) {
+    long reportMs = Math.min(steadyTimeMs, timeMs);
+    // The last step to timeMs, however small, may end a pause.
+    long minimumGainMs =
+        pausedAtSequence != 0 && reportMs == timeMs
+            ? 0
+            : Math.min(retentionSeconds * 1000, forwardJumpMs) / TIME_REPORTS_PER_RETENTION;
+    return reportMs - confirmedTime.getReportedTimeMs(replicaIndex) > minimumGainMs ? reportMs : 0;
+  }
+
+  /** Ignores a time that no block has had, as in the replay of a report from a wrong start. */
+  void recordTimeReport(int replicaIndex, long reportedTimeMs) {
+    if (reportedTimeMs <= timeMs) {
+      confirmedTime.addReport(replicaIndex, reportedTimeMs);
+      if (isBlockTimePlausible()) {
+        acceptBlockTime();
+      }
+      confirmStartIfDue();
+    }
+  }
+
+  private void acceptBlockTime() {
+    timeMs = Math.max(timeMs, blockTimeMs);
+    pausedAtSequence = 0;
+  }
+
+  private boolean isBlockTimePlausible() {
+    return blockTimeMs - confirmedTime.getTimeMs() <= forwardJumpMs;
+  }
+
+  private void confirmStartIfDue() {
+    if (confirmedTime.getTimeMs() - unconfirmedStartMs >= retentionSeconds * 1000) {
       unconfirmedStartMs = 0;
       contradictedTimeMs = 0;
     }
@@ -112,14 +166,14 @@ final class Retention {
 
   void resumePruning(long expectedPausedAtSequence) {
     if (pausedAtSequence != 0 && pausedAtSequence == expectedPausedAtSequence) {
-      timeMs = blockTimeMs;
-      pausedAtSequence = 0;
+      acceptBlockTime();
+      confirmedTime.resetTime(blockTimeMs);
     }
   }
 
   /** Returns the lowest date that the group accepts. */
   long getDateFloor() {
-    return computeDateFloor(timeMs);
+    return computeDateFloor(confirmedTime.getTimeMs());
   }
 
   /** Returns a date below which the group will never accept one again. */
@@ -233,16 +287,20 @@ final class Retention {
   }
 
   /** Adds the deletions that are due. They must follow the checkpoint's other changes. */
-  void pruneRows(Checkpoint checkpoint, long markTimestamp) {
+  void pruneRows(Checkpoint checkpoint, ExecutionRules rules, long timestamp) {
     if (pausedAtSequence == 0 && !acknowledgedSequences.isEmpty()) {
-      pruneDecisions(checkpoint);
+      pruneDecisions(checkpoint, rules);
       pruneBlocks(checkpoint);
-      addMark(checkpoint.getSequence(), markTimestamp);
+      addMark(checkpoint.getSequence(), rules.isAtLeast(RulesVersion.V3) ? timestamp : 0);
     }
   }
 
-  RetentionState captureState() {
-    return RetentionState.newBuilder()
+  RetentionState captureState(ExecutionRules rules) {
+    RetentionState.Builder state = RetentionState.newBuilder();
+    if (rules.isAtLeast(RulesVersion.V3)) {
+      state.setConfirmedTime(confirmedTime.captureState());
+    }
+    return state
         .setTimeMs(timeMs)
         .setPausedAtSequence(pausedAtSequence)
         .setPrunedSequence(prunedSequence)
@@ -256,7 +314,7 @@ final class Retention {
         .build();
   }
 
-  private void pruneDecisions(Checkpoint checkpoint) {
+  private void pruneDecisions(Checkpoint checkpoint, ExecutionRules rules) {
     long toDate = findAcknowledgedDateFloor();
     for (UnsettledDates dates : unsettledDates.values()) {
       toDate = Math.min(toDate, dates.getFirstDate());
@@ -264,6 +322,10 @@ final class Retention {
     if (toDate > prunedBeforeDate) {
       for (KeySpace space : List.of(KeySpace.DECISION, KeySpace.RELEASE, KeySpace.APPLIED_COPY)) {
         deleteRange(checkpoint, space.createKey(prunedBeforeDate), space.createKey(toDate));
+      }
+      if (rules.isAtLeast(RulesVersion.V3)) {
+        KeySpace names = KeySpace.DECISION_NAME;
+        deleteRange(checkpoint, names.createKey(prunedBeforeDate), names.createKey(toDate));
       }
       prunedBeforeDate = toDate;
     }
@@ -274,7 +336,7 @@ final class Retention {
     long fromSequence = prunedSequence + 1;
     while (!marks.isEmpty()
         && marks.getFirst().getSequence() <= acknowledgedSequence
-        && marks.getFirst().getTimeMs() <= timeMs - retentionSeconds * 1000) {
+        && marks.getFirst().getTimeMs() <= confirmedTime.getTimeMs() - retentionSeconds * 1000) {
       prunedTimestamp = marks.getFirst().getTimestamp();
       prunedSequence = marks.removeFirst().getSequence();
     }
@@ -294,7 +356,9 @@ final class Retention {
 
   private void addMark(long sequence, long timestamp) {
     long intervalMs = retentionSeconds * 1000 / MARKS_PER_RETENTION;
-    if (marks.isEmpty() || timeMs - marks.getLast().getTimeMs() >= intervalMs) {
+    if (marks.isEmpty()
+        || timeMs - marks.getLast().getTimeMs() >= intervalMs
+        || confirmedTime.getTimeMs() - getConfirmedTimeMs(marks.getLast()) >= intervalMs) {
       if (marks.size() == MAX_MARK_COUNT) {
         marks.removeLast();
       }
@@ -303,6 +367,7 @@ final class Retention {
               .setSequence(sequence)
               .setTimeMs(timeMs)
               .setTimestamp(timestamp)
+              .setUnconfirmedDurationMs(timeMs - confirmedTime.getTimeMs())
               .build());
     }
   }
@@ -315,9 +380,13 @@ final class Retention {
           || mark.getSequence() > Collections.min(acknowledgedSequences.values())) {
         break;
       }
-      dateFloor = computeDateFloor(mark.getTimeMs());
+      dateFloor = computeDateFloor(getConfirmedTimeMs(mark));
     }
     return Math.min(dateFloor, getPermanentDateFloor());
+  }
+
+  private static long getConfirmedTimeMs(RetentionMark mark) {
+    return mark.getTimeMs() - mark.getUnconfirmedDurationMs();
   }
 
   private long computeDateFloor(long atTimeMs) {

@@ -166,6 +166,15 @@ public interface StateMachine {
   /** Returns up to {@code limit} reservations of at least {@code minimumAgeMs}, oldest first. */
   List<Reservation> listReservations(long wallClockMs, long minimumAgeMs, int limit);
 
+  /** Returns the time by which retention advances. */
+  long getConfirmedTimeMs();
+
+  /**
+   * Returns the time that a replica should report once it has reached {@code steadyTimeMs} on its
+   * monotonic clock, or 0 if no report is due.
+   */
+  long findDueTimeReportMs(int replicaIndex, long steadyTimeMs);
+
   /** Returns the participant groups whose watermark must advance before pruning can. */
   List<Integer> listAwaitedWatermarks();
 

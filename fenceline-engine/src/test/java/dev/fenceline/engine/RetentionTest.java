@@ -7,6 +7,7 @@ import dev.fenceline.engine.TestGroup.Reply;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.Answer;
@@ -171,6 +172,75 @@ class RetentionTest {
     resumePruning(Principal.OPERATOR, 2);
     assertThat(home.engine.getPruningPausedAtSequence()).isZero();
     assertThat(home.engine.getPrunedSequence()).isEqualTo(1);
+  }
+
+  @Test
+  void losesNothingToAJumpBelowTheThreshold() {
+    advanceTime(0);
+    advanceTime(100_000);
+    Attempt attempt = cluster.createAttempt(postLine(HOME_ACCOUNT, 1));
+    cluster.commitAttempt(attempt);
+    advanceTime(50_000);
+    home.clockSkewMs = 500_000;
+    acknowledgeBlocks(home, 0);
+    acknowledgeBlocks(home, 0);
+    home.clockSkewMs = 0;
+
+    Attempt retry =
+        cluster.createAttempt(postLine(HOME_ACCOUNT, 1)).toBuilder()
+            .setDecision(attempt.getDecision().toBuilder().setDate(cluster.timeMs / 1000))
+            .setIsDateImplicit(true)
+            .build();
+    assertThat(cluster.commitAttempt(retry).getReleaseReason())
+        .isEqualTo(ReleaseReason.DECIDED_ON_OTHER_DATE);
+    assertThat(home.readHistory(HOME_ACCOUNT, 1, 9).getRecordsList()).hasSize(1);
+
+    advanceTime(70_000);
+    acknowledgeBlocks(home, 0);
+    assertThat(home.readHistory(HOME_ACCOUNT, 1, 9).getPrunedVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void pausesRetentionWhenStepsBelowTheThresholdAddUp() {
+    advanceTime(0);
+    for (int step = 1; step <= 9; step++) {
+      home.clockSkewMs = step * 500_000L;
+      acknowledgeBlocks(home, 0);
+      assertThat(home.engine.getPruningPausedAtSequence() != 0).isEqualTo(step > 1);
+    }
+    home.clockSkewMs = 0;
+
+    assertThat(cluster.commitEffects(postLine(HOME_ACCOUNT, 1)).getKind())
+        .isEqualTo(OutcomeKind.COMMITTED);
+    assertThat(home.engine.getPruningPausedAtSequence()).isZero();
+  }
+
+  @Test
+  void confirmsOnlyTheTimeThatAQuorumReports() {
+    advanceTime(0);
+    long startMs = home.engine.getConfirmedTimeMs();
+    home.reportsTime = false;
+    advanceTime(100_000);
+    for (int index = 0; index < Quorums.QUORUM; index++) {
+      assertThat(home.engine.getConfirmedTimeMs()).isEqualTo(startMs);
+      assertThat(home.engine.findDueTimeReportMs(index, startMs + 5_000)).isPositive();
+      home.executeBlock(List.of(home.createTimeReport(index, startMs + 5_000 + index)));
+      assertThat(home.engine.findDueTimeReportMs(index, startMs + 5_000)).isZero();
+    }
+    assertThat(home.engine.getConfirmedTimeMs()).isEqualTo(startMs + 5_000);
+  }
+
+  @Test
+  void keepsTheDateFloorOfVersion2AtTheUpgrade() {
+    home.rules = RulesVersion.V2;
+    home.reportsTime = false;
+    DecisionKey decision = cluster.createDecision();
+    advanceTime(0);
+    advanceTime(100_000);
+    home.rules = RulesVersion.V3;
+
+    assertThat(cluster.abortDecision(decision).getErrorCode())
+        .isEqualTo(ErrorCode.DATE_OUT_OF_RETENTION);
   }
 
   @Test

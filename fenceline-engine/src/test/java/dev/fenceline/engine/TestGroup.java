@@ -16,6 +16,7 @@ import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.batch.RequiredParts;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.effect.Effect;
@@ -90,6 +91,12 @@ final class TestGroup {
   long clockSkewMs;
   RulesVersion rules = RulesVersion.CURRENT;
 
+  /**
+   * Whether each block starts with the replicas' reports of the time without the skew. A short
+   * retention turns it on.
+   */
+  boolean reportsTime;
+
   private final TestCluster cluster;
   private final SplittableRandom random;
   private final MemoryStateReader shadowStore = new MemoryStateReader();
@@ -102,6 +109,9 @@ final class TestGroup {
     this.cluster = cluster;
     this.group = group;
     this.random = random;
+    this.reportsTime =
+        cluster.config.getSetting(Setting.RETENTION_SECONDS)
+            < Setting.RETENTION_SECONDS.getDefaultValue();
     this.engine = createEngine(cluster.config, store);
     this.shadow = createEngine(cluster.uncachedConfig, shadowStore);
   }
@@ -123,7 +133,13 @@ final class TestGroup {
   }
 
   /** Executes a block one millisecond after the last, and returns the reply to each request. */
-  List<Reply> executeBlock(List<ParsedBatch> batches) {
+  List<Reply> executeBlock(List<ParsedBatch> requestBatches) {
+    List<ParsedBatch> batches = new ArrayList<>();
+    for (int index = 0; reportsTime && index < Quorums.QUORUM; index++) {
+      batches.add(createTimeReport(index, cluster.timeMs + 1));
+    }
+    int reportCount = batches.size();
+    batches.addAll(requestBatches);
     List<byte[]> parts =
         batches.stream()
             .flatMap(batch -> listPartDigests(batch).stream())
@@ -141,7 +157,14 @@ final class TestGroup {
             null,
             rules,
             restartEpoch);
-    return executeInput(block);
+    List<Reply> replies = executeInput(block);
+    return replies.subList(reportCount, replies.size());
+  }
+
+  ParsedBatch createTimeReport(int replicaIndex, long reportedTimeMs) {
+    Request.Builder request = Request.newBuilder();
+    request.getAdvanceClockBuilder().setReportedTimeMs(reportedTimeMs);
+    return createBatch(Principal.ofReplica(group, replicaIndex), request.build());
   }
 
   /** Returns the group as restarted from a backup of its first {@code keptSequence} blocks. */

@@ -42,6 +42,8 @@ public enum KeySpace {
    * result on, it has only the versions and the released lease ends.
    */
   APPLIED_COPY(20),
+  /** By the last date of an interval, home and name. The value is a bitmap of decided dates. */
+  DECISION_NAME(21),
   /** By the last sequence of an interval of blocks, and a key. See {@link ChangeIndex}. */
   CHANGE_INDEX(32),
   /** By home group and commit timestamp: a queued commit that is not in memory. */

@@ -184,6 +184,16 @@ final class OwnedStateMachine implements StateMachine {
   }
 
   @Override
+  public long getConfirmedTimeMs() {
+    return getDelegate().getConfirmedTimeMs();
+  }
+
+  @Override
+  public long findDueTimeReportMs(int replicaIndex, long steadyTimeMs) {
+    return getDelegate().findDueTimeReportMs(replicaIndex, steadyTimeMs);
+  }
+
+  @Override
   public List<Integer> listAwaitedWatermarks() {
     return getDelegate().listAwaitedWatermarks();
   }

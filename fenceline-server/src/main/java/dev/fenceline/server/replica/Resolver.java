@@ -82,6 +82,7 @@ final class Resolver {
   private final ForkDetector forkDetector;
   private final Map<Integer, Selection> selections = new TreeMap<>();
   private final Map<Principal, Remote> remotes = new HashMap<>();
+  private final TimeReporter timeReporter;
   private long resolvedEpoch;
   private long round;
   private long lastRoundNanos;
@@ -103,6 +104,7 @@ final class Resolver {
     this.verifier = verifier;
     this.forkDetector = forkDetector;
     this.lastRoundNanos = environment.scheduler().getMonotonicNanos();
+    this.timeReporter = new TimeReporter(self.index(), submitService, lastRoundNanos);
   }
 
   void onTick(long nowNanos) {
@@ -117,6 +119,8 @@ final class Resolver {
     }
     lastRoundNanos = nowNanos;
     round++;
+    timeReporter.reportTimeIfDue(
+        chain.getEngine(), nowNanos, environment.scheduler().getWallClockMillis());
     // Only a block restarts the group clock, and with it the ages of the reservations.
     if (round % ROUNDS_PER_REPLICA == 0
         && chain.getEngine().isClockStalled(environment.scheduler().getWallClockMillis())) {

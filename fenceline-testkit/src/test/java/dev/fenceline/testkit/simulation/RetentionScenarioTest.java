@@ -1,0 +1,35 @@
+package dev.fenceline.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.protocol.config.Setting;
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class RetentionScenarioTest {
+  private static final long HOUR_MS = 3_600_000;
+
+  private final Scenario scenario =
+      new Scenario(ClusterPlan.createDefault(1).withSetting(Setting.RETENTION_SECONDS, 20));
+  private final SimulatedCluster cluster = scenario.cluster;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void prunesByElapsedTimeWhileAllClocksAreAhead(boolean isRestarted) {
+    scenario.commitCommands(0, 2, Duration.ofSeconds(1));
+    if (isRestarted) {
+      cluster.listReplicas(0).forEach(Node::kill);
+    }
+    cluster.listReplicas(0).forEach(node -> node.getHost().moveClock(HOUR_MS));
+    if (isRestarted) {
+      cluster.listReplicas(0).forEach(Node::start);
+    }
+
+    scenario.commitCommands(0, 10, Duration.ofSeconds(1));
+    assertThat(cluster.getLeader(0).getStatus().getPrunedSequence()).isZero();
+
+    scenario.commitCommands(0, 15, Duration.ofSeconds(1));
+    assertThat(cluster.getLeader(0).getStatus().getPrunedSequence()).isPositive();
+  }
+}
