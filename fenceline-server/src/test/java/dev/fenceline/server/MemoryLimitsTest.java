@@ -95,8 +95,10 @@ class MemoryLimitsTest {
                 * getConstant("server.replica.SourceQueues.MAX_MEMBER_QUEUE_BYTES"));
     limits.put(
         "waiting reads and launches",
-        getConstant("server.replica.ReadBarrier.MAX_WAITING_BYTES")
-            + getConstant("server.replica.ReadBarrier.RESERVED_WAITING_BYTES")
+        getConstant("server.replica.SpeculationService.MAX_WAITING_BYTES")
+            + getConstant("server.replica.SpeculationService.RESERVED_WAITING_BYTES")
+            + getConstant("server.replica.ReadService.MAX_WAITING_BYTES")
+            + getConstant("server.replica.ReadService.RESERVED_WAITING_BYTES")
             + getConstant("server.replica.SliceQueue.MAX_TOTAL_BYTES")
             + getConstant("server.replica.PageLoadQueue.MAX_TOTAL_BYTES")
             + COORDINATOR_COUNT
