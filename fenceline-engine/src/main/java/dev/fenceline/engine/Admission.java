@@ -1,10 +1,12 @@
 package dev.fenceline.engine;
 
 import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.CandidateVote;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +20,12 @@ final class Admission {
   static final CandidateVote BLOCKED =
       CandidateVote.newBuilder().setStatus(CandidateStatus.BLOCKED).build();
 
+  /** An older reservation is in doubt. No leader change and no retry under load takes this long. */
+  static final long IN_DOUBT_AGE_MS = 10_000;
+
   private final int group;
+  private final ExecutionRules rules;
+  private final GroupClock clock;
   private final boolean isExclusive;
   private final Reservations reservations;
   private final Claims claims;
@@ -27,11 +34,15 @@ final class Admission {
   Admission(
       ClusterConfig config,
       int group,
+      ExecutionRules rules,
+      GroupClock clock,
       Reservations reservations,
       Claims claims,
       BlockBudget budget) {
     this.budget = budget;
     this.group = group;
+    this.rules = rules;
+    this.clock = clock;
     this.isExclusive = config.getSetting(Setting.EXCLUSIVE_RESERVATIONS) != 0;
     this.reservations = reservations;
     this.claims = claims;
@@ -47,7 +58,9 @@ final class Admission {
         return isBlocked(part, decisionId, own, age) ? BLOCKED : ADMITTED;
       }
       if (part.touchesReservedResource()) {
-        failure = Feasibility.findCertainFailure(part, own);
+        // The certain failure may be at an effect that the committed state never reaches.
+        Feasibility.Failure certain = Feasibility.findCertainFailure(part, own);
+        failure = certain != null && rules.isAtLeast(RulesVersion.V3) ? failure : certain;
       }
     }
     return failure == null
@@ -56,6 +69,40 @@ final class Admission {
             .setStatus(CandidateStatus.INFEASIBLE)
             .setFailure(failure.toMessage(group))
             .build();
+  }
+
+  /** Returns whether a reservation in doubt is among the causes of a blocked part. */
+  boolean isBlockedInDoubt(ResolvedPart part, RowKey decisionId) {
+    long maxReservedAtMs = clock.getNowMs() - IN_DOUBT_AGE_MS;
+    if (!rules.isAtLeast(RulesVersion.V3) || !reservations.hasAttemptUpTo(maxReservedAtMs)) {
+      return false;
+    }
+    ReservedDecision own = reservations.findDecision(decisionId);
+    for (ResolvedEffect effect : part.effects) {
+      Contention contention = effect.resource.contention;
+      if (contention == null || !effect.isChainStart()) {
+        continue;
+      }
+      Footprint footprint = new Footprint(effect);
+      BalanceRange balances =
+          footprint.hasLedgerLine
+              ? contention.holds.computeBalances(effect.resource.balance, own)
+              : null;
+      boolean needsReservation = !Feasibility.isChainFeasible(effect);
+      boolean lacksFunds =
+          balances != null && !footprint.acceptsBalances(balances.low, balances.high);
+      Predicate<Footprint> isCause =
+          held -> {
+            budget.addCost(BlockBudget.STEP_COST);
+            return needsReservation
+                || (lacksFunds && held.hasLedgerLine)
+                || isConflict(footprint, held, balances);
+          };
+      if (contention.holds.hasOldRival(maxReservedAtMs, own, isCause)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isBlocked(

@@ -2,6 +2,7 @@ package dev.fenceline.engine;
 
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.batch.VoteTally;
@@ -31,6 +32,7 @@ final class AttemptEvaluation {
   private final ParsedAttempt attempt;
   private final RowKey decisionId;
   private final Map<Integer, Vote> votes;
+  private final Certificate ageProof;
   private final long age;
   private final List<EffectFailure> failures = new ArrayList<>();
 
@@ -43,7 +45,8 @@ final class AttemptEvaluation {
     this.attempt = Objects.requireNonNull(request.attempt());
     this.decisionId = decisionId;
     this.votes = verifyVotes(state, request.getVotes(), attempt);
-    this.age = state.claims.determineAge(attempt, decisionId, request.getAgeProof());
+    this.ageProof = request.getAgeProof();
+    this.age = state.claims.determineAge(attempt, decisionId, ageProof);
   }
 
   /** Returns an outcome or a release. Throws, with nothing committed, if the attempt is invalid. */
@@ -90,10 +93,18 @@ final class AttemptEvaluation {
     Release release = findRemoteRelease(index, isBlockedHere);
     if (release != null && release.getReason() == ReleaseReason.CONTENDED) {
       long provenAge = issueAge();
-      if (part != null && (isBlockedHere || age != Claims.NO_AGE)) {
+      boolean isInDoubt =
+          isRemotelyBlockedInDoubt(index)
+              || (part != null
+                  && isBlockedHere
+                  && state.admission.isBlockedInDoubt(part, decisionId));
+      if (isInDoubt || state.claims.isBlockedInDoubt(ageProof)) {
+        state.claims.removeClaim(decisionId);
+      } else if (part != null && (isBlockedHere || age != Claims.NO_AGE)) {
         state.claims.putClaim(attempt.attempt(), decisionId, part, provenAge);
       }
-      return createRelease(release.toBuilder().setTimestamp(provenAge).build());
+      return createRelease(
+          release.toBuilder().setTimestamp(provenAge).setIsBlockedInDoubt(isInDoubt).build());
     } else if (release != null) {
       return createRelease(release);
     } else if (part != null
@@ -108,6 +119,11 @@ final class AttemptEvaluation {
               .build());
     }
     return commitCandidate(index, part);
+  }
+
+  private boolean isRemotelyBlockedInDoubt(int index) {
+    return state.rules.isAtLeast(RulesVersion.V3)
+        && votes.values().stream().anyMatch(vote -> VoteTally.isBlockedInDoubt(vote, index));
   }
 
   private long issueAge() {

@@ -48,8 +48,9 @@ final class CandidateVoter {
       reservedParts.add(isReserved ? part : null);
       if (isReserved && firstReserved == null) {
         firstReserved = part;
-      } else if (candidate.getStatus() == CandidateStatus.BLOCKED) {
+      } else if (part != null && candidate.getStatus() == CandidateStatus.BLOCKED) {
         firstBlocked = part;
+        vote.setIsBlockedInDoubt(state.admission.isBlockedInDoubt(part, decisionId));
       }
     }
     // Any vote on a parallel attempt can be part of a certificate, so it is kept until the verdict.
@@ -83,6 +84,8 @@ final class CandidateVoter {
         firstBlocked != null || age == Claims.NO_AGE ? firstBlocked : firstReserved;
     if (claimed == null) {
       state.claims.invalidateClaim(decisionId);
+    } else if (castVote.getIsBlockedInDoubt() || state.claims.isBlockedInDoubt(ageProof)) {
+      state.claims.removeClaim(decisionId);
     } else {
       state.claims.putClaim(attempt.attempt(), decisionId, claimed, Math.min(age, proposal));
     }

@@ -100,21 +100,36 @@ final class Claims {
     if (proof.hasProof() && !authorizer.hasExpiredKeys(proof)) {
       long provenAge = verifyAge(attempt.attempt().getDecision(), proof);
       clock.observeTimestamp(provenAge);
-      if (isLive(provenAge)) {
+      if (isLive(provenAge, claim)) {
         return provenAge;
       }
     }
-    return claim != null && isLive(claim.terms.getAge()) ? claim.terms.getAge() : NO_AGE;
+    return claim != null && isLive(claim.terms.getAge(), claim) ? claim.terms.getAge() : NO_AGE;
+  }
+
+  /**
+   * Returns whether {@code proof}, which {@link #determineAge} has accepted, shows that the
+   * decision waits for a reservation in doubt.
+   */
+  boolean isBlockedInDoubt(Certificate proof) throws RefusalException {
+    if (!proof.hasProof()
+        || !rules.isAtLeast(RulesVersion.V3)
+        || authorizer.hasExpiredKeys(proof)) {
+      return false;
+    }
+    Result result = authorizer.verifyCertificate("age_proof", proof).result();
+    return result.getVote().getIsBlockedInDoubt()
+        || result.getVerdict().getRelease().getIsBlockedInDoubt();
   }
 
   /** Replaces the decision's claim, unless the new one exceeds the coordinator's quota. */
   void putClaim(Attempt attempt, RowKey decisionId, ResolvedPart part, long age) {
     Claim previous = claims.get(decisionId);
     removeClaim(decisionId);
-    if (quotas.hasRoom(attempt.getCoordinator(), Quotas.computeCost(part))
+    if (quotas.hasRoomForClaim(attempt.getCoordinator(), Quotas.computeCost(part))
         && makeRoom(part, decisionId, age)) {
       long intervalMs = previous == null ? 0 : computeRetryIntervalMs(previous.terms);
-      ClaimRow row =
+      ClaimRow.Builder row =
           ClaimRow.newBuilder()
               .setDecision(attempt.getDecision())
               .setCoordinator(attempt.getCoordinator())
@@ -123,9 +138,14 @@ final class Claims {
               .setCallId(attempt.getCallId())
               .setExpiryMs(clock.getNowMs() + computeLifetimeMs(intervalMs))
               .setRetryIntervalMs(intervalMs)
-              .setPart(part.toByteString())
-              .build();
-      Claim claim = new Claim(decisionId, part, row);
+              .setPart(part.toByteString());
+      if (rules.isAtLeast(RulesVersion.V3)) {
+        long blockedAtMs =
+            previous == null || hasLapsed(previous) ? 0 : previous.terms.getBlockedAtMs();
+        row.setBlockedAtMs(blockedAtMs == 0 ? clock.getNowMs() : blockedAtMs)
+            .setLapsedAge(findLapsedAge(previous));
+      }
+      Claim claim = new Claim(decisionId, part, row.build());
       if (previous != null && previous.terms.getCoordinator() == attempt.getCoordinator()) {
         claim.inheritBalances(previous);
       }
@@ -180,13 +200,13 @@ final class Claims {
   }
 
   boolean isKeepingFunds(Claim claim) {
-    return clock.getTimestamp() - claim.terms.getAge() >= FUNDS_GRACE_MICROSECONDS;
+    return computeWaitMicroseconds(claim) >= FUNDS_GRACE_MICROSECONDS;
   }
 
   /** An older decision may be waiting for a stalled group, and then only a credit can help it. */
   boolean isDelayingCredits(Claim claim) {
     long limitMs = Math.max(lifetimeMs, CREDIT_DELAY_INTERVALS * claim.terms.getRetryIntervalMs());
-    return clock.getTimestamp() - claim.terms.getAge() < limitMs * 1000;
+    return computeWaitMicroseconds(claim) < limitMs * 1000;
   }
 
   void removeClaim(RowKey decisionId) {
@@ -195,7 +215,7 @@ final class Claims {
       return;
     }
     rows.deleteRow(claim.terms.getCreatedTimestamp());
-    quotas.removeUsage(claim.terms.getCoordinator(), Quotas.computeCost(claim.part));
+    quotas.removeClaimUsage(claim.terms.getCoordinator(), Quotas.computeCost(claim.part));
     for (Claim.Entry entry : claim.entries) {
       Resource resource = entry.footprint.chain.resource;
       resource.getOrCreateContention().claims.remove(entry);
@@ -251,8 +271,30 @@ final class Claims {
     rows.putRow(claim.terms.getCreatedTimestamp(), claim);
   }
 
-  private boolean isLive(long age) {
-    return clock.getTimestamp() - age <= AGE_LIFETIME_MICROSECONDS;
+  private boolean isLive(long age, @Nullable Claim claim) {
+    return clock.getTimestamp() - age <= AGE_LIFETIME_MICROSECONDS
+        && (!rules.isAtLeast(RulesVersion.V3) || age > findLapsedAge(claim));
+  }
+
+  /** A retry may keep presenting the proof of a lapsed age, so the claim remembers that age. */
+  private long findLapsedAge(@Nullable Claim claim) {
+    if (claim == null) {
+      return 0;
+    }
+    return hasLapsed(claim) ? claim.terms.getAge() : claim.terms.getLapsedAge();
+  }
+
+  private boolean hasLapsed(Claim claim) {
+    return computeWaitMicroseconds(claim) > AGE_LIFETIME_MICROSECONDS;
+  }
+
+  /** The hybrid clock nearly stands still while it is ahead of block time. */
+  private long computeWaitMicroseconds(Claim claim) {
+    long hybridWait = clock.getTimestamp() - claim.terms.getAge();
+    long blockedAtMs = claim.terms.getBlockedAtMs();
+    return blockedAtMs == 0
+        ? hybridWait
+        : Math.max(hybridWait, (clock.getNowMs() - blockedAtMs) * 1000);
   }
 
   private long verifyAge(DecisionKey decision, Certificate proof) throws RefusalException {
@@ -274,7 +316,7 @@ final class Claims {
 
   private void insertClaim(Claim claim) {
     claims.put(claim.decisionId, claim);
-    quotas.addUsage(claim.terms.getCoordinator(), Quotas.computeCost(claim.part));
+    quotas.addClaimUsage(claim.terms.getCoordinator(), Quotas.computeCost(claim.part));
     for (Claim.Entry entry : claim.entries) {
       entry.footprint.chain.resource.getOrCreateContention().claims.add(entry);
     }

@@ -6,6 +6,7 @@ import dev.fenceline.engine.state.Outbox;
 import dev.fenceline.engine.state.ResidentRows;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.wire.QueuedCommitRow;
 import dev.fenceline.protocol.wire.ResultOrigin;
 import java.util.ArrayList;
@@ -27,7 +28,7 @@ final class CommitOrder {
       Comparator.comparingLong(commit -> commit.timestamp);
 
   /** A checkpoint moves a commit to the backlog once its timestamp is this far in the past. */
-  private static final long BACKLOG_AGE_MICROS = 1_000_000;
+  private static final long BACKLOG_AGE_MS = 1_000;
 
   /** A block applies commits from the backlog until it has read this much. */
   private static final long BACKLOG_BYTES_PER_BLOCK = 1 << 20;
@@ -244,10 +245,13 @@ final class CommitOrder {
   }
 
   /** Moves the old commits to the backlog, in the checkpoint at {@code sequence}. */
-  void moveOldCommits(long nowTimestamp, long sequence) {
+  void moveOldCommits(GroupClock clock, ExecutionRules rules, long sequence) {
+    long maxTimestamp = clock.getTimestamp() - BACKLOG_AGE_MS * 1000;
+    if (rules.isAtLeast(RulesVersion.V3)) {
+      maxTimestamp = Math.max(maxTimestamp, clock.takeSampleOlderThan(BACKLOG_AGE_MS));
+    }
     for (Commit commit : listQueuedCommits()) {
-      if (nowTimestamp - commit.timestamp >= BACKLOG_AGE_MICROS
-          && backlog.tryAddCommit(commit, sequence)) {
+      if (commit.timestamp <= maxTimestamp && backlog.tryAddCommit(commit, sequence)) {
         untrackCommit(commit);
       }
     }

@@ -27,6 +27,11 @@ final class Feasibility {
     return findFirstFailure(part, false, null);
   }
 
+  /** Returns whether the effects on one resource succeed if no reservation commits. */
+  static boolean isChainFeasible(ResolvedEffect chain) {
+    return checkChain(chain, null, null) == null;
+  }
+
   /** Returns the first effect that fails under every outcome of other decisions' reservations. */
   static @Nullable Failure findCertainFailure(ResolvedPart part, @Nullable ReservedDecision own) {
     return findFirstFailure(part, true, own);

@@ -22,6 +22,8 @@ final class GroupClock {
   private long nowMs;
   private long offsetMs;
   private long timestamp;
+  private long sampleClockMs;
+  private long sampleTimestamp;
 
   GroupClock(ClusterConfig config, int group, ClockState state) {
     this.group = group;
@@ -30,6 +32,8 @@ final class GroupClock {
     this.nowMs = state.getGroupClockMs();
     this.offsetMs = state.getOffsetMs();
     this.timestamp = state.getTimestamp();
+    this.sampleClockMs = state.getSampleClockMs();
+    this.sampleTimestamp = state.getSampleTimestamp();
   }
 
   /** Limits a block time to a range in which no arithmetic of the engine overflows. */
@@ -86,11 +90,28 @@ final class GroupClock {
     return timestamp + 1 + Math.floorMod(group - (timestamp + 1), groupCount);
   }
 
+  /**
+   * Returns the hybrid clock's last sample if that is {@code ageMs} old on the monotonic clock, and
+   * then takes a new one. Otherwise returns 0. The hybrid clock cannot measure an age, since it
+   * nearly stands still while it is ahead of block time.
+   */
+  long takeSampleOlderThan(long ageMs) {
+    if (nowMs - sampleClockMs < ageMs) {
+      return 0;
+    }
+    long sample = sampleTimestamp;
+    sampleClockMs = nowMs;
+    sampleTimestamp = timestamp;
+    return sample;
+  }
+
   ClockState captureState() {
     return ClockState.newBuilder()
         .setGroupClockMs(nowMs)
         .setOffsetMs(offsetMs)
         .setTimestamp(timestamp)
+        .setSampleClockMs(sampleClockMs)
+        .setSampleTimestamp(sampleTimestamp)
         .build();
   }
 }

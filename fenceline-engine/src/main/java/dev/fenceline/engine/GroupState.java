@@ -121,7 +121,7 @@ final class GroupState {
     quotas = new Quotas(config, rules);
     reservations = new Reservations(group, quotas);
     claims = new Claims(config, rules, authorizer, clock, quotas);
-    admission = new Admission(config, group, reservations, claims, budget);
+    admission = new Admission(config, group, rules, clock, reservations, claims, budget);
     backlog = new CommitBacklog(reader, new WriteBuffer(reader, hashSeed), resources, authorizer);
     commitOrder = new CommitOrder(resources, decisions, quotas, claims, redoLog, backlog);
     outbox = new Outbox(reader, lastReceipt.getSequence());
@@ -271,7 +271,7 @@ final class GroupState {
     reservations.captureChanges(checkpoint);
     claims.captureChanges(checkpoint);
     if (rules.isAtLeast(RulesVersion.V2)) {
-      commitOrder.moveOldCommits(clock.getTimestamp(), sequence);
+      commitOrder.moveOldCommits(clock, rules, sequence);
     }
     commitOrder.captureChanges(checkpoint);
     recentRecords.captureChanges(checkpoint, clock.getNowMs());

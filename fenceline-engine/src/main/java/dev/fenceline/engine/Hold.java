@@ -7,6 +7,7 @@ final class Hold {
   final Escrow escrow;
   final long proposedTimestamp;
   final long timestampLimit;
+  final long reservedAtMs;
   final Footprint footprint;
 
   /** The resource's holds, in ascending order of proposal. */
@@ -21,6 +22,7 @@ final class Hold {
     this.escrow = escrow;
     this.proposedTimestamp = reserved.proposedTimestamp();
     this.timestampLimit = reserved.getTimestampLimit();
+    this.reservedAtMs = reserved.reservedAtMs();
     this.footprint = footprint;
   }
 }

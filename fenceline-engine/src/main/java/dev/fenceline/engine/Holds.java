@@ -156,6 +156,19 @@ final class Holds {
     return index == null ? scanRivals(own, isConflict) : index.hasRival(footprint, own, isConflict);
   }
 
+  /** Scans the holds that were reserved up to {@code maxReservedAtMs}, in linear time. */
+  boolean hasOldRival(
+      long maxReservedAtMs, @Nullable ReservedDecision own, Predicate<Footprint> isConflict) {
+    for (Hold hold = first;
+        hold != null && hold.reservedAtMs <= maxReservedAtMs;
+        hold = hold.next) {
+      if (hold.escrow.isRivalOf(own) && isConflict.test(hold.footprint)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns whether a hold acquires the lease that {@code release} names. */
   boolean acquiresLease(ResolvedEffect release, @Nullable ReservedDecision own) {
     prepareSearch();

@@ -47,6 +47,14 @@ final class Quotas {
               || (isV2 && required == cost && total < TOTAL_BYTES + RESERVE_BYTES));
     }
 
+    /** Claims are optional, so they leave half of each limit to reservations. */
+    boolean hasRoomInClaimShare(int coordinator, int cost) {
+      long required = byCoordinator.get(coordinator) + cost;
+      return required == cost
+          || (required <= quotaBytes / 2
+              && (total + cost <= TOTAL_BYTES / 3 || required <= GUARANTEED_BYTES / 2));
+    }
+
     void addCost(int coordinator, int cost) {
       byCoordinator.addTo(coordinator, cost);
       total += cost;
@@ -57,6 +65,8 @@ final class Quotas {
   private final ExecutionRules rules;
   private final Usage bytes = new Usage();
   private final Usage effectBytes = new Usage();
+  private final Usage claimedBytes = new Usage();
+  private final Usage claimedEffectBytes = new Usage();
 
   Quotas(ClusterConfig config, ExecutionRules rules) {
     this.quotaBytes = config.getSetting(Setting.RESERVATION_QUOTA_BYTES);
@@ -67,7 +77,7 @@ final class Quotas {
     return new Cost(ENTRY_OVERHEAD_BYTES + part.bytes.length, part.effects.size());
   }
 
-  /** Returns whether a reservation or a claim fits. */
+  /** Returns whether a reservation fits. */
   boolean hasRoom(int coordinator, Cost cost) {
     return hasRoom(coordinator, cost, /* isCommit= */ false);
   }
@@ -81,6 +91,24 @@ final class Quotas {
 
   boolean hasRoomForCommit(int coordinator, Cost cost) {
     return hasRoom(coordinator, cost, /* isCommit= */ true);
+  }
+
+  boolean hasRoomForClaim(int coordinator, Cost cost) {
+    return hasRoom(coordinator, cost)
+        && (!rules.isAtLeast(RulesVersion.V3)
+            || (claimedBytes.hasRoomInClaimShare(coordinator, cost.byteCount)
+                && claimedEffectBytes.hasRoomInClaimShare(
+                    coordinator, cost.effectCount * LIMIT_BYTES_PER_EFFECT)));
+  }
+
+  void addClaimUsage(int coordinator, Cost cost) {
+    addUsage(coordinator, cost);
+    claimedBytes.addCost(coordinator, cost.byteCount);
+    claimedEffectBytes.addCost(coordinator, cost.effectCount * LIMIT_BYTES_PER_EFFECT);
+  }
+
+  void removeClaimUsage(int coordinator, Cost cost) {
+    addClaimUsage(coordinator, new Cost(-cost.byteCount, -cost.effectCount));
   }
 
   void addUsage(int coordinator, Cost cost) {

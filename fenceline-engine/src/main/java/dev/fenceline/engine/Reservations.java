@@ -90,6 +90,11 @@ final class Reservations {
     return null;
   }
 
+  boolean hasAttemptUpTo(long maxReservedAtMs) {
+    return !attempts.isEmpty()
+        && attempts.get(attempts.firstLongKey()).reservedAtMs() <= maxReservedAtMs;
+  }
+
   boolean isReserved(long proposedTimestamp) {
     return attempts.containsKey(proposedTimestamp);
   }

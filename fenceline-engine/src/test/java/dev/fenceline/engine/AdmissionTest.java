@@ -12,15 +12,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fenceline.engine.TestGroup.Reply;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.CandidateStatus;
+import dev.fenceline.protocol.wire.CandidateVote;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AdmissionTest {
   private static final String BERTH = "T01/z1/berth";
@@ -302,6 +306,90 @@ class AdmissionTest {
     assertThat(reserveEffects(acquireLease(BERTH, 0, 10))).isEqualTo(BLOCKED);
     cluster.timeMs += 500;
     assertThat(reserveEffects(acquireLease(BERTH, 10, 20))).isEqualTo(RESERVED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"V2, 1", "V3, 0"})
+  void namesTheFirstEffectThatFailsOnTheCommittedState(RulesVersion rules, int expectedIndex) {
+    cluster.getGroup(1).rules = rules;
+    cluster.commitRemotely(postLine(ACCOUNT, 62));
+    reserveEffects(postLine(ACCOUNT, 20));
+    Attempt attempt = cluster.createAttempt(postLine(ACCOUNT, -78, 0), postLine(ACCOUNT, 23, 60));
+
+    CandidateVote vote = cluster.reserveAttempt(1, attempt).getVote().getCandidates(0);
+    assertThat(vote.getStatus()).isEqualTo(INFEASIBLE);
+    assertThat(vote.getFailure().getEffectIndex()).isEqualTo(expectedIndex);
+  }
+
+  @Test
+  void keepsFundsForABlockedDebitAfterAPastClockJump() {
+    advanceHybridClock();
+    cluster.commitRemotely(postLine(ACCOUNT, 100));
+    reserveEffects(postLine(ACCOUNT, -1, 0));
+    Attempt older = cluster.createAttempt(postLine(ACCOUNT, -100, 0));
+    Reply ageProof = cluster.reserveAttempt(1, older);
+    cluster.timeMs += 100;
+    retryAttempt(older, ageProof);
+
+    assertThat(reserveEffects(postLine(ACCOUNT, -50, 0))).isEqualTo(BLOCKED);
+  }
+
+  @Test
+  void endsAnAgeOnTimeAfterAPastClockJump() {
+    advanceHybridClock();
+    Attempt holder = cluster.createAttempt(acquireLease(BERTH, 0, 10));
+    cluster.reserveAttempt(1, holder);
+    Attempt older = cluster.createAttempt(acquireLease(BERTH, 0, 20));
+    Reply olderProof = cluster.reserveAttempt(1, older);
+    Attempt younger = cluster.createAttempt(acquireLease(BERTH, 10, 20));
+    Reply youngerProof = cluster.reserveAttempt(1, younger);
+    cluster.cancelAttempt(holder);
+    for (int second = 1; second <= 32; second++) {
+      cluster.timeMs += 1_000;
+      renewClaim(older, olderProof, acquireLease(BERTH, 0, 20));
+    }
+
+    Attempt retry =
+        cluster.createAttempt(younger.getDecision(), List.of(List.of(acquireLease(BERTH, 10, 20))));
+    assertThat(retryAttempt(retry, youngerProof).listStatuses()).containsExactly(RESERVED);
+  }
+
+  /** Reserves a retry, which claims what it reserves, and releases it. */
+  private void renewClaim(Attempt attempt, Reply ageProof, Effect effect) {
+    Attempt retry = cluster.createAttempt(attempt.getDecision(), List.of(List.of(effect)));
+    cluster.getGroup(1).submitRequest(Principal.ofCoordinator(0), createReserve(retry, ageProof));
+    cluster.cancelAttempt(retry);
+  }
+
+  @Test
+  void limitsClaimsToHalfOfTheQuota() {
+    cluster = new TestCluster(Map.of(Setting.RESERVATION_QUOTA_BYTES, 8192L), 1);
+    reserveEffects(acquireLease(BERTH, 0, 10));
+    for (int count = 0; count < 40; count++) {
+      assertThat(reserveEffects(acquireLease(BERTH, 0, 10))).isEqualTo(BLOCKED);
+    }
+
+    assertThat(
+            cluster.reserveAttempt(1, cluster.createAttempt(postLine(ACCOUNT, 1))).listStatuses())
+        .containsExactly(RESERVED);
+  }
+
+  @Test
+  void keepsTheClaimOfADecisionThatNoReservationInDoubtBlocks() {
+    reserveEffects(acquireLease(BERTH, 50, 60));
+    cluster.timeMs += Admission.IN_DOUBT_AGE_MS;
+    reserveEffects(acquireLease(BERTH, 0, 10));
+
+    assertThat(reserveEffects(acquireLease(BERTH, 55, 70))).isEqualTo(BLOCKED);
+    assertThat(reserveEffects(acquireLease(BERTH, 60, 70))).isEqualTo(RESERVED);
+    assertThat(reserveEffects(acquireLease(BERTH, 5, 20))).isEqualTo(BLOCKED);
+    assertThat(reserveEffects(acquireLease(BERTH, 10, 20))).isEqualTo(BLOCKED);
+  }
+
+  /** Leaves the hybrid clock of group 1 an hour ahead of its block time. */
+  private void advanceHybridClock() {
+    cluster.getGroup(0).clockSkewMs = 3_600_000;
+    cluster.commitRemotely(postLine(ACCOUNT, 0));
   }
 
   @Test

@@ -76,6 +76,19 @@ class CommitBacklogTest {
   }
 
   @Test
+  void commitsBeyondTheQuotaAfterAPastClockJump() {
+    cluster.getGroup(0).clockSkewMs = 3_600_000;
+    cluster.commitRemotely(postLine(ACCOUNT, 0));
+    reserveEffects(postLine(ACCOUNT, 1));
+    Effect[] lines = Collections.nCopies(256, postLine(ACCOUNT, 1)).toArray(Effect[]::new);
+    for (int count = 0; count < 20; count++) {
+      commitLocally(lines);
+    }
+
+    assertThat(group.store.countRows(KeySpace.BACKLOG_COMMIT)).isGreaterThanOrEqualTo(18);
+  }
+
+  @Test
   void ordersALateVerdictAmongTheCommitsOfTheBacklog() {
     Attempt blocker = reserveEffects(postLine(ACCOUNT, 1));
     commitLocally(postLine(ACCOUNT, 1));

@@ -140,11 +140,29 @@ public final class VoteTally {
     return null;
   }
 
+  /** Returns null unless a vote blocks the candidate at {@code index}. */
+  public Release.@Nullable Builder findContendedRelease(int index) {
+    Vote blocked = findVote(index, CandidateStatus.BLOCKED);
+    for (PartReference part : attempt.getCandidates(index).getPartsList()) {
+      Vote vote = getVote(part.getGroup());
+      blocked = isBlockedInDoubt(vote, index) ? vote : blocked;
+    }
+    return blocked == null
+        ? null
+        : startRelease(ReleaseReason.CONTENDED)
+            .setTimestamp(blocked.getProposedTimestamp())
+            .setIsBlockedInDoubt(blocked.getIsBlockedInDoubt());
+  }
+
+  public static boolean isBlockedInDoubt(Vote vote, int index) {
+    return vote.getIsBlockedInDoubt() && getStatus(vote, index) == CandidateStatus.BLOCKED;
+  }
+
   /** Returns why the candidate at {@code index} cannot commit with {@code timestamp}, or null. */
   private Release.@Nullable Builder findRelease(int index, long timestamp) {
-    Vote blocked = findVote(index, CandidateStatus.BLOCKED);
-    if (blocked != null) {
-      return startRelease(ReleaseReason.CONTENDED).setTimestamp(blocked.getProposedTimestamp());
+    Release.Builder contended = findContendedRelease(index);
+    if (contended != null) {
+      return contended;
     }
     long lowestProposal = timestamp;
     for (PartReference part : attempt.getCandidates(index).getPartsList()) {

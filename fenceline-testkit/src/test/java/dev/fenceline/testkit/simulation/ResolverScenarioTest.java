@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.CertificateFormat;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.effect.Effect;
@@ -15,8 +17,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Group 1 has a reservation whose coordinator is dead. Group 0 is its home. */
 final class ResolverScenarioTest {
@@ -63,6 +68,23 @@ final class ResolverScenarioTest {
     strandReservation();
 
     waitUntilReservationCountIs(doubtCount);
+  }
+
+  @ParameterizedTest
+  @EnumSource(CertificateFormat.class)
+  void stopsTheClaimsOfAWaitingDecisionInAllItsGroups(CertificateFormat format) {
+    strandReservation();
+    cluster.listReplicas(0).forEach(Node::kill);
+    CompletableFuture<Outcome> waiting =
+        startCommit(1, "waiting", Scenario.createLease("waiting", 1, 2), format);
+    cluster.runFor(Duration.ofSeconds(1));
+    CompletableFuture<Outcome> younger =
+        startCommit(2, "younger", Scenario.createLease("younger", 2), format);
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(younger).isNotDone();
+
+    scenario.awaitCommit(younger);
+    assertThat(scenario.awaitResult(waiting)).isInstanceOf(Outcome.Rejected.class);
   }
 
   @Test
@@ -157,6 +179,16 @@ final class ResolverScenarioTest {
     waitUntilReservationCountIs(decisions.size());
     assertThat(decisions).hasSizeGreaterThan(Limits.MAX_REQUESTS_PER_BATCH);
     return decisions.size();
+  }
+
+  /** Starts a decision whose home is group 2. */
+  private CompletableFuture<Outcome> startCommit(
+      int coordinator, String name, Branch branch, CertificateFormat format) {
+    DecisionId id = new DecisionId(ClusterPlan.getZone(2), Scenario.createId(name).date(), name);
+    return cluster
+        .getCoordinator(coordinator)
+        .launch(id, List.of(branch))
+        .commit(Duration.ofMinutes(5), format);
   }
 
   private void sendRead(long requestId) {

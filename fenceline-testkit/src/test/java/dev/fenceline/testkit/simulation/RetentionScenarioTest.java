@@ -27,9 +27,16 @@ final class RetentionScenarioTest {
     }
 
     scenario.commitCommands(0, 10, Duration.ofSeconds(1));
-    assertThat(cluster.getLeader(0).getStatus().getPrunedSequence()).isZero();
+    assertThat(isFirstVersionPruned()).isFalse();
 
     scenario.commitCommands(0, 15, Duration.ofSeconds(1));
-    assertThat(cluster.getLeader(0).getStatus().getPrunedSequence()).isPositive();
+    assertThat(isFirstVersionPruned()).isTrue();
+  }
+
+  private boolean isFirstVersionPruned() {
+    String resource = ClusterPlan.getZone(0) + "/crane";
+    return scenario
+        .awaitResult(cluster.getCoordinator(0).getClient().readHistory(resource, 1, 1))
+        .isPruned();
   }
 }

@@ -52,6 +52,7 @@ final class CommitCall extends PendingCall<Outcome>
   private @Nullable AttemptRun attempt;
   private @Nullable PartLaunch missingLaunch;
   private @Nullable Certificate ageProof;
+  private boolean isBlockedInDoubt;
   private @Nullable Release lastRelease;
   private Scheduler.@Nullable Timer backoffTimer;
 
@@ -250,7 +251,11 @@ final class CommitCall extends PendingCall<Outcome>
         return;
       }
       case CONTENDED -> {
-        ageProof = ageProof == null ? certificate : ageProof;
+        // The proof of a wait for a reservation in doubt stops the claims in every group.
+        if (ageProof == null || isBlockedInDoubt || release.getIsBlockedInDoubt()) {
+          ageProof = certificate;
+        }
+        isBlockedInDoubt = release.getIsBlockedInDoubt();
         isBlockedAtHome |= ended.isBlockedOnlyAtHome();
       }
       case QUOTA_EXCEEDED -> {

@@ -3,7 +3,6 @@ package dev.fenceline.client.internal.decision;
 import dev.fenceline.client.internal.group.GroupSession;
 import dev.fenceline.client.internal.group.GroupSessions;
 import dev.fenceline.protocol.runtime.Scheduler;
-import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.Release;
@@ -82,13 +81,8 @@ final class HomeLastRun extends AttemptRun {
           ? null
           : release.setReason(ReleaseReason.CANDIDATES_EXHAUSTED).build();
     }
-    Vote blocked = votes.tally.findVote(failures.size(), CandidateStatus.BLOCKED);
-    return blocked == null
-        ? null
-        : release
-            .setReason(ReleaseReason.CONTENDED)
-            .setTimestamp(blocked.getProposedTimestamp())
-            .build();
+    Release.Builder contended = votes.tally.findContendedRelease(failures.size());
+    return contended == null ? null : contended.addAllFailures(failures).build();
   }
 
   private void sendCommit() {
