@@ -67,7 +67,10 @@ public interface FencelineClient extends AutoCloseable {
   /** Records {@link Outcome.Aborted}, or returns the earlier outcome. */
   CompletableFuture<Outcome> abort(DecisionId id);
 
-  /** Completes once every group of the winner has applied its effects. */
+  /**
+   * Completes once every group of the winner has applied its effects. It fails with {@code
+   * EFFECTS_LOST} if a restore has lost any.
+   */
   CompletableFuture<Void> awaitApplied(Outcome.Committed committed);
 
   /** Reverses a committed decision's leases and ledger lines, at most once. */

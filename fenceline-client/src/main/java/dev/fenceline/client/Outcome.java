@@ -30,7 +30,8 @@ public sealed interface Outcome {
    *     empty for an abort, a lookup and {@link Conflict#winner}
    * @param commitTimestamp hybrid logical time, in microseconds
    * @param epoch the home group's epoch at the commit
-   * @param groups the groups that hold the winner's effects, in ascending order
+   * @param groups the groups that hold the winner's effects, in ascending order. An outcome that a
+   *     restore has reconstructed lists only those whose parts were known to it.
    */
   record Committed(
       DecisionId decision,

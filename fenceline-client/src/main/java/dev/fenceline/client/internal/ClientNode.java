@@ -20,7 +20,9 @@ import dev.fenceline.client.internal.call.Listeners;
 import dev.fenceline.client.internal.call.Ticker;
 import dev.fenceline.client.internal.decision.BranchEncoder;
 import dev.fenceline.client.internal.decision.Coordinator;
+import dev.fenceline.client.internal.decision.Outcomes;
 import dev.fenceline.client.internal.group.GroupSessions;
+import dev.fenceline.client.internal.query.BranchParts;
 import dev.fenceline.client.internal.query.Compensator;
 import dev.fenceline.client.internal.query.Explainer;
 import dev.fenceline.client.internal.query.Operations;
@@ -131,10 +133,9 @@ public final class ClientNode implements ClientEndpoint {
 
   @Override
   public CompletableFuture<Void> awaitApplied(Outcome.Committed committed) {
-    return CompletableFuture.allOf(
-        committed.groups().stream()
-            .map(group -> queries.readAppliedEffects(committed.decision(), group))
-            .toArray(CompletableFuture<?>[]::new));
+    return queries
+        .readParts(committed.decision(), Outcomes.parseOutcome(committed))
+        .thenAccept(BranchParts::checkApplied);
   }
 
   @Override

@@ -153,7 +153,7 @@ public final class Queries {
   }
 
   /** Completes once {@code group} has applied its part of a committed decision. */
-  public CompletableFuture<List<Applied>> readAppliedEffects(DecisionId id, int group) {
+  CompletableFuture<List<Applied>> readAppliedEffects(DecisionId id, int group) {
     return readAppliedAnswer(id, group)
         .thenApply(answer -> AppliedParts.getCompleteResults(group, answer));
   }
