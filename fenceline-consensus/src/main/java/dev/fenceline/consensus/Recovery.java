@@ -112,6 +112,10 @@ final class Recovery {
     if (context.chain.hasDiverged()) {
       return "its state differs from the certified one; start it on an empty data directory";
     }
+    if (context.state.restarts.isDropped(committed.rank)) {
+      return "its data ends at sequence=%d of a history that a restore of the group has dropped; start it on an empty data directory"
+          .formatted(committed.getSequence());
+    }
     if (forgetfulCount > Quorums.MAX_FAULTY) {
       return forgetfulCount
           + " of 7 replicas have an empty, damaged or old data directory, so the group has no"
@@ -151,6 +155,7 @@ final class Recovery {
     return hasCaughtUp
         && !context.hasForgottenVotes
         && !context.chain.hasDiverged()
+        && !context.state.restarts.isDropped(committed.rank)
         && !context.state.getLock().isAbove(context.chain.getHighest().rank);
   }
 

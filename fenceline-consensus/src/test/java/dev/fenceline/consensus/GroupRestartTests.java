@@ -69,6 +69,20 @@ final class GroupRestartTests {
         .contains(1);
   }
 
+  @Test
+  void asksForAnEmptyDiskIfItsCommitsAreFromTheDroppedHistory() {
+    TestGroup group = restoreGroup(Map.of());
+    original.runLoad(SECOND, 5 * MILLISECOND);
+    group.filter = (_, _, message) -> message;
+    group.replicas.forEach(TestReplica::start);
+    group.runLoad(2 * SECOND, 50 * MILLISECOND);
+
+    TestReplica outdated = group.getReplica(0);
+    assertThat(outdated.node.getRecoveryCause())
+        .endsWith("a restore of the group has dropped; start it on an empty data directory");
+    assertThat(group.getReplica(1).node.getRecoveryCause()).isEmpty();
+  }
+
   /** Returns a stopped group on copies of the current disk of replica 6. */
   private TestGroup restoreGroup(Map<Setting, Long> settings) {
     TestGroup group = new TestGroup(2, settings);
