@@ -248,13 +248,13 @@ final class RestoreRequests {
   }
 
   /**
-   * A backup from the end of an import holds completed commits. The record of its own history
-   * repeats them, and continues after them.
+   * A backup from the end of an import holds completed commits. The record of its own history, or
+   * of a later one, repeats them, and continues after them.
    */
   private static boolean followsCompletion(Applied applied, RestoreProgress progress) {
     return progress.getCompletedRestartEpoch() != 0
         && applied.getOriginsList().stream()
-            .anyMatch(origin -> origin.getRestartEpoch() == progress.getCompletedRestartEpoch());
+            .anyMatch(origin -> origin.getRestartEpoch() >= progress.getCompletedRestartEpoch());
   }
 
   private void recordCompletion(long timestamp) {

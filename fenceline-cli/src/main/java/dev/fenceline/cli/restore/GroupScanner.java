@@ -10,21 +10,25 @@ import dev.fenceline.protocol.wire.Vote;
 import java.io.IOException;
 import java.util.function.Consumer;
 
-/** Reads every certified result that another group retains. */
+/** Reads every certified result that a group retains. */
 final class GroupScanner {
   private GroupScanner() {}
 
   /**
-   * Visits every retained result up to {@code head}. Then throws if a pruned block may have held a
-   * commit timestamp above {@code timestamp}.
+   * Visits every retained result after {@code afterSequence}, up to {@code head}. Then throws if a
+   * pruned block may have held a commit timestamp above {@code timestamp}.
    */
   static void scanResults(
-      RestoreSession session, Receipt head, long timestamp, Consumer<Result> visitor)
+      RestoreSession session,
+      Receipt head,
+      long afterSequence,
+      long timestamp,
+      Consumer<Result> visitor)
       throws IOException {
     int group = head.getGroup();
     long prunedSequence = 0;
     boolean isComplete = true;
-    for (long sequence = 0; sequence < head.getSequence(); ) {
+    for (long sequence = afterSequence; sequence < head.getSequence(); ) {
       HolderAccess.Page page = session.access.readPage(group, sequence);
       sequence = page.lastSequence();
       if (page.blocks().isEmpty()) {

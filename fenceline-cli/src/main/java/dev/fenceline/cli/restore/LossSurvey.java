@@ -104,8 +104,14 @@ public final class LossSurvey {
       }
     }
     files.visitCertificates(this::addCertificate);
+    GroupScanner.scanResults(
+        session,
+        restored.receipt(),
+        restored.getRestore().getKeptSequence(),
+        lossTimestamp,
+        lost::addImportedResult);
     completeBranches();
-    lost.addReconstructedOutcomes();
+    lost.addAbsentParts();
     files.visitBranches(lost::addBranch);
     return lost;
   }
@@ -173,6 +179,7 @@ public final class LossSurvey {
     GroupScanner.scanResults(
         session,
         other.receipt(),
+        0,
         lossTimestamp,
         result -> addRemoteResult(holder, otherGroup, result));
   }

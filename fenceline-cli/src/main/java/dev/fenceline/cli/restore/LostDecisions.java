@@ -164,6 +164,21 @@ final class LostDecisions {
     }
   }
 
+  /** Takes a result of an unfinished import, whose sources this run may lack. */
+  void addImportedResult(Result result) {
+    Verdict verdict = result.getVerdict();
+    DecisionOutcome outcome = verdict.getOutcome();
+    if (outcome.getKind() != OutcomeKind.COMMITTED
+        || recordedOutcomes.contains(Restores.computeFingerprint(verdict.getDecision()))) {
+      return;
+    }
+    if (outcome.getAttemptId().isEmpty()) {
+      addWinner(Restores.describeCommit(verdict), outcome.getBranch().getPartsList());
+    } else {
+      outcomes.putIfAbsent(verdict.getDecision(), outcome);
+    }
+  }
+
   /** Takes a commit that a participant has derived from votes. */
   void addVotedCommit(WinnerPart commit) {
     if (isLostCommit(commit.getDecision(), commit.getCommitTimestamp())) {
@@ -183,8 +198,8 @@ final class LostDecisions {
     }
   }
 
-  /** Adds the absent parts of the reconstructed outcomes, after every holder. */
-  void addReconstructedOutcomes() {
+  /** Adds the absent parts of {@link #listOtherOutcomes}, after every holder. */
+  void addAbsentParts() {
     listOtherOutcomes().forEach(this::addAbsentPart);
   }
 

@@ -1,0 +1,264 @@
+package dev.fenceline.cli.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.BlockResults;
+import dev.fenceline.protocol.wire.Candidate;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.PartReference;
+import dev.fenceline.protocol.wire.Query;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Restores random groups from random backups, repeatedly and amid delayed messages. Every decision
+ * that any holder knows must keep its outcome, and each missing effect must be reported.
+ */
+class RandomRestoreTest {
+  /** What the planner gives to each acceptance. */
+  private enum Supply {
+    NOTHING,
+    SOME_CERTIFICATES,
+    ALL_EFFECTS
+  }
+
+  private static final int ROUND_COUNT = 3;
+
+  @TempDir Path directory;
+
+  private final EngineCluster cluster = new EngineCluster();
+  private final Planner planner = new Planner(cluster);
+  private final Set<String> reportedNames = new HashSet<>();
+
+  /** By group, the first block of a backup that is within retention. */
+  private final Map<Integer, Integer> minimumSequences = new HashMap<>();
+
+  private SplittableRandom random;
+  private Supply supply;
+  private int firstRetainedRunIndex;
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, Long.getLong("fenceline.restoreSeedCount", 120));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsEveryKnownOutcomeAndReportsEveryMissingEffect(long seed) throws IOException {
+    random = new SplittableRandom(seed);
+    supply = Supply.values()[random.nextInt(Supply.values().length)];
+    cluster.hasLegacyRecords = random.nextInt(4) == 0;
+    if (random.nextInt(3) == 0) {
+      runWorkload(100);
+      planner.resolveReservations();
+      cluster.pruneBlocks();
+      cluster.groups.forEach(group -> minimumSequences.put(group.group, group.blocks.size()));
+      firstRetainedRunIndex = planner.runs.size();
+    }
+    boolean expectsNoLoss = supply == Supply.ALL_EFFECTS;
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      runWorkload(random.nextInt(50, 300));
+      List<Integer> lostGroups =
+          random
+              .ints(random.nextInt(1, 4), 0, EngineCluster.GROUP_COUNT)
+              .distinct()
+              .boxed()
+              .toList();
+      for (int group : lostGroups) {
+        EngineGroup lost = cluster.groups.get(group);
+        cluster.restoreGroup(
+            lost, random.nextInt(minimumSequences.getOrDefault(group, 0), lost.blocks.size() + 1));
+      }
+      Map<DecisionKey, ByteString> winners = collectKnownWinners();
+      Set<String> earlierNames = Set.copyOf(reportedNames);
+      for (int group : lostGroups) {
+        runWorkload(random.nextInt(20));
+        acceptRestore(group);
+      }
+      planner.resolveReservations();
+      winners.putAll(collectAppliedWinners());
+      checkOutcomes(winners);
+      planner.runs.stream()
+          .skip(firstRetainedRunIndex)
+          .forEach(run -> checkEffects(run, earlierNames));
+      // While another group is suspended, a reservation with an unknown verdict can block a commit.
+      expectsNoLoss &= lostGroups.size() == 1;
+      if (expectsNoLoss) {
+        assertThat(reportedNames).isEmpty();
+      }
+    }
+  }
+
+  /** One decision in 8 stalls, so that later commits wait in queues and in the backlog. */
+  private void runWorkload(int stepCount) {
+    int recordPercent = random.nextBoolean() ? 0 : 4;
+    for (int step = 0; step < stepCount; step++) {
+      int choice = random.nextInt(100);
+      if (choice < recordPercent) {
+        cluster.recordBlocks(random.nextInt(EngineCluster.GROUP_COUNT));
+      } else if (choice == 99) {
+        cluster.timeMs += 1_100;
+      } else if (choice < 15 || planner.messages.isEmpty()) {
+        startDecision();
+      } else {
+        int index = random.nextInt(planner.messages.size());
+        if (planner.runs.indexOf(planner.messages.get(index).run()) % 8 != 0
+            || random.nextInt(8) == 0) {
+          planner.deliverMessage(index);
+        }
+      }
+    }
+  }
+
+  private void startDecision() {
+    List<List<Effect>> branches =
+        Stream.generate(this::createBranch).limit(random.nextInt(1, 3)).distinct().toList();
+    planner.startDecision(
+        random.nextInt(EngineCluster.GROUP_COUNT), random.nextBoolean(), branches);
+  }
+
+  private List<Effect> createBranch() {
+    return random
+        .ints(random.nextInt(1, 5), 0, EngineCluster.GROUP_COUNT)
+        .mapToObj(
+            group ->
+                random.nextInt(4) == 0
+                    ? Planner.createLease(group, random.nextInt(20))
+                    : Planner.createLine(group))
+        .toList();
+  }
+
+  private List<Planner.Run> listSavedRuns() {
+    return IntStream.range(firstRetainedRunIndex, planner.runs.size())
+        .filter(
+            index ->
+                supply == Supply.ALL_EFFECTS
+                    || (supply == Supply.SOME_CERTIFICATES && index % 3 == 0))
+        .mapToObj(planner.runs::get)
+        .filter(run -> run.certificate.isPresent())
+        .toList();
+  }
+
+  private void acceptRestore(int group) throws IOException {
+    EngineCluster.Acceptance acceptance =
+        cluster.acceptRestore(
+            group,
+            directory,
+            planner.writeHistory(directory, listSavedRuns(), supply == Supply.ALL_EFFECTS));
+    assertThat(acceptance.hasResumed()).as(acceptance.summary()).isTrue();
+    reportedNames.addAll(acceptance.missingNames());
+  }
+
+  /** Returns the branch id of each decision that a holder knows; an empty one for a rejection. */
+  private Map<DecisionKey, ByteString> collectKnownWinners() throws IOException {
+    Map<DecisionKey, ByteString> winners = new HashMap<>();
+    for (EngineGroup group : cluster.groups) {
+      addWinners(group.blocks, true, winners);
+      addWinners(cluster.records.get(group.group), !cluster.isLegacyRecord(group.group), winners);
+    }
+    listSavedRuns()
+        .forEach(
+            run ->
+                winners.put(
+                    run.getDecision(),
+                    Planner.parseOutcome(run.certificate.orElseThrow()).getBranchId()));
+    return winners;
+  }
+
+  /** These include the commits that were only queued during the acceptance. */
+  private Map<DecisionKey, ByteString> collectAppliedWinners() {
+    Map<DecisionKey, ByteString> winners = new HashMap<>();
+    cluster.groups.forEach(group -> addWinners(group.blocks, false, winners));
+    return winners;
+  }
+
+  private static void addWinners(
+      List<BlockResults> blocks, boolean hasVerdicts, Map<DecisionKey, ByteString> winners) {
+    EngineGroup.streamResults(blocks)
+        .forEach(
+            result -> {
+              if (result.hasApplied()) {
+                winners.put(result.getApplied().getDecision(), result.getApplied().getBranchId());
+              } else if (hasVerdicts && result.getVerdict().hasOutcome()) {
+                winners.put(
+                    result.getVerdict().getDecision(),
+                    result.getVerdict().getOutcome().getBranchId());
+              }
+            });
+  }
+
+  private void checkOutcomes(Map<DecisionKey, ByteString> winners) {
+    for (Planner.Run run : planner.runs.subList(firstRetainedRunIndex, planner.runs.size())) {
+      ByteString branchId = winners.get(run.getDecision());
+      if (branchId != null) {
+        DecisionOutcome outcome =
+            cluster.groups.get(run.attempt.homeGroup()).readOutcome(run.getDecision());
+        assertThat(outcome.getKind())
+            .as("%s", run.attempt.attempt())
+            .isEqualTo(branchId.isEmpty() ? OutcomeKind.REJECTED : OutcomeKind.COMMITTED);
+        assertThat(outcome.getBranchId()).isEqualTo(branchId);
+      }
+    }
+  }
+
+  private void checkEffects(Planner.Run run, Set<String> earlierNames) {
+    DecisionKey decision = run.getDecision();
+    DecisionOutcome outcome = cluster.groups.get(run.attempt.homeGroup()).readOutcome(decision);
+    if (outcome.getKind() != OutcomeKind.COMMITTED) {
+      return;
+    }
+    Candidate branch =
+        run.attempt.attempt().getCandidates(run.attempt.branchIds().indexOf(outcome.getBranchId()));
+    for (PartReference part : branch.getPartsList()) {
+      EngineGroup group = cluster.groups.get(part.getGroup());
+      long appliedCount = countAppliedEffects(group, decision);
+      int effectCount = PartCodec.decodePart(cluster.partsByDigest.get(part.getDigest())).size();
+      String description = "%s in group=%d".formatted(decision.getName(), group.group);
+      assertThat(appliedCount).as(description).isLessThanOrEqualTo(effectCount);
+      if (appliedCount < effectCount) {
+        assertThat(reportedNames).as(description).contains(decision.getName());
+        Answer answer = group.readAnswer(Query.newBuilder().setAppliedEffects(decision));
+        // The home cannot tell which other group had a part that no holder names, and a
+        // participant's
+        // next restore can drop a mark. A client infers both losses from the outcome.
+        boolean isInferred =
+            group.group != run.attempt.homeGroup()
+                && (Restores.isBranchIncomplete(decision, outcome)
+                    || earlierNames.contains(decision.getName()));
+        assertThat(
+                answer.getRefusal().getCode() == ErrorCode.EFFECTS_LOST
+                    || answer.getAppliedEffects().getIsRemainderMissing()
+                    || isInferred)
+            .as("%s is marked as missing", description)
+            .isTrue();
+      }
+    }
+  }
+
+  private static long countAppliedEffects(EngineGroup group, DecisionKey decision) {
+    return EngineGroup.streamResults(group.blocks)
+        .filter(result -> result.getApplied().getDecision().equals(decision))
+        .flatMap(result -> result.getApplied().getVersionsList().stream())
+        .filter(version -> version != 0)
+        .count();
+  }
+}
