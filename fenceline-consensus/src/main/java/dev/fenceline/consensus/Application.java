@@ -64,6 +64,16 @@ public interface Application {
     return true;
   }
 
+  /** Returns the sequence below which this replica may lack results, or 0 if it lacks none. */
+  default long getHistoryBoundary() {
+    return 0;
+  }
+
+  /** Returns whether this replica refuses new requests for lack of space, and should not lead. */
+  default boolean isDiskNearlyFull() {
+    return false;
+  }
+
   /**
    * Starts to execute the next block in the background, or returns false if that is not worthwhile.
    * {@link Consensus#onExecutionFinished} follows. Unless a snapshot is installed first, {@link

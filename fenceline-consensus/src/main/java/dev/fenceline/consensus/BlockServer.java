@@ -1,6 +1,8 @@
 package dev.fenceline.consensus;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.BlockData;
 import dev.fenceline.protocol.wire.BlockPage;
 import dev.fenceline.protocol.wire.ConsensusMessage;
@@ -35,18 +37,29 @@ final class BlockServer {
     }
   }
 
-  /** Repeats a proposal with its attachments. {@code uncommitted} is null if it has committed. */
+  /**
+   * Repeats a proposal of this epoch with its attachments. {@code uncommitted} is null if it has
+   * committed. This replica may never have verified the client signatures of an older block.
+   */
   void serveAttachments(Peer peer, long sequence, @Nullable ChainBlock uncommitted) {
     if (!hasBudget(peer)) {
       return;
     }
     BlockData data = uncommitted == null ? readCommittedBlock(sequence) : uncommitted.toBlockData();
-    if (data != null) {
+    if (data != null && (uncommitted != null || isFromCurrentEpoch(data))) {
       sendReply(
           peer,
           context
               .createEnvelope()
               .setProposal(Proposal.newBuilder().setData(data).setHasAttachments(true)));
+    }
+  }
+
+  private boolean isFromCurrentEpoch(BlockData data) {
+    try {
+      return Block.parseFrom(data.getBlock()).getEpoch() == context.getEpoch();
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IllegalStateException("a committed block in the log is malformed", exception);
     }
   }
 

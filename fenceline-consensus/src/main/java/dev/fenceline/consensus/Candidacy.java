@@ -41,6 +41,9 @@ final class Candidacy {
     if (!context.isActive || (context.isLeader() && context.isResumingEpoch())) {
       return "the leader is recovering";
     }
+    if (context.application.isDiskNearlyFull()) {
+      return "the leader's disk is nearly full";
+    }
     if (nowNanos < declineEndNanos) {
       return "the leader hands over";
     }

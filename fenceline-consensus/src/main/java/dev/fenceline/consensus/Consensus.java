@@ -79,6 +79,18 @@ public interface Consensus {
   /** Returns what the replica waits for, as text for an operator; empty while it is active. */
   String getRecoveryCause();
 
+  /**
+   * Returns why this replica, although active, cannot take part in a commit, as text for an
+   * operator. It is empty if the replica is not active, or works with a quorum.
+   */
+  String getStallCause();
+
+  /**
+   * Returns the lowest {@linkplain Application#getHistoryBoundary history boundary} that 4 voting
+   * peers claim to be at or below. With fewer peers it returns the highest of theirs, or 0.
+   */
+  long getQuorumHistoryBoundary();
+
   /** Verifies and applies the proof of the last {@link Application#acceptAuthenticProof} now. */
   void verifyAuthenticProof();
 }

@@ -29,10 +29,13 @@ final class ConsensusLog {
   private final WriteAheadLog log;
   private final VotingState state;
   private final long retainedByteLimit;
+  private final SyncLatency syncLatency;
   private final NavigableMap<Long, IndexEntry> committedBlocks = new TreeMap<>();
   private long unsyncedByteCount;
 
-  ConsensusLog(WriteAheadLog log, VotingState state, long retainedByteLimit) {
+  ConsensusLog(
+      WriteAheadLog log, VotingState state, long retainedByteLimit, SyncLatency syncLatency) {
+    this.syncLatency = syncLatency;
     this.log = log;
     this.state = state;
     this.retainedByteLimit = retainedByteLimit;
@@ -77,8 +80,9 @@ final class ConsensusLog {
   }
 
   void sync(Runnable onDurable) {
+    boolean hasRecords = unsyncedByteCount > 0;
     unsyncedByteCount = 0;
-    log.sync(onDurable);
+    log.sync(hasRecords ? syncLatency.measureSync(onDurable) : onDurable);
   }
 
   /** Bounds the write buffer of a replica that follows the chain without voting. */

@@ -6,6 +6,7 @@ import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.EpochProof;
 import dev.fenceline.protocol.wire.Receipt;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +25,9 @@ public final class ConsensusNode implements Consensus {
    */
   private static final int FORK_LIFETIME_EPOCHS = 3;
 
+  /** More consecutive epochs without a commit than 2 faulty leaders and a handover explain. */
+  private static final int MAX_UNCOMMITTED_EPOCHS = 4;
+
   private final NodeContext context;
   private final WriteAheadLog writeAheadLog;
   private final Recovery recovery;
@@ -32,6 +36,10 @@ public final class ConsensusNode implements Consensus {
   private final BlockFetcher fetcher;
   private final BlockServer server;
   private EpochState epoch;
+
+  /** Kept while the log has certified blocks that the chain lacks. */
+  private @Nullable LogReplay pendingReplay;
+
   private boolean isStarted;
   private long countedSequence;
   private long releasedSequence;
@@ -49,8 +57,9 @@ public final class ConsensusNode implements Consensus {
 
   @Override
   public void start(Receipt base) {
-    boolean isRestart =
-        new LogReplay(context).replayLog(writeAheadLog, base) || base.getSequence() > 0;
+    LogReplay replay = new LogReplay(context);
+    boolean isRestart = replay.replayLog(writeAheadLog, base) || base.getSequence() > 0;
+    pendingReplay = replay.isComplete() ? null : replay;
     context.state.raiseEpoch(
         EpochProof.newBuilder().setEpoch(context.signatures.getOwnStartEpoch()).build());
     recovery.start();
@@ -199,7 +208,12 @@ public final class ConsensusNode implements Consensus {
   public void releaseBlocksThrough(long sequence) {
     if (sequence > releasedSequence) {
       releasedSequence = sequence;
-      context.scheduler.execute(() -> context.chain.truncateLog(sequence));
+      context.scheduler.execute(
+          () -> {
+            if (pendingReplay == null) {
+              context.chain.truncateLog(sequence);
+            }
+          });
     }
   }
 
@@ -221,6 +235,32 @@ public final class ConsensusNode implements Consensus {
   @Override
   public String getRecoveryCause() {
     return context.isActive ? "" : recovery.describeCause();
+  }
+
+  @Override
+  public String getStallCause() {
+    if (!context.isActive) {
+      return "";
+    }
+    int peerCount = context.listVotingPeers().size();
+    if (peerCount < Quorums.QUORUM - 1) {
+      return "it reaches %d active peers, and a commit needs %d"
+          .formatted(peerCount, Quorums.QUORUM - 1);
+    }
+    long epochCount = context.countUncommittedEpochs();
+    return epochCount > MAX_UNCOMMITTED_EPOCHS
+        ? "no block has committed in the last %d epochs".formatted(epochCount)
+        : "";
+  }
+
+  @Override
+  public long getQuorumHistoryBoundary() {
+    return context.listVotingPeers().stream()
+        .mapToLong(peer -> peer.claimedHistoryBoundary)
+        .sorted()
+        .limit(Quorums.QUORUM - 1)
+        .max()
+        .orElse(0);
   }
 
   private boolean isRunning() {
@@ -370,6 +410,7 @@ public final class ConsensusNode implements Consensus {
     context.scheduler.schedule(context.timeouts.getTickNanos(), this::runTick);
     context.timeouts.onTick(context.getNowNanos());
     verifyAuthenticProof();
+    resumeReplay();
     long committedSequence = context.chain.getCommitted().getSequence();
     context.timeouts.recordCommittedBlocks(committedSequence - countedSequence);
     countedSequence = committedSequence;
@@ -391,6 +432,15 @@ public final class ConsensusNode implements Consensus {
     context.scheduleStep();
   }
 
+  /** A rebuilt state may have reached the parent of a block that only this replica's log has. */
+  private void resumeReplay() {
+    if (pendingReplay != null && !pendingReplay.isComplete()) {
+      pendingReplay.loadCertifiedBlocks();
+    } else {
+      pendingReplay = null;
+    }
+  }
+
   private void updateActivity() {
     boolean isActive = isStarted && recovery.updateProgress();
     if (isStarted && isLeader() && context.hasForgottenVotes) {
@@ -402,6 +452,7 @@ public final class ConsensusNode implements Consensus {
         epoch.monitor.restartTimers();
       }
       context.isActive = isActive;
+      context.peers.forEach(statusExchange::sendStatus);
       context.application.onStatusChanged();
     }
   }

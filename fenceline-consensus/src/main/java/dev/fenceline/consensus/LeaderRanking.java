@@ -222,12 +222,6 @@ final class LeaderRanking {
   }
 
   private boolean isDown(Member member) {
-    if (member.index == context.ownIndex) {
-      return false;
-    }
-    Peer peer = context.getPeer(member.index);
-    return !peer.hasBeenHeard
-        || !peer.connection.isConnected()
-        || context.timeouts.getActiveNanos() - peer.lastHeardNanos > Peer.DOWN_SILENCE_NANOS;
+    return member.index != context.ownIndex && !context.isHeard(context.getPeer(member.index));
   }
 }

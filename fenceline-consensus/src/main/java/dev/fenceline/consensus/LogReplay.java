@@ -13,7 +13,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Rebuilds the voting state and the chain from the log. Used once, at the start. */
+/** Rebuilds the voting state and the chain from the log. It reads the log once, at the start. */
 final class LogReplay {
   private record LoggedBlock(
       long sequence,
@@ -54,18 +54,36 @@ final class LogReplay {
     }
     if (latestProof != null && latestProof.rank().sequence() <= base.getSequence()) {
       chain.restoreOldProof(latestProof);
-    } else if (latestProof != null) {
+    }
+    loadCertifiedBlocks();
+    loadPath(context.state.getLastVote().getHash());
+    chain.executeHighest();
+    return hasRecords;
+  }
+
+  /** Returns whether the chain has reached the highest certificate in the log. */
+  boolean isComplete() {
+    return !isAboveChain(latestProof) && !isAboveChain(highestPrepared);
+  }
+
+  /** Adds the logged blocks up to the highest certificates, if the chain has an ancestor. */
+  void loadCertifiedBlocks() {
+    if (latestProof != null
+        && latestProof.rank().sequence() > context.chain.getCommitted().getSequence()) {
       loadPath(latestProof.hash());
     }
     if (highestPrepared != null) {
       ChainBlock block = loadPath(highestPrepared.hash());
       if (block != null) {
-        chain.restoreCertificate(block, highestPrepared, ConsensusLog.NO_POSITION);
+        context.chain.restoreCertificate(block, highestPrepared, ConsensusLog.NO_POSITION);
       }
     }
-    loadPath(context.state.getLastVote().getHash());
-    chain.executeHighest();
-    return hasRecords;
+  }
+
+  private boolean isAboveChain(@Nullable BlockCertificate certificate) {
+    return certificate != null
+        && certificate.rank().isAbove(context.chain.getHighest().rank)
+        && !context.state.restarts.isDropped(certificate.rank());
   }
 
   private void visitRecord(long position, ByteString bytes) {

@@ -67,7 +67,10 @@ final class NodeContext {
     this.application = application;
     this.step = step;
     signatures = new Signatures(environment, state::getEpoch);
-    log = new ConsensusLog(writeAheadLog, state, config.getSetting(Setting.RETAINED_LOG_BYTES));
+    SyncLatency syncLatency = new SyncLatency(scheduler);
+    log =
+        new ConsensusLog(
+            writeAheadLog, state, config.getSetting(Setting.RETAINED_LOG_BYTES), syncLatency);
     chain = new Chain(application, log, state);
     for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
       if (index != ownIndex) {
@@ -76,7 +79,7 @@ final class NodeContext {
                 index, environment.network().getConnection(Principal.ofReplica(group, index))));
       }
     }
-    timeouts = new Timeouts(config, peers);
+    timeouts = new Timeouts(config, peers, syncLatency);
     ranking = new LeaderRanking(this);
     candidacy = new Candidacy(this);
   }
@@ -108,6 +111,18 @@ final class NodeContext {
 
   boolean mayConfirmEpoch() {
     return isEpochDurable && !hasForgottenVotes;
+  }
+
+  /** Returns whether {@code peer} is connected, and has sent a message recently. */
+  boolean isHeard(Peer peer) {
+    return peer.hasBeenHeard
+        && peer.connection.isConnected()
+        && timeouts.getActiveNanos() - peer.lastHeardNanos <= Peer.DOWN_SILENCE_NANOS;
+  }
+
+  /** Returns the peers that claim to be active, and with which messages pass in both directions. */
+  List<Peer> listVotingPeers() {
+    return peers.stream().filter(peer -> peer.claimsToVote && isHeard(peer)).toList();
   }
 
   /** Requires an index other than the own one. */

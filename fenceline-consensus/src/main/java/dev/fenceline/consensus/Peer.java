@@ -20,6 +20,11 @@ final class Peer {
   long roundTripNanos;
   long claimedQuorumRoundTripNanos;
 
+  /** Whether its latest status says that it is active and hears this replica. */
+  boolean claimsToVote;
+
+  long claimedHistoryBoundary;
+
   /** The unverified certificates in its latest message that had any. */
   BlockCertificate.@Nullable Prepared claimedPrepared;
 

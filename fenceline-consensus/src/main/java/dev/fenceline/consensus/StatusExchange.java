@@ -59,6 +59,8 @@ final class StatusExchange {
           Math.clamp(link.receivedNanos - status.getEchoedClockNanos(), 0, 2 * INTERVAL_NANOS);
     }
     peer.claimedQuorumRoundTripNanos = status.getQuorumRoundTripNanos();
+    peer.claimsToVote = status.getIsActive() && status.getHearsRecipient();
+    peer.claimedHistoryBoundary = Math.max(0, status.getHistoryBoundary());
     long claimedSequence = peer.claimedProof == null ? 0 : peer.claimedProof.rank().sequence();
     boolean isCaughtUp =
         claimedSequence >= context.chain.getCommitted().getSequence() - BlockServer.MAX_PAGE_BLOCKS;
@@ -154,6 +156,9 @@ final class StatusExchange {
             .setRequestsHandover(recovery.needsHandover())
             .setOffersToLead(context.ranking.isAvailable(context.ownIndex))
             .setQuorumRoundTripNanos(context.timeouts.getQuorumRoundTripNanos())
+            .setIsActive(context.isActive)
+            .setHearsRecipient(context.isHeard(peer))
+            .setHistoryBoundary(context.application.getHistoryBoundary())
             .setLastVote(lastOwnVote)
             .setClockNanos(nowNanos);
     if (link.peerClockNanos != 0) {

@@ -34,6 +34,7 @@ final class Timeouts {
   private final long pacingNanos;
   private final long proofDelayNanos;
   private final List<Peer> peers;
+  private final SyncLatency syncLatency;
   private final long[] recentTickNanos = new long[TICKS_PER_TIMEOUT];
   private int oldestTickIndex;
   private long lastTickNanos;
@@ -45,7 +46,8 @@ final class Timeouts {
   private long roundTripNanos;
   private long remainingWarmUpBlockCount = WARM_UP_BLOCK_COUNT;
 
-  Timeouts(ClusterConfig config, List<Peer> peers) {
+  Timeouts(ClusterConfig config, List<Peer> peers, SyncLatency syncLatency) {
+    this.syncLatency = syncLatency;
     baseNanos = config.getSetting(Setting.LEADER_TIMEOUT_MS) * 1_000_000;
     maximumNanos =
         Math.max(baseNanos, config.getSetting(Setting.MAX_LEADER_TIMEOUT_MS) * 1_000_000);
@@ -161,7 +163,7 @@ final class Timeouts {
   }
 
   private long getRoundNanos() {
-    return peakDelayNanos + roundTripNanos + pacingNanos;
+    return Math.max(peakDelayNanos, syncLatency.getMedianNanos()) + roundTripNanos + pacingNanos;
   }
 
   /**

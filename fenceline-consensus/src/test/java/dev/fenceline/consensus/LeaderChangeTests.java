@@ -11,12 +11,70 @@ import dev.fenceline.protocol.wire.BlockId;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.EpochReport;
 import dev.fenceline.protocol.wire.PrepareCertificate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 final class LeaderChangeTests {
   private final TestGroup group = TestGroup.createWarm(Map.of());
+
+  @Test
+  void keepsALeaderWhileEverySyncTakesOverASecond() {
+    TestGroup slow = TestGroup.createWarm(Map.of());
+    slow.syncNanos = 1200 * MILLISECOND;
+    for (int count = 0; count < 5; count++) {
+      slow.commitRequest(60 * SECOND);
+    }
+    List<String> causes = slow.getReplica(6).application.epochCauses;
+    causes.clear();
+
+    for (int count = 0; count < 20; count++) {
+      slow.commitRequest(10 * SECOND);
+    }
+
+    // The return to the preferred leader is the only change.
+    assertThat(causes).isSubsetOf("the leader hands over").hasSizeLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void repeatsNoBlockOfAnEarlierEpochAsAProposal() {
+    TestGroup changed = TestGroup.createWarm(Map.of());
+    long oldSequence = changed.checker.getCommittedSequence();
+    changed.getReplica(0).kill();
+    changed.commitRequest(5 * SECOND);
+    changed.runFor(SECOND);
+    long newSequence = changed.checker.getCommittedSequence();
+    List<Long> proposedSequences = new ArrayList<>();
+    changed.filter =
+        (_, _, message) -> {
+          if (message.hasProposal()) {
+            proposedSequences.add(parseSequence(message.getProposal().getData().getBlock()));
+          }
+          return message;
+        };
+
+    for (long sequence : List.of(oldSequence, newSequence)) {
+      changed
+          .getReplica(changed.getLeaderIndex())
+          .injectMessage(
+              6,
+              ConsensusMessage.newBuilder()
+                  .setEpoch(changed.getHighestEpoch())
+                  .setRequestedAttachmentSequence(sequence));
+    }
+    changed.runFor(SECOND);
+
+    assertThat(proposedSequences).containsExactly(newSequence);
+  }
+
+  private static long parseSequence(ByteString block) {
+    try {
+      return HashedBlock.parseBlock(block).block().getSequence();
+    } catch (InvalidMessageException exception) {
+      throw new AssertionError(exception);
+    }
+  }
 
   @Test
   void skipsKilledLeaderAndDisconnectedSuccessor() {

@@ -38,6 +38,29 @@ final class RecoveryTests {
   }
 
   @Test
+  void loadsItsOwnCertifiedBlockAfterRebuildingItsState() {
+    TestGroup pruning = TestGroup.createWarm(Map.of(Setting.RETAINED_LOG_BYTES, 0L));
+    List<TestReplica> running = pruning.replicas.subList(0, 5);
+    TestReplica rebuilt = running.getLast();
+    pruning.replicas.subList(5, 7).forEach(TestReplica::kill);
+    pruning.commitRequest(SECOND);
+    pruning.runFor(100 * MILLISECOND);
+    long committedSequence = pruning.checker.getCommittedSequence();
+    running.subList(0, 4).forEach(replica -> replica.stallDisk(100 * MILLISECOND));
+    pruning.submitRequest(1);
+    pruning.runFor(50 * MILLISECOND);
+    assertThat(rebuilt.application.getExecutedHead().getSequence())
+        .isEqualTo(committedSequence + 1);
+    running.forEach(replica -> replica.losePower(0));
+    rebuilt.disk.checkpoint = Receipt.getDefaultInstance();
+
+    running.forEach(TestReplica::start);
+
+    pruning.commitRequest(20 * SECOND);
+    assertThat(rebuilt.application.snapshotCount).isPositive();
+  }
+
+  @Test
   void resumesFromCheckpointsAloneAfterRestore() {
     TestGroup restored = new TestGroup(2, Map.of());
     Receipt checkpoint = follower.disk.checkpoint;

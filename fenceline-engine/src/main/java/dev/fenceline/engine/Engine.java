@@ -150,9 +150,9 @@ public final class Engine implements StateMachine {
   }
 
   @Override
-  public boolean lacksResults(Query query) {
+  public boolean lacksResults(Query query, long boundary) {
     state.cache.evictAfterGrowth();
-    return missingResults.lacksResults(query);
+    return missingResults.lacksResults(query, boundary);
   }
 
   @Override

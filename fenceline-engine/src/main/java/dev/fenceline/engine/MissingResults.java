@@ -23,14 +23,17 @@ final class MissingResults {
   }
 
   boolean lacksResults(Query query) {
-    if (!query.hasHistory() && !query.hasAppliedEffects()) {
+    return (query.hasHistory() || query.hasAppliedEffects())
+        && lacksResults(query, StoredHistory.readBoundary(reader));
+  }
+
+  boolean lacksResults(Query query, long boundary) {
+    if (boundary == StoredHistory.COMPLETE) {
       return false;
     }
-    long boundary = StoredHistory.readBoundary(reader);
-    return boundary != StoredHistory.COMPLETE
-        && (query.hasHistory()
-            ? lacksHistory(query.getHistory(), boundary)
-            : lacksAppliedEffects(query.getAppliedEffects(), boundary));
+    return query.hasHistory()
+        ? lacksHistory(query.getHistory(), boundary)
+        : query.hasAppliedEffects() && lacksAppliedEffects(query.getAppliedEffects(), boundary);
   }
 
   private boolean lacksHistory(HistoryQuery query, long boundary) {

@@ -137,8 +137,8 @@ public interface StateMachine {
   /** Validates and authorizes a query, and returns the entries that it must wait for. */
   Barrier createBarrier(Principal reader, Query query) throws RefusalException;
 
-  /** Returns whether {@code query} may read results that this replica has yet to fetch. */
-  boolean lacksResults(Query query);
+  /** Returns whether {@code query} may read a result below the backfill {@code boundary}. */
+  boolean lacksResults(Query query, long boundary);
 
   /** Answers a query that {@link #createBarrier} accepted. */
   Answer answerQuery(Principal reader, Query query);

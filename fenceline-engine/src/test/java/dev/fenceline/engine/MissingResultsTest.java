@@ -71,7 +71,6 @@ class MissingResultsTest {
   }
 
   private boolean lacksResults(Query query, long boundary) {
-    StoredHistory.writeBoundary(group.store, boundary);
-    return group.engine.lacksResults(query);
+    return group.engine.lacksResults(query, boundary);
   }
 }

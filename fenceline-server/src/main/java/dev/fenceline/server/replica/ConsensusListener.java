@@ -68,6 +68,16 @@ final class ConsensusListener implements Application {
   }
 
   @Override
+  public long getHistoryBoundary() {
+    return services.chain.getHistoryBoundary();
+  }
+
+  @Override
+  public boolean isDiskNearlyFull() {
+    return services.store.isNearlyFull();
+  }
+
+  @Override
   public boolean startExecution(Block block, ByteString blockHash, Content content) {
     services.background.runDeferredTasks();
     return services.chain.startExecution(

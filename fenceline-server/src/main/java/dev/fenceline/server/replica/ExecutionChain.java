@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -182,12 +183,17 @@ final class ExecutionChain {
 
   /** Returns false if {@code batch} may read results that this replica has yet to fetch. */
   boolean canExecute(ParsedBatch batch) {
-    if (!lacksHistory()) {
-      return true;
-    }
+    return canExecute(batch, this::getHistoryBoundary);
+  }
+
+  /** Returns false if {@code batch} may read results below a replica's backfill boundary. */
+  boolean canExecute(ParsedBatch batch, LongSupplier boundarySource) {
     for (ParsedBatch.ParsedRequest parsed : batch.requests()) {
       Query query = findQuery(parsed);
-      if (query != null && getEngine().lacksResults(query)) {
+      long boundary = query == null ? StoredHistory.COMPLETE : boundarySource.getAsLong();
+      if (query != null
+          && boundary != StoredHistory.COMPLETE
+          && getEngine().lacksResults(query, boundary)) {
         return false;
       }
     }
@@ -212,6 +218,10 @@ final class ExecutionChain {
   boolean lacksHistory() {
     isHistoryComplete = isHistoryComplete || StoredHistory.isComplete(store);
     return !isHistoryComplete;
+  }
+
+  long getHistoryBoundary() {
+    return lacksHistory() ? StoredHistory.readBoundary(store) : StoredHistory.COMPLETE;
   }
 
   /** Starts the next block in the background, or returns false. */

@@ -134,8 +134,8 @@ final class OwnedStateMachine implements StateMachine {
   }
 
   @Override
-  public boolean lacksResults(Query query) {
-    return getDelegate().lacksResults(query);
+  public boolean lacksResults(Query query, long boundary) {
+    return getDelegate().lacksResults(query, boundary);
   }
 
   @Override

@@ -257,6 +257,12 @@ final class SubmitService {
       throw new RefusalException(
           ErrorCode.UNAVAILABLE, self + " is still fetching the history that the batch reads");
     }
+    // Such a batch could not commit, and its timeout would depose each leader in turn.
+    if (!chain.canExecute(batch, consensus::getQuorumHistoryBoundary)) {
+      throw new RefusalException(
+          ErrorCode.UNAVAILABLE,
+          "fewer than 5 connected replicas have the history that the batch reads");
+    }
     pool.checkCapacity(pending, consensus.isLeader());
     pool.attachParts(pending);
     if (!source.equals(self) && !batch.hasValidSignature(environment.keyring())) {

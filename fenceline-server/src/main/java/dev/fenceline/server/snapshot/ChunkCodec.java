@@ -28,6 +28,9 @@ final class ChunkCodec {
 
   private static final int END_SPACE = Byte.toUnsignedInt(StateReader.PROOF_SPACE);
 
+  /** Bounds the proofs of a chunk, which are larger than small blocks, to fit in its frame. */
+  static final int MAX_BLOCK_COUNT = 1024;
+
   /** A chunk, and the key at which the next one starts, which is empty after the last. */
   record EncodedChunk(SnapshotChunk chunk, ByteString nextKey) {}
 
@@ -35,6 +38,7 @@ final class ChunkCodec {
   private final int chunkBytes;
   private final int firstOffset;
   private int byteCount;
+  private int blockCount;
 
   /** Empty until the chunk is full. */
   private ByteString nextKey = ByteString.EMPTY;
@@ -100,7 +104,8 @@ final class ChunkCodec {
     if (value.length <= Limits.MAX_FRAGMENT_BYTES) {
       rows.addKeys(rowKey).addValues(UnsafeByteOperations.unsafeWrap(value));
       byteCount += key.length + value.length;
-      if (byteCount >= chunkBytes) {
+      blockCount += key[0] == StateReader.OUTBOX_SPACE ? 1 : 0;
+      if (byteCount >= chunkBytes || blockCount == MAX_BLOCK_COUNT) {
         nextKey = rowKey.concat(FIRST_KEY);
       }
     } else if (rows.getKeysCount() > 0) {

@@ -25,16 +25,18 @@ final class ChunkSources {
   }
 
   /**
-   * Counts a request to one of the sources that claim the most proofs, so that a liar cannot
-   * withhold proofs. Returns its index, or {@link #NONE} if those sources are busy.
+   * Counts a request to the least busy of the sources that claim enough proofs. Returns its index,
+   * or {@link #NONE} if those sources are busy.
    */
   int acquireSource(ManifestPage page, int chunkIndex) {
+    long requiredCount = page.getRequiredProofCount(chunkIndex);
     int source =
         page.listSources().stream()
             .filter(index -> !excluded.get(index))
             .min(
                 Comparator.comparingLong(this::getRemainingSuspensionNanos)
-                    .thenComparingLong(index -> -page.getProofCount(index, chunkIndex))
+                    .thenComparingLong(
+                        index -> -Math.min(requiredCount, page.getProofCount(index, chunkIndex)))
                     .thenComparingInt(index -> requestCounts[index]))
             .orElse(NONE);
     if (source == NONE || requestCounts[source] == MAX_REQUESTS_PER_SOURCE) {

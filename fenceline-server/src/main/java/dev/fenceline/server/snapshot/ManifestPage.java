@@ -72,6 +72,16 @@ final class ManifestPage {
         : Integer.toUnsignedLong(manifest.getProofCounts(chunkIndex));
   }
 
+  /**
+   * Returns a claim that is at least an honest source's, so that liars cannot withhold proofs. With
+   * 5 sources it is also at most an honest one's, so that slow liars cannot get every request.
+   */
+  long getRequiredProofCount(int chunkIndex) {
+    long[] counts =
+        sources.stream().mapToLong(index -> getProofCount(index, chunkIndex)).sorted().toArray();
+    return counts[Math.max(Quorums.MAX_FAULTY, counts.length - Quorums.WEAK_QUORUM)];
+  }
+
   private List<Integer> listVouchers(SnapshotManifestPage page) {
     return manifests.entrySet().stream()
         .filter(entry -> entry.getValue().getPage().equals(page))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Quorums;
@@ -13,6 +14,7 @@ import dev.fenceline.protocol.wire.SnapshotChunk;
 import dev.fenceline.protocol.wire.SnapshotManifest;
 import dev.fenceline.protocol.wire.SnapshotMessage;
 import dev.fenceline.protocol.wire.SnapshotRows;
+import dev.fenceline.server.storage.StateStore;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -106,6 +108,72 @@ class SnapshotTransferTest {
     assertInstallsLatestState(30);
     assertThat(sendersByChunk.keySet().stream().filter(laterMessages::contains).count())
         .isEqualTo(2);
+  }
+
+  @Test
+  void finishesPromptlyDespiteTwoSlowSourcesThatClaimTheMostProofs() {
+    group.filter =
+        (sender, _, message) -> {
+          if (sender != 1 && sender != 2) {
+            return message;
+          }
+          if (message.hasChunk()) {
+            group.scheduler.schedule(
+                SECOND_NANOS * 3 / 2, () -> group.transfers.getFirst().onMessage(sender, message));
+            return null;
+          }
+          return message;
+        };
+    // Only the slow sources keep every proof, so they claim the most for each chunk of blocks.
+    for (int count = 0; count < 200; count++) {
+      group.storeCheckpoint(0);
+    }
+    group.runSeconds(3);
+    Checkpoint withoutProofs = new Checkpoint(++group.sequence);
+    withoutProofs.addChange(
+        writer ->
+            writer.deleteRange(
+                StateReader.createSequenceKey(StateReader.PROOF_SPACE, 1),
+                StateReader.createSequenceKey(StateReader.PROOF_SPACE, group.sequence)));
+    for (int index = 1; index < Quorums.GROUP_SIZE; index++) {
+      SnapshotTransfer source = group.transfers.get(index);
+      group
+          .stores
+          .get(index)
+          .storeCheckpoint(
+              index <= 2 ? new Checkpoint(group.sequence) : withoutProofs,
+              view -> source.onCheckpointStored(group.sequence, view));
+    }
+    group.runSeconds(1);
+
+    group.transfers.getFirst().requestSnapshot(0);
+    group.runUntil(() -> !group.installedSequences.isEmpty(), 6 * SECOND_NANOS);
+
+    assertThat(group.installedSequences).containsExactly(group.sequence);
+  }
+
+  @Test
+  void endsAChunkOfSmallBlocksBeforeTheirProofsExceedAFrame() {
+    Checkpoint checkpoint = new Checkpoint(20_000);
+    checkpoint.addChange(
+        writer -> {
+          for (long sequence = 1; sequence <= checkpoint.getSequence(); sequence++) {
+            writer.put(ScopedRows.createBlockKey(sequence), new byte[32]);
+            writer.put(
+                StateReader.createSequenceKey(StateReader.PROOF_SPACE, sequence),
+                SnapshotGroup.createProof(sequence, 0).toByteArray());
+          }
+        });
+    StateStore store = group.stores.getFirst();
+    store.storeCheckpoint(checkpoint, StateStore.View::close);
+    store.awaitCheckpoints();
+
+    SnapshotChunk chunk =
+        ScopedRows.readChunk(
+                store, SnapshotScope.ofHistory(1, 20_000), ChunkCodec.FIRST_KEY, 1 << 20)
+            .chunk();
+
+    assertThat(chunk.getProofsCount()).isEqualTo(ChunkCodec.MAX_BLOCK_COUNT);
   }
 
   @Test

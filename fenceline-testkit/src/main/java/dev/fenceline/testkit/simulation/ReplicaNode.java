@@ -1,7 +1,6 @@
 package dev.fenceline.testkit.simulation;
 
 import com.google.protobuf.ByteString;
-import dev.fenceline.engine.StoredHistory;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
@@ -129,11 +128,7 @@ public final class ReplicaNode extends Node {
 
   /** Returns whether the replica counts among its group's 2 faulty members. */
   public boolean isFaulty() {
-    return isLiar()
-        || log.mayHaveLostRecords()
-        || log.isDamaged()
-        || rolledBackEpoch >= 0
-        || (store != null && !StoredHistory.isComplete(store));
+    return isLiar() || log.mayHaveLostRecords() || log.isDamaged() || rolledBackEpoch >= 0;
   }
 
   public Replica getReplica() {

@@ -266,22 +266,38 @@ final class CatchUpScenarioTest {
     rejoinWithoutHistory();
     isolateTwoPeers();
     scenario.commitCommands(0, 5, PAUSE);
-    Node reader = scenario.cluster.getCoordinator(1);
-    Request read =
-        Request.newBuilder().setRead(OrderedRead.newBuilder().setQuery(HISTORY_QUERY)).build();
-    Frame.Builder submit = Frame.newBuilder();
-    submit
-        .getSubmitBuilder()
-        .setBatch(
-            Batches.signBatch(
-                    scenario.cluster.createKeyring(reader.getPrincipal()), 0, List.of(read))
-                .batch());
 
-    scenario.sendFrame(reader, scenario.cluster.listReplicas(0), submit.build());
+    submitHistoryRead();
     scenario.cluster.runFor(Duration.ofSeconds(10));
     long epoch = scenario.cluster.getEpoch(0);
     scenario.commitCommands(0, 50, PAUSE);
 
+    assertThat(scenario.cluster.getEpoch(0)).isEqualTo(epoch);
+    assertThat(recipient.getStatus().getMissingHistoryBlockCount()).isPositive();
+  }
+
+  @Test
+  void keepsItsLeaderDuringRepeatedReadsThatNoQuorumCanExecute() {
+    startGroup(PLAN, 20);
+    rejoinWithoutHistory();
+    isolateTwoPeers();
+    scenario.commitCommands(0, 25, PAUSE);
+    long epoch = scenario.cluster.getEpoch(0);
+
+    for (int count = 0; count < 20; count++) {
+      submitHistoryRead();
+      scenario.commitCommands(0, 1, PAUSE);
+    }
+    Request.Builder recentRead = Request.newBuilder();
+    scenario.awaitCommit(scenario.startCommit(0, "recent", Scenario.createLease("b", 1)));
+    recentRead
+        .getReadBuilder()
+        .getQueryBuilder()
+        .setAppliedEffects(Scenario.createId("recent").toKey());
+    Result result =
+        scenario.submitRequest(scenario.cluster.getCoordinator(0), 0, recentRead.build());
+
+    assertThat(result.getRead().getAnswer().getAppliedEffects().getAppliedCount()).isOne();
     assertThat(scenario.cluster.getEpoch(0)).isEqualTo(epoch);
     assertThat(recipient.getStatus().getMissingHistoryBlockCount()).isPositive();
   }
@@ -381,6 +397,20 @@ final class CatchUpScenarioTest {
     replicas.get(6).start();
 
     waitUntilActive(replicas.get(6));
+  }
+
+  private void submitHistoryRead() {
+    Node reader = scenario.cluster.getCoordinator(1);
+    Request read =
+        Request.newBuilder().setRead(OrderedRead.newBuilder().setQuery(HISTORY_QUERY)).build();
+    Frame.Builder submit = Frame.newBuilder();
+    submit
+        .getSubmitBuilder()
+        .setBatch(
+            Batches.signBatch(
+                    scenario.cluster.createKeyring(reader.getPrincipal()), 0, List.of(read))
+                .batch());
+    scenario.sendFrame(reader, scenario.cluster.listReplicas(0), submit.build());
   }
 
   private void completeBackfillInIdleGroup() {

@@ -1,0 +1,15 @@
+# Ordered reads deposed every leader during a backfill
+
+**Found** by a model-run tester of the documented limits.
+
+**Symptom.** With 2 replicas down and a third fetching history, repeated ordered reads of old history gave 37 epochs and 36 commits in 36 s.
+
+**Cause.** Each leader admitted and proposed a read that the fifth voter could not execute.
+
+**Fix.** Peers report their backfill boundary in their status. A replica refuses a batch with `UNAVAILABLE` unless it and 4 voting peers have the results that the batch reads; reads of newer results still commit.
+The simulator no longer exempts a backfill from its fault budget: it injects 2 other faults while one runs, as it did before the backfill existed.
+A lying leader can still propose such a read. The group then waits for the backfill, which needs no commit, so the fault model still counts that replica.
+
+**Test.** `CatchUpScenarioTest.keepsItsLeaderDuringRepeatedReadsThatNoQuorumCanExecute`.
+
+**Cost.** A field in `PeerStatus`. Such a read fails at once with a retryable error.
