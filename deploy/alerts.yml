@@ -36,13 +36,13 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "Group {{ $labels.group }} has {{ $value }} active replicas and needs 5."
+          summary: "Group {{ $labels.group }} has {{ $value }} replicas that vote with a quorum, and needs 5."
       - alert: FencelineNoSpareReplica
-        expr: group:fenceline_active:sum == 5
+        expr: sum by (group) (fenceline_ready) <= 5 and group:fenceline_active:sum >= 5
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "Group {{ $labels.group }} stops if one more replica fails."
+          summary: "Group {{ $labels.group }} has only {{ $value }} ready replicas, and tolerates no further fault."
       - alert: FencelineReplicaDown
         expr: up{job="fenceline-replica"} == 0
         for: 5m
@@ -66,7 +66,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "Replica {{ $labels.index }} of group {{ $labels.group }} has not rejoined."
+          summary: "Replica {{ $labels.index }} of group {{ $labels.group }} has not rejoined, or reaches no quorum."
       # Epochs can be skipped, so this counts changes. The median ignores 3 replicas that catch up or lie.
       - alert: FencelineFrequentLeaderChanges
         expr: quantile by (group) (0.5, changes(fenceline_epoch[15m])) > 10
@@ -82,6 +82,18 @@ groups:
 
   - name: fenceline-storage
     rules:
+      - alert: FencelineDiskFull
+        expr: sum by (group) (fenceline_disk_nearly_full) >= 3
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Group {{ $labels.group }} refuses new commits for lack of space."
+      - alert: FencelineHistoryMissing
+        expr: fenceline_missing_history_blocks > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Replica {{ $labels.index }} of group {{ $labels.group }} lacks the results of {{ $value }} blocks."
       - alert: FencelineDiskFilling
         expr: fenceline_disk_free_bytes < 2 * 2^30 or predict_linear(fenceline_disk_free_bytes[6h], 86400) < 2^30
         for: 10m

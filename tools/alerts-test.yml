@@ -15,6 +15,24 @@ tests:
         exp_samples:
           - {labels: '{alertname="FencelineFrequentLeaderChanges",group="2"}', value: 1}
 
+  - name: Replicas that vote, but lack their history or free space
+    interval: 1m
+    input_series:
+      - {series: 'fenceline_active{group="0"}', values: 7+0x20}
+      - {series: 'fenceline_ready{group="0"}', values: 5+0x20}
+      - {series: 'fenceline_missing_history_blocks{group="0"}', values: 300+0x20}
+      - {series: 'fenceline_active{group="1"}', values: 7+0x20}
+      - {series: 'fenceline_ready{group="1"}', values: 6+0x20}
+      - {series: 'fenceline_disk_nearly_full{group="1"}', values: 1+0x20}
+      - {series: 'fenceline_disk_nearly_full{group="2"}', values: 3+0x20}
+    promql_expr_test:
+      - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="FencelineNoSpareReplica",group="0"}', value: 1}
+          - {labels: '{alertname="FencelineHistoryMissing",group="0"}', value: 1}
+          - {labels: '{alertname="FencelineDiskFull",group="2"}', value: 1}
+
   - name: Each kind of process has an alert when it is down
     interval: 1m
     input_series:

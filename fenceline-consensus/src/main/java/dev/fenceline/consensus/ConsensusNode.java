@@ -41,6 +41,7 @@ public final class ConsensusNode implements Consensus {
   private @Nullable LogReplay pendingReplay;
 
   private boolean isStarted;
+  private long activityChangeNanos;
   private long countedSequence;
   private long releasedSequence;
 
@@ -239,7 +240,9 @@ public final class ConsensusNode implements Consensus {
 
   @Override
   public String getStallCause() {
-    if (!context.isActive) {
+    // Peers that have become active with this replica say so in their next status.
+    long ageNanos = context.timeouts.getActiveNanos() - activityChangeNanos;
+    if (!context.isActive || ageNanos < StatusExchange.INTERVAL_NANOS) {
       return "";
     }
     int peerCount = context.listVotingPeers().size();
@@ -452,7 +455,7 @@ public final class ConsensusNode implements Consensus {
         epoch.monitor.restartTimers();
       }
       context.isActive = isActive;
-      context.peers.forEach(statusExchange::sendStatus);
+      activityChangeNanos = context.timeouts.getActiveNanos();
       context.application.onStatusChanged();
     }
   }

@@ -10,7 +10,8 @@ import java.util.Arrays;
  * replica that is left out notice, and carries the probes and requests of a recovering replica.
  */
 final class StatusExchange {
-  private static final long INTERVAL_NANOS = 1_000_000_000;
+  static final long INTERVAL_NANOS = 1_000_000_000;
+
   private static final int RECOVERY_INTERVAL_TICKS = 3;
   private static final int MAX_VOTE_BYTES = 256;
 

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Principal.Role;
+import dev.fenceline.protocol.Readiness;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
@@ -16,6 +17,7 @@ import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import java.io.PrintWriter;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -102,22 +104,32 @@ final class StatusPrinter {
         .flatMap(status -> status.getEvidenceList().stream())
         .forEach(detector::observeEvidence);
     return Stream.concat(
-            detector.listForks().stream().map(Fork::formatAlarm), listRestoreAlarms().stream())
+            detector.listForks().stream().map(Fork::formatAlarm), listGroupAlarms().stream())
         .toList();
   }
 
   /** A host may see only its own replica of a group, so each alarm says how many report it. */
-  private List<String> listRestoreAlarms() {
-    Map<Integer, Integer> countsByGroup = new TreeMap<>();
-    reports.stream()
-        .filter(report -> report.status().filter(ReplicaStatus::hasPendingRestore).isPresent())
-        .forEach(report -> countsByGroup.merge(report.replica().group(), 1, Integer::sum));
-    return countsByGroup.entrySet().stream()
-        .map(
-            entry ->
+  private List<String> listGroupAlarms() {
+    Map<Integer, List<ReplicaStatus>> statusesByGroup = new TreeMap<>();
+    for (ReplicaReport report : reports) {
+      report
+          .status()
+          .ifPresent(
+              statusesByGroup.computeIfAbsent(report.replica().group(), _ -> new ArrayList<>())
+                  ::add);
+    }
+    List<String> alarms = new ArrayList<>();
+    statusesByGroup.forEach(
+        (group, statuses) -> {
+          long pendingCount = statuses.stream().filter(ReplicaStatus::hasPendingRestore).count();
+          if (pendingCount > 0) {
+            alarms.add(
                 "%s (reported by %d replicas)"
-                    .formatted(Restores.describeSuspension(entry.getKey()), entry.getValue()))
-        .toList();
+                    .formatted(Restores.describeSuspension(group), pendingCount));
+          }
+          alarms.addAll(Readiness.listAlarms(group, statuses));
+        });
+    return alarms;
   }
 
   private void putLocation(ObjectNode json, Principal principal) {

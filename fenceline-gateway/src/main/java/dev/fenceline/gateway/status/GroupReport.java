@@ -2,6 +2,7 @@ package dev.fenceline.gateway.status;
 
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.Readiness;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.ConsumerPosition;
 import dev.fenceline.protocol.wire.Evidence;
@@ -28,6 +29,7 @@ record GroupReport(
   enum Health {
     HEALTHY,
     DEGRADED,
+    DISK_FULL,
     NO_QUORUM,
     RESTORE_PENDING,
     FORKED
@@ -78,17 +80,22 @@ record GroupReport(
   }
 
   Health getHealth(boolean isForked) {
-    int activeCount = listActive().size();
+    List<ReplicaStatus> active = listActive();
     if (isForked) {
       return Health.FORKED;
     }
     if (isRestorePending()) {
       return Health.RESTORE_PENDING;
     }
-    if (activeCount < Quorums.QUORUM) {
+    if (active.stream().filter(Readiness::isVoting).count() < Quorums.QUORUM) {
       return Health.NO_QUORUM;
     }
-    return activeCount < Quorums.GROUP_SIZE ? Health.DEGRADED : Health.HEALTHY;
+    if (Readiness.isDiskFull(active)) {
+      return Health.DISK_FULL;
+    }
+    return active.stream().filter(Readiness::isReady).count() < Quorums.GROUP_SIZE
+        ? Health.DEGRADED
+        : Health.HEALTHY;
   }
 
   Optional<Long> computeCommitRate(GroupReport previous) {

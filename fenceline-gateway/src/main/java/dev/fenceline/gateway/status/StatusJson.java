@@ -3,6 +3,7 @@ package dev.fenceline.gateway.status;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.Readiness;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.evidence.ForkDetector;
@@ -113,7 +114,8 @@ final class StatusJson {
   }
 
   private static List<String> listAlarms(GroupReport report) {
-    List<String> alarms = new ArrayList<>();
+    List<String> alarms =
+        new ArrayList<>(Readiness.listAlarms(report.group(), report.listActive()));
     if (report.isRestorePending()) {
       alarms.add(Restores.describeSuspension(report.group()));
     }

@@ -4,7 +4,7 @@ import { createElement, createTable, formatNumber, getElement, setContent } from
 /**
  * @typedef {object} Group
  * @property {number} group
- * @property {"HEALTHY" | "DEGRADED" | "NO_QUORUM" | "RESTORE_PENDING" | "FORKED"} health
+ * @property {"HEALTHY" | "DEGRADED" | "DISK_FULL" | "NO_QUORUM" | "RESTORE_PENDING" | "FORKED"} health
  * @property {number | null} epoch
  * @property {number | null} leader_index
  * @property {string[]} replica_states
@@ -35,6 +35,7 @@ const HEALTH = {
   FORKED: { rank: 0, label: "forked", className: "bad" },
   RESTORE_PENDING: { rank: 0, label: "restore pending", className: "bad" },
   NO_QUORUM: { rank: 1, label: "no quorum", className: "bad" },
+  DISK_FULL: { rank: 1, label: "disk full", className: "bad" },
   DEGRADED: { rank: 2, label: "degraded", className: "warning" },
   HEALTHY: { rank: 3, label: "healthy", className: "good" },
 };
@@ -109,14 +110,14 @@ function renderInactiveReplicas(groups) {
   const names = groups.flatMap(({ group, replica_states: states, recovery_causes: causes }) =>
     states.flatMap((state, index) => {
       const description = state.toLowerCase() + (causes[index] ? `: ${causes[index]}` : "");
-      return state === "ACTIVE" ? [] : `replica-${group}-${index} (${description})`;
+      return state === "ACTIVE" && !causes[index] ? [] : `replica-${group}-${index} (${description})`;
     }),
   );
   const omittedCount = names.splice(MAX_NAMED_REPLICAS).length;
   getElement("inactive-replicas").hidden = names.length === 0;
   setContent(
     "inactive-replicas",
-    `Not active: ${names.join(", ")}${omittedCount > 0 ? ` and ${omittedCount} more` : ""}.`,
+    `Not ready: ${names.join(", ")}${omittedCount > 0 ? ` and ${omittedCount} more` : ""}.`,
   );
 }
 

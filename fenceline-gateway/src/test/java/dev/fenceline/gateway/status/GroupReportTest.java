@@ -8,6 +8,7 @@ import dev.fenceline.protocol.wire.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,6 +24,36 @@ class GroupReportTest {
       }
       replicas.add(Optional.of(status.build()));
     }
+    assertThat(new GroupReport(0, 0, replicas, Optional.empty()).getHealth(false))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, true, false, 0, DEGRADED",
+    "3, true, false, 0, NO_QUORUM",
+    "2, false, true, 0, DEGRADED",
+    "3, false, true, 0, DISK_FULL",
+    "1, false, false, 9, DEGRADED"
+  })
+  void isHealthyOnlyIfEveryActiveReplicaIsReady(
+      int unreadyCount,
+      boolean isStalled,
+      boolean isDiskNearlyFull,
+      long missingBlockCount,
+      GroupReport.Health expected) {
+    ReplicaStatus ready = ReplicaStatus.newBuilder().setState(ReplicaState.ACTIVE).build();
+    ReplicaStatus unready =
+        ready.toBuilder()
+            .setIsStalled(isStalled)
+            .setIsDiskNearlyFull(isDiskNearlyFull)
+            .setMissingHistoryBlockCount(missingBlockCount)
+            .build();
+    List<Optional<ReplicaStatus>> replicas =
+        IntStream.range(0, Quorums.GROUP_SIZE)
+            .mapToObj(index -> Optional.of(index < unreadyCount ? unready : ready))
+            .toList();
+
     assertThat(new GroupReport(0, 0, replicas, Optional.empty()).getHealth(false))
         .isEqualTo(expected);
   }

@@ -1,7 +1,7 @@
 package dev.fenceline.server.process;
 
 import com.sun.net.httpserver.HttpExchange;
-import dev.fenceline.protocol.wire.ReplicaState;
+import dev.fenceline.protocol.Readiness;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import io.prometheus.metrics.exporter.httpserver.HTTPServer;
 import io.prometheus.metrics.model.registry.MultiCollector;
@@ -69,8 +69,7 @@ final class MonitoringServer {
     ReplicaStatus status = awaitStatus();
     if (status == null) {
       sendText(exchange, HttpURLConnection.HTTP_UNAVAILABLE, "the event loop does not answer");
-    } else if (path.equals("/readyz")
-        && (status.getState() != ReplicaState.ACTIVE || status.getMissingHistoryBlockCount() > 0)) {
+    } else if (path.equals("/readyz") && !Readiness.isReady(status)) {
       sendText(
           exchange,
           HttpURLConnection.HTTP_UNAVAILABLE,

@@ -1,8 +1,8 @@
 package dev.fenceline.server.process;
 
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Readiness;
 import dev.fenceline.protocol.wire.ConsumerPosition;
-import dev.fenceline.protocol.wire.ReplicaState;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.server.storage.log.FileLog;
 import dev.fenceline.server.storage.log.LogStatistics;
@@ -36,8 +36,12 @@ final class ReplicaMetrics {
   MetricSnapshots collectMetrics(@Nullable ReplicaStatus status) {
     Scrape scrape = new Scrape(labels);
     scrape.metrics.metricSnapshot(orderMetrics.collectMetric());
-    boolean isActive = status != null && status.getState() == ReplicaState.ACTIVE;
-    scrape.addFlag("active", "1 if the replica votes and answers clients.", isActive);
+    scrape.addFlag(
+        "active",
+        "1 if the replica votes, together with a quorum.",
+        status != null && Readiness.isVoting(status));
+    scrape.addFlag(
+        "ready", "1 if /readyz answers 200.", status != null && Readiness.isReady(status));
     if (status != null) {
       addAgreement(scrape, status);
       addDecisions(scrape, status);
@@ -88,6 +92,10 @@ final class ReplicaMetrics {
   private static void addDecisions(Scrape scrape, ReplicaStatus status) {
     scrape.addCounter(
         "committed_decisions", "Commits with this home group.", status.getCommittedDecisionCount());
+    scrape.addFlag(
+        "disk_nearly_full",
+        "1 while the replica refuses new commits for lack of space.",
+        status.getIsDiskNearlyFull());
     scrape.addCounter("refusals", "Refused requests.", status.getRefusalCount());
     scrape.addCounter(
         "stale_epoch_attempts", "Attempts that the fence stopped.", status.getStaleEpochCount());

@@ -14,6 +14,7 @@ final class ClientConnections {
   private final Consensus consensus;
   private final ForkDetector forkDetector;
   private final Set<Connection> connections = new LinkedHashSet<>();
+  private boolean isStalled;
 
   ClientConnections(Consensus consensus, ForkDetector forkDetector) {
     this.consensus = consensus;
@@ -30,7 +31,14 @@ final class ClientConnections {
     connections.remove(connection);
   }
 
+  void onTick() {
+    if (isStalled == consensus.getStallCause().isEmpty()) {
+      broadcastEpoch();
+    }
+  }
+
   void broadcastEpoch() {
+    isStalled = !consensus.getStallCause().isEmpty();
     connections.forEach(this::sendEpochNotice);
   }
 
@@ -45,7 +53,8 @@ final class ClientConnections {
     if (consensus.isActive()) {
       connection.send(
           Frame.newBuilder()
-              .setEpochNotice(EpochNotice.newBuilder().setEpoch(consensus.getEpoch()))
+              .setEpochNotice(
+                  EpochNotice.newBuilder().setEpoch(consensus.getEpoch()).setIsStalled(isStalled))
               .build());
     }
   }

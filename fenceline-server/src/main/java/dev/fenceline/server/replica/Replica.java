@@ -130,6 +130,7 @@ public final class Replica implements Endpoint, FramePreparer {
     services.provisional.reclaim(now);
     services.relayService.onTick();
     services.keyExchange.onTick();
+    services.clients.onTick();
     services.groupLinks.onTick(now, services.consensus.isLeaderOrSuccessor());
     services.resultForwarder.onTick(now);
     services.deliveryReporter.onTick(now);

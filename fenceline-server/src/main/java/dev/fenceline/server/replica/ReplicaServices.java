@@ -132,7 +132,8 @@ final class ReplicaServices {
             streamService,
             configService,
             restoreStatus,
-            snapshots);
+            snapshots,
+            store);
     dispatcher =
         new FrameDispatcher(
             self,

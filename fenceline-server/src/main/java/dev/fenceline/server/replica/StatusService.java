@@ -15,8 +15,11 @@ import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.StatusRequest;
 import dev.fenceline.protocol.wire.WaitingReservation;
 import dev.fenceline.server.snapshot.SnapshotTransfer;
+import dev.fenceline.server.storage.StateStore;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Reports a replica's status. */
 final class StatusService {
@@ -33,6 +36,7 @@ final class StatusService {
   private final ExecutionChain chain;
   private final RestoreStatus restoreStatus;
   private final SnapshotTransfer snapshots;
+  private final StateStore store;
   private final ProvisionalStore provisional;
   private final ForkDetector forkDetector;
   private final SubmitService submitService;
@@ -51,7 +55,9 @@ final class StatusService {
       StreamService streamService,
       ConfigService configService,
       RestoreStatus restoreStatus,
-      SnapshotTransfer snapshots) {
+      SnapshotTransfer snapshots,
+      StateStore store) {
+    this.store = store;
     this.snapshots = snapshots;
     this.restoreStatus = restoreStatus;
     this.environment = environment;
@@ -68,15 +74,14 @@ final class StatusService {
   ReplicaStatus getStatus(boolean includeDetails) {
     StateMachine engine = chain.getEngine();
     long missingBlockCount = snapshots.countMissingHistoryBlocks();
+    String stallCause = consensus.getStallCause();
+    boolean isDiskNearlyFull = store.isNearlyFull();
     ReplicaStatus.Builder status =
         ReplicaStatus.newBuilder()
             .setState(consensus.isActive() ? ReplicaState.ACTIVE : ReplicaState.RECOVERING)
-            .setRecoveryCause(
-                consensus.isActive() && missingBlockCount > 0
-                    ? "it votes, but counts as faulty until it has fetched the results of "
-                        + missingBlockCount
-                        + " blocks"
-                    : consensus.getRecoveryCause())
+            .setRecoveryCause(describeUnreadiness(stallCause, missingBlockCount, isDiskNearlyFull))
+            .setIsStalled(!stallCause.isEmpty())
+            .setIsDiskNearlyFull(isDiskNearlyFull)
             .setEpoch(consensus.getEpoch())
             .setIsLeader(consensus.isLeader())
             .setCommittedSequence(chain.getCommittedSequence())
@@ -123,6 +128,22 @@ final class StatusService {
       }
     }
     return status.build();
+  }
+
+  private String describeUnreadiness(
+      String stallCause, long missingBlockCount, boolean isDiskNearlyFull) {
+    return Stream.of(
+            consensus.getRecoveryCause(),
+            stallCause,
+            consensus.isActive() && missingBlockCount > 0
+                ? "it votes, but counts as faulty until it has fetched the results of %d blocks"
+                    .formatted(missingBlockCount)
+                : "",
+            isDiskNearlyFull
+                ? "it refuses new commits, because its free space is below min_free_disk_bytes"
+                : "")
+        .filter(cause -> !cause.isEmpty())
+        .collect(Collectors.joining("; "));
   }
 
   private void addEvidence(ReplicaStatus.Builder status) {

@@ -8,6 +8,7 @@ import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.EpochNotice;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.LaunchReply;
 import dev.fenceline.protocol.wire.RelayReply;
@@ -86,7 +87,7 @@ public final class GroupSession {
       case SUBMIT_REPLY -> submitter.onReply(replicaIndex, frame.getSubmitReply());
       case READ_REPLY -> deliverReply(frame.getReadReply().getRequestId(), replicaIndex, frame);
       case STATUS_REPLY -> deliverReply(frame.getStatusReply().getRequestId(), replicaIndex, frame);
-      case EPOCH_NOTICE -> onNotice(replicaIndex, frame.getEpochNotice().getEpoch());
+      case EPOCH_NOTICE -> onNotice(replicaIndex, frame.getEpochNotice());
       case RELAY_REPLY -> onRelayReply(frame.getRelayReply());
       case RELAY_REFUSAL -> {
         if (router.isRelayAvailable() && replicaIndex == view.getLeaderIndex()) {
@@ -159,7 +160,9 @@ public final class GroupSession {
   }
 
   /** A notice means that the replica may have dropped every request that it has not answered. */
-  private void onNotice(int replicaIndex, long reportedEpoch) {
+  private void onNotice(int replicaIndex, EpochNotice notice) {
+    long reportedEpoch = notice.getEpoch();
+    health.setStalled(replicaIndex, notice.getIsStalled());
     boolean wasActive = health.isActive(replicaIndex);
     health.setActive(replicaIndex, true);
     boolean isHighestEpoch = view.recordReportedEpoch(replicaIndex, reportedEpoch);

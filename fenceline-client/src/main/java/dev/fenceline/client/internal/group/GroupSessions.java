@@ -95,7 +95,8 @@ public final class GroupSessions implements Endpoint {
 
   public Map<Integer, Integer> countActiveReplicas() {
     Map<Integer, Integer> countsByGroup = new TreeMap<>();
-    visitSessions(session -> countsByGroup.put(session.group, session.health.getActiveCount()));
+    visitSessions(
+        session -> countsByGroup.put(session.group, session.health.countVotingReplicas()));
     return countsByGroup;
   }
 

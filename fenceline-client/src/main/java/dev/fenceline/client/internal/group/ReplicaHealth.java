@@ -31,6 +31,7 @@ public final class ReplicaHealth {
   private final long[] lastAnsweredIds = new long[Quorums.GROUP_SIZE];
   private final long[] lastAnswerNanos = new long[Quorums.GROUP_SIZE];
   private int activeMask;
+  private int stalledMask;
   private long latencyNanos;
   private long lastProgressNanos;
   private long lastCommitNanos;
@@ -55,6 +56,11 @@ public final class ReplicaHealth {
   /** Returns how many replicas have announced themselves on their current connection. */
   public int getActiveCount() {
     return Integer.bitCount(activeMask);
+  }
+
+  /** Returns how many of the active replicas have announced that they work with a quorum. */
+  int countVotingReplicas() {
+    return Integer.bitCount(activeMask & ~stalledMask);
   }
 
   public boolean isConnected(int replicaIndex) {
@@ -137,6 +143,10 @@ public final class ReplicaHealth {
 
   void setActive(int replicaIndex, boolean isActive) {
     activeMask = isActive ? activeMask | 1 << replicaIndex : activeMask & ~(1 << replicaIndex);
+  }
+
+  void setStalled(int replicaIndex, boolean isReplicaStalled) {
+    stalledMask = (stalledMask & ~(1 << replicaIndex)) | (isReplicaStalled ? 1 << replicaIndex : 0);
   }
 
   @Nullable Fork getFork() {
