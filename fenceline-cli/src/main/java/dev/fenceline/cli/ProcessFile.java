@@ -43,18 +43,28 @@ public final class ProcessFile {
     if (OWNED_FILES.containsKey(file)) {
       return;
     }
-    Files.createDirectories(directory.getDataRoot());
-    FileChannel channel = FileChannel.open(file, CREATE, WRITE);
-    if (channel.tryLock(OWNERSHIP_POSITION, 1, false) == null) {
-      channel.close();
-      throw new IOException(
-          principal + " is already running with pid " + Files.readString(file).strip());
-    }
+    FileChannel channel = lockOwnership(directory, principal);
     OWNED_FILES.put(file, channel);
     channel
         .truncate(0)
         .write(StandardCharsets.US_ASCII.encode(ProcessHandle.current().pid() + "\n"));
     channel.lock(VALIDITY_POSITION, 1, false);
+  }
+
+  /** Keeps {@code principal} from starting until the result is closed. Fails if it is running. */
+  public static FileChannel lockOwnership(ClusterDirectory directory, Principal principal)
+      throws IOException {
+    Path file = getPath(directory, principal);
+    Files.createDirectories(directory.getDataRoot());
+    FileChannel channel = FileChannel.open(file, CREATE, WRITE);
+    if (channel.tryLock(OWNERSHIP_POSITION, 1, false) == null) {
+      channel.close();
+      throw new IOException(
+          findProcess(directory, principal)
+              .map(process -> principal + " is already running with pid " + process.pid())
+              .orElse("another process is starting " + principal + ", or is changing its data"));
+    }
+    return channel;
   }
 
   /** Returns the process that runs {@code principal}, if there is one. */

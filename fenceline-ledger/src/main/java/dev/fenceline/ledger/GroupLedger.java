@@ -12,10 +12,12 @@ import dev.fenceline.ledger.storage.Segments;
 import dev.fenceline.ledger.storage.SnapshotFile;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.LedgerAssignment;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerRecovery;
 import dev.fenceline.protocol.wire.LedgerRewind;
 import dev.fenceline.protocol.wire.Outage;
+import dev.fenceline.protocol.wire.UnverifiedRestore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,6 +28,9 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,10 +42,15 @@ public final class GroupLedger implements Closeable {
   /**
    * The journal's limits.
    *
-   * @param recordRetention how long the record keeps an entry
+   * @param recordRetention how long the record keeps an entry, in running time
    * @param segmentBytes the size at which the journal starts a new segment
+   * @param monotonicNanos measures the running time, which no step of the wall clock affects
    */
-  public record Options(Duration recordRetention, long segmentBytes) {
+  public record Options(Duration recordRetention, long segmentBytes, LongSupplier monotonicNanos) {
+    public Options(Duration recordRetention, long segmentBytes) {
+      this(recordRetention, segmentBytes, System::nanoTime);
+    }
+
     public Options(Duration recordRetention) {
       this(recordRetention, 8 << 20);
     }
@@ -54,6 +64,10 @@ public final class GroupLedger implements Closeable {
   private final SnapshotFile snapshotFile;
   private final GroupState state;
   private final Journal journal;
+  private final long uptimeOffsetMicros;
+
+  /** The next entry records it, if it differs from the state's. */
+  private @Nullable LedgerAssignment assignment;
 
   /** Completes with the key of the segment after the latest snapshot, once that is durable. */
   private CompletableFuture<Long> snapshotEnd;
@@ -68,7 +82,16 @@ public final class GroupLedger implements Closeable {
     state = snapshotFile.readState();
     long firstKey = Segments.getNextKey(state);
     snapshotEnd = CompletableFuture.completedFuture(firstKey);
+    Segments.checkListedSegments(directory, snapshotFile.readSegmentKeys());
     journal = Journal.open(directory, firstKey, state::applyEntry);
+    uptimeOffsetMicros = state.getUptimeMicros() - options.monotonicNanos().getAsLong() / 1_000;
+    int recordedGroup = state.getPosition(group).getGroup();
+    if (recordedGroup != group) {
+      journal.close();
+      throw new IOException(
+          "%s holds the journal of group=%d; expected group=%d"
+              .formatted(directory, recordedGroup, group));
+    }
   }
 
   static long getTimeMicros() {
@@ -83,32 +106,52 @@ public final class GroupLedger implements Closeable {
           "block sequence=%d does not follow the recorded sequence=%d"
               .formatted(previousSequence + 1, state.getRecordedSequence()));
     }
+    List<DeliveryPlan.Step> steps = DeliveryPlan.planDelivery(state, group, delivery);
     if (previousSequence < state.getRecordedSequence()) {
       rewindJournal(previousSequence);
     }
-    // An entry's commands are either all skipped or all executed.
-    List<DeliveredBlock> blocks = delivery.blocks();
-    int skippedCount =
-        (int)
-            blocks.stream()
-                .filter(block -> state.getRecoveries().skipsCommandsAt(block.getSequence()))
-                .count();
-    if (skippedCount > 0 && skippedCount < blocks.size()) {
+    for (int index = 0; index < steps.size(); index++) {
+      DeliveryPlan.Step step = steps.get(index);
+      if (!step.rule().restore().equals(state.getUnverifiedRestore())) {
+        appendEntry(createStepEntry().setUnverifiedRestore(step.rule().restore()));
+      }
+      boolean isLast = index == steps.size() - 1;
       appendDelivery(
-          createEntry(blocks.subList(0, skippedCount), blocks.get(skippedCount - 1).getPosition()));
-      blocks = blocks.subList(skippedCount, blocks.size());
+          createEntry(step, isLast ? delivery.position() : step.blocks().getLast().getPosition()));
     }
-    appendDelivery(createEntry(blocks, delivery.position()));
   }
 
   public void setOutage(Outage outage) throws IOException {
-    appendEntry(
-        LedgerEntry.newBuilder().setSequence(state.getRecordedSequence()).setOutage(outage));
+    appendEntry(createStepEntry().setOutage(outage));
   }
 
   void addRecovery(LedgerRecovery recovery) throws IOException {
-    appendEntry(
-        LedgerEntry.newBuilder().setSequence(state.getRecordedSequence()).setRecovery(recovery));
+    appendEntry(createStepEntry().setRecovery(recovery));
+  }
+
+  void setAssignment(LedgerAssignment assignment) {
+    this.assignment = assignment;
+  }
+
+  /**
+   * Notes the history in which this process first compared its position with the group's
+   * acknowledgements. A restore since the position has discarded some of them.
+   */
+  void onPositionVerified(long restartEpoch) throws IOException {
+    if (restartEpoch > state.getPosition(group).getEpoch()
+        && restartEpoch > state.getUnverifiedRestore().getRestartEpoch()) {
+      appendEntry(
+          createStepEntry()
+              .setUnverifiedRestore(UnverifiedRestore.newBuilder().setRestartEpoch(restartEpoch)));
+    }
+  }
+
+  /** Counts the commands through {@code sequence} as executed. */
+  void onPositionConfirmed(long sequence) throws IOException {
+    long firstSequence = state.getFirstUnconfirmedSequence();
+    if (firstSequence > 0 && sequence >= firstSequence) {
+      appendEntry(createStepEntry().setConfirmedSequence(sequence));
+    }
   }
 
   /** Syncs first, so that nothing outside the process sees a state that a power loss can undo. */
@@ -124,7 +167,10 @@ public final class GroupLedger implements Closeable {
   /** Deletes the segments that are past retention and that a durable snapshot covers. */
   public void pruneRecord() throws IOException {
     if (snapshotEnd.isDone()) {
-      journal.deleteSegments(snapshotEnd.join(), Instant.now().minus(options.recordRetention()));
+      journal.deleteSegments(
+          snapshotEnd.join(),
+          getUptimeMicros() - TimeUnit.MICROSECONDS.convert(options.recordRetention()),
+          state.getUptimeMicros());
     }
   }
 
@@ -136,14 +182,27 @@ public final class GroupLedger implements Closeable {
     }
   }
 
-  private LedgerEntry.Builder createEntry(List<DeliveredBlock> blocks, Position position)
+  private long getUptimeMicros() {
+    return uptimeOffsetMicros + options.monotonicNanos().getAsLong() / 1_000;
+  }
+
+  /** Starts an entry that has no blocks. */
+  private LedgerEntry.Builder createStepEntry() {
+    return LedgerEntry.newBuilder().setSequence(state.getRecordedSequence());
+  }
+
+  private LedgerEntry.Builder createEntry(DeliveryPlan.Step step, Position position)
       throws IOException {
-    long sequence = blocks.getLast().getSequence();
     LedgerEntry.Builder entry =
         LedgerEntry.newBuilder()
-            .setSequence(sequence)
-            .setAreCommandsSkipped(state.getRecoveries().skipsCommandsAt(sequence));
-    for (DeliveredBlock block : blocks) {
+            .setSequence(step.blocks().getLast().getSequence())
+            .setNeedsConfirmation(true);
+    if (step.rule().maxSkippedTimestamp() == Long.MAX_VALUE) {
+      entry.setAreCommandsSkipped(true);
+    } else {
+      entry.setMaxSkippedTimestamp(step.rule().maxSkippedTimestamp());
+    }
+    for (DeliveredBlock block : step.blocks()) {
       BlockResults results = BlockResults.parseFrom(block.encodeBlock());
       List<ByteString> repeated =
           results.getResultsList().subList(0, block.getRepeatedResultCount());
@@ -172,7 +231,11 @@ public final class GroupLedger implements Closeable {
   }
 
   private void appendEntry(LedgerEntry.Builder entry) throws IOException {
-    journal.appendEntry(state.applyEntry(entry.setDeliveredAtUs(getTimeMicros()).build()));
+    if (assignment != null && !assignment.equals(state.findAssignment())) {
+      entry.setAssignment(assignment);
+    }
+    entry.setDeliveredAtUs(getTimeMicros()).setUptimeUs(getUptimeMicros());
+    journal.appendEntry(state.applyEntry(entry.build()));
   }
 
   private void appendDelivery(LedgerEntry.Builder entry) throws IOException {
@@ -195,11 +258,12 @@ public final class GroupLedger implements Closeable {
         && journal.measureSegments(snapshotEnd.join()) >= 2 * snapshotFile.getSize()) {
       pruneRecord();
       GroupState copy = state.createCopy();
+      List<Long> segmentKeys = journal.listSegmentKeys();
       snapshotEnd =
           CompletableFuture.supplyAsync(
               () -> {
                 try {
-                  snapshotFile.writeState(copy);
+                  snapshotFile.writeState(copy, segmentKeys);
                   return Segments.getNextKey(copy);
                 } catch (IOException exception) {
                   throw new UncheckedIOException(exception);

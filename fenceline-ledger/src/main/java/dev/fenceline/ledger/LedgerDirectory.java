@@ -5,6 +5,7 @@ import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.ledger.storage.Journal;
 import dev.fenceline.ledger.storage.SnapshotFile;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.crypto.Digests;
@@ -20,6 +21,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 
 /**
@@ -28,12 +30,14 @@ import java.util.stream.Collectors;
  * commands.
  */
 public final class LedgerDirectory {
+  private final ClusterConfig config;
   private final Path root;
   private final Principal principal;
   private final List<Integer> groups;
   private final String ownerName;
 
   public LedgerDirectory(ClusterDirectory directory, Principal principal) {
+    this.config = directory.getConfig();
     this.root = directory.getDataDirectory(principal);
     this.principal = principal;
     this.groups = directory.getConfig().getMember(principal).consumedGroups();
@@ -85,6 +89,7 @@ public final class LedgerDirectory {
     try (var ledger =
         new GroupLedger(
             replacement, group, new GroupLedger.Options(Duration.ZERO), Runnable::run)) {
+      ledger.setAssignment(GroupAssignments.getAssignment(config, principal, group));
       ledger.addRecovery(recovery);
       keptSequence = ledger.getDurableState().getPosition(group).getSequence();
     }
@@ -98,11 +103,13 @@ public final class LedgerDirectory {
    */
   public void installCopy(StateCopy copy) throws IOException {
     createRoot();
-    Path directory = getGroupDirectory(copy.position().getGroup());
+    int group = copy.position().getGroup();
+    Path directory = getGroupDirectory(group);
     Path replacement = createSiblingPath(directory, "new");
-    GroupState state = GroupState.fromCopy(copy);
+    GroupState state =
+        GroupState.fromCopy(copy, GroupAssignments.getAssignment(config, principal, group));
     Journal.formatAfter(replacement, state);
-    new SnapshotFile(replacement).writeState(state);
+    new SnapshotFile(replacement).writeState(state, List.of());
     replaceDirectory(directory, replacement);
   }
 
@@ -119,7 +126,21 @@ public final class LedgerDirectory {
     Journal.syncDirectory(root);
   }
 
-  Path getGroupDirectory(int group) {
+  /** Throws unless the journal is intact, and this shard is the one that may continue it. */
+  GroupLedger openGroup(int group, GroupLedger.Options options, Executor snapshotExecutor)
+      throws IOException {
+    var ledger = new GroupLedger(getGroupDirectory(group), group, options, snapshotExecutor);
+    String conflict =
+        GroupAssignments.describeConflict(config, principal, group, ledger.getDurableState());
+    if (conflict != null) {
+      ledger.close();
+      throw new IOException(conflict);
+    }
+    ledger.setAssignment(GroupAssignments.getAssignment(config, principal, group));
+    return ledger;
+  }
+
+  private Path getGroupDirectory(int group) {
     return root.resolve("group-" + group);
   }
 
@@ -155,8 +176,9 @@ public final class LedgerDirectory {
                 describeRecovery(failures.keySet())));
   }
 
-  private String describeRecovery(Collection<Integer> failedGroups) {
-    return "If the data is lost, run `fenceline external recover --directory D --index %d --group %s --commands skip`. For a shard that has never consumed these groups, use `--commands execute --through-sequence 0`."
+  /** Returns the choices of an operator whose shard cannot start these groups. */
+  public String describeRecovery(Collection<Integer> failedGroups) {
+    return "To continue, run `fenceline external recover --directory D --index %d --group %s --commands skip`, or `external copy-state` if the first blocks are pruned. Use `--commands execute` only if the journal has every command that any shard has run: it is the current one of the last shard, or no shard has ever consumed these groups."
         .formatted(
             principal.index(),
             failedGroups.stream().map(String::valueOf).collect(Collectors.joining(",")));

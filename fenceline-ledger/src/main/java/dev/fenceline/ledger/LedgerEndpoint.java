@@ -1,6 +1,5 @@
 package dev.fenceline.ledger;
 
-import dev.fenceline.client.delivery.EffectConsumer;
 import dev.fenceline.client.stream.ConsumerEndpoint;
 import dev.fenceline.client.stream.StreamConsumer;
 import dev.fenceline.protocol.Principal;
@@ -50,10 +49,9 @@ final class LedgerEndpoint implements Endpoint {
     this.consumer = effects.getStreams();
     this.requests = new RequestHandler(environment, workers, recordReader);
     for (GroupWorker worker : workers.values()) {
-      worker.runMaintenance(effects);
+      worker.start(effects, environment);
       // Random phases keep the groups' syncs from delaying one page together.
-      scheduleMaintenance(
-          effects, worker, environment.random().nextLong(MAINTENANCE_INTERVAL_NANOS));
+      scheduleMaintenance(worker, environment.random().nextLong(MAINTENANCE_INTERVAL_NANOS));
     }
     loadEvidence();
   }
@@ -79,14 +77,14 @@ final class LedgerEndpoint implements Endpoint {
     consumer.onDisconnected(connection);
   }
 
-  private void scheduleMaintenance(EffectConsumer effects, GroupWorker worker, long delayNanos) {
+  private void scheduleMaintenance(GroupWorker worker, long delayNanos) {
     environment
         .scheduler()
         .schedule(
             delayNanos,
             () -> {
-              worker.runMaintenance(effects);
-              scheduleMaintenance(effects, worker, MAINTENANCE_INTERVAL_NANOS);
+              worker.runMaintenance();
+              scheduleMaintenance(worker, MAINTENANCE_INTERVAL_NANOS);
             });
   }
 

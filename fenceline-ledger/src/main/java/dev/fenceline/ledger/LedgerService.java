@@ -116,8 +116,7 @@ public final class LedgerService implements Closeable {
         workerExecutors.add(createExecutor("ledger-worker-" + workerExecutors.size()));
       }
       try {
-        var ledger =
-            new GroupLedger(dataDirectory.getGroupDirectory(group), group, options, snapshotWriter);
+        var ledger = dataDirectory.openGroup(group, options, snapshotWriter);
         ExecutorService executor = workerExecutors.get(workers.size() % threadCount);
         workers.put(group, new GroupWorker(group, ledger, executor, termination));
       } catch (IOException exception) {

@@ -7,6 +7,7 @@ import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerReply;
 import dev.fenceline.protocol.wire.LedgerRequest;
@@ -84,20 +85,46 @@ final class RequestHandler {
     switch (request.getKindCase()) {
       case RECORD -> {
         JournalView view = ledger.createRecordView(request.getRecord().getFromSequence());
-        recordReader.execute(() -> onReply.accept(readRecord(view, request.getRecord())));
+        long unconfirmedSequence = ledger.getDurableState().getFirstUnconfirmedSequence();
+        recordReader.execute(
+            () -> {
+              LedgerReply.Builder page = readRecord(view, request.getRecord());
+              if (showsCommandsFrom(request.getRecord(), page.getRecord(), unconfirmedSequence)) {
+                worker.submitTask(_ -> sendAfterConfirmation(worker, page, onReply));
+              } else {
+                onReply.accept(page);
+              }
+            });
       }
       case RESOURCE ->
           onReply.accept(
               reply.setResource(ledger.getDurableState().answerQuery(request.getResource())));
-      case COMMAND ->
-          onReply.accept(
-              reply.setCommand(ledger.getDurableState().answerQuery(request.getCommand())));
+      case COMMAND -> worker.answerQuery(request.getCommand(), onReply);
       case SET_OUTAGE -> {
         ledger.setOutage(request.getSetOutage());
         onReply.accept(reply.setStatus(worker.readStatus()));
       }
       default -> onReply.accept(reply.setStatus(worker.readStatus()));
     }
+  }
+
+  /** A page of blocks or of times reports no execution, and a restore must not wait for it. */
+  private static boolean showsCommandsFrom(
+      LedgerRecordQuery query, LedgerRecordPage page, long sequence) {
+    return sequence > 0
+        && page.getNextSequence() > sequence
+        && !query.getOmitResults()
+        && !query.getIncludeBlocks();
+  }
+
+  private static void sendAfterConfirmation(
+      GroupWorker worker, LedgerReply.Builder reply, Consumer<LedgerReply.Builder> onReply)
+      throws IOException {
+    worker.confirmCommands(
+        sequence -> {
+          reply.getRecordBuilder().setFirstUnconfirmedSequence(sequence);
+          onReply.accept(reply);
+        });
   }
 
   private static LedgerReply.Builder readRecord(JournalView view, LedgerRecordQuery query) {

@@ -33,11 +33,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -242,6 +244,60 @@ final class GroupLedgerTest {
     Files.delete(listSegments().get(1));
     assertThatThrownBy(() -> openLedger(SMALL_SEGMENTS))
         .hasMessageContaining(".journal is missing");
+  }
+
+  @Test
+  void reportsAMissingSegmentBeforeTheSnapshot() throws IOException {
+    Path missing;
+    try (GroupLedger ledger = openLedger(SMALL_SEGMENTS)) {
+      applyThrough(ledger, 100);
+      missing = listSegments().get(1);
+      Files.delete(missing);
+    }
+    assertThatThrownBy(() -> openLedger(SMALL_SEGMENTS)).hasMessage(missing + " is missing");
+
+    Path source = directory;
+    directory = source.resolveSibling("recovered");
+    Journal.copyIntactPrefix(source, directory);
+    try (GroupLedger ledger = openLedger(SMALL_SEGMENTS)) {
+      assertThat(readRecord(ledger))
+          .map(LedgerEntry::getSequence)
+          .isEqualTo(
+              LongStream.rangeClosed(ledger.createRecordView(1).firstRetainedSequence(), 100)
+                  .boxed()
+                  .toList());
+      Path truncated = Files.write(listSegments().getFirst(), new byte[0]);
+      assertThatThrownBy(() -> readRecord(ledger)).hasMessageContaining(truncated.toString());
+    }
+  }
+
+  @Test
+  void prunesByRunningTimeAcrossRestartsWhateverTheWallClockSays() throws IOException {
+    AtomicLong nanos = new AtomicLong();
+    var options = new GroupLedger.Options(Duration.ofDays(7), 2_000, nanos::get);
+    for (int runCount = 1; runCount <= 3; runCount++) {
+      nanos.set(0);
+      try (GroupLedger ledger = openLedger(options)) {
+        applyThrough(ledger, 100L * runCount - 1);
+        for (Path segment : listSegments()) {
+          Files.setLastModifiedTime(segment, FileTime.fromMillis(0));
+        }
+        nanos.set(Duration.ofDays(3).toNanos());
+        applyThrough(ledger, 100L * runCount);
+        ledger.pruneRecord();
+        assertThat(ledger.createRecordView(1).firstRetainedSequence())
+            .isBetween(runCount < 3 ? 1L : 50L, runCount < 3 ? 1L : 100L);
+      }
+    }
+  }
+
+  @Test
+  void refusesTheJournalOfAnotherGroup() throws IOException {
+    try (GroupLedger ledger = openLedger(ONE_SEGMENT)) {
+      applyThrough(ledger, 1);
+    }
+    assertThatThrownBy(() -> new GroupLedger(directory, 1, ONE_SEGMENT, Runnable::run))
+        .hasMessageContaining("journal of group=0; expected group=1");
   }
 
   @Test

@@ -26,18 +26,20 @@ final class CopyStateCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClusterDirectory directory = options.openDirectory();
-    for (int group : options.groups) {
-      StateCopy copy =
-          StateCopy.readState(directory.getRoot(), options.getShard(), group, REQUEST_TIMEOUT);
-      new LedgerDirectory(directory, options.getShard()).installCopy(copy);
-      spec.commandLine()
-          .getOut()
-          .println(
-              Json.MAPPER
-                  .createObjectNode()
-                  .put("group", group)
-                  .put("sequence", copy.position().getSequence())
-                  .put("resource_count", copy.resources().size()));
+    try (var _ = options.lockShard(directory)) {
+      for (int group : options.groups) {
+        StateCopy copy =
+            StateCopy.readState(directory.getRoot(), options.getShard(), group, REQUEST_TIMEOUT);
+        new LedgerDirectory(directory, options.getShard()).installCopy(copy);
+        spec.commandLine()
+            .getOut()
+            .println(
+                Json.MAPPER
+                    .createObjectNode()
+                    .put("group", group)
+                    .put("sequence", copy.position().getSequence())
+                    .put("resource_count", copy.resources().size()));
+      }
     }
     return 0;
   }

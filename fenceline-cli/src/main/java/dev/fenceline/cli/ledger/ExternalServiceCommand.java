@@ -9,6 +9,7 @@ import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.json.Json;
+import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerStatus;
@@ -77,8 +78,10 @@ public final class ExternalServiceCommand {
                   .put("type", "pruned")
                   .put("sequence", page.getFirstRetainedSequence() - 1));
         }
-        page.getEntriesList()
-            .forEach(entry -> LedgerJson.formatEntry(entry).forEach(this::printLine));
+        for (LedgerEntry entry : page.getEntriesList()) {
+          LedgerJson.formatEntry(entry, page.getFirstUnconfirmedSequence())
+              .forEach(this::printLine);
+        }
         query.setFromSequence(page.getNextSequence());
       } while (page.getHasMore() && !spec.commandLine().getOut().checkError());
     }

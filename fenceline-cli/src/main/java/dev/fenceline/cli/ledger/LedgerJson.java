@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.client.delivery.DeliveredEffect;
 import dev.fenceline.client.stream.AppliedCursor;
 import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.json.EffectJson;
@@ -64,11 +65,13 @@ final class LedgerJson {
     return json.put("has_more", answer.getHasMoreLeases());
   }
 
-  /** Returns a line for each delivered branch, refused or skipped command, outage and recovery. */
-  static List<ObjectNode> formatEntry(LedgerEntry entry) {
+  /** Returns a line for each delivered branch, command that has not run, outage and recovery. */
+  static List<ObjectNode> formatEntry(LedgerEntry entry, long firstUnconfirmedSequence) {
+    boolean isUnconfirmed =
+        firstUnconfirmedSequence > 0 && entry.getSequence() >= firstUnconfirmedSequence;
     List<ObjectNode> lines = new ArrayList<>();
     for (int index = 0; index < entry.getResultsCount(); index++) {
-      lines.addAll(formatBranch(entry, index));
+      lines.addAll(formatBranch(entry, index, isUnconfirmed));
     }
     for (CommandRefusal refusal : entry.getRefusalsList()) {
       lines.add(
@@ -89,7 +92,8 @@ final class LedgerJson {
     return lines;
   }
 
-  private static List<ObjectNode> formatBranch(LedgerEntry entry, int index) {
+  private static List<ObjectNode> formatBranch(
+      LedgerEntry entry, int index, boolean isUnconfirmed) {
     Applied applied = StreamBlock.parseResult(entry.getResults(index)).getApplied();
     boolean isReinstated = index < entry.getRepeatedBranchCount();
     ObjectNode delivery =
@@ -100,12 +104,14 @@ final class LedgerJson {
     }
     ArrayNode effects = delivery.putArray("effects");
     List<ObjectNode> lines = new ArrayList<>(List.of(delivery));
+    boolean isSkipped = GroupState.isCommandSkipped(entry, applied.getCommitTimestamp());
+    String commandType = isSkipped ? "skipped_command" : "unconfirmed_command";
     for (DeliveredEffect effect : AppliedCursor.decodeBranch(applied).effects()) {
-      if (entry.getAreCommandsSkipped()
+      if ((isSkipped || isUnconfirmed)
           && !isReinstated
           && effect.effect() instanceof Effect.ExternalCommand command) {
         lines.add(
-            startLine("skipped_command", entry, applied.getDecision(), applied.getCommitTimestamp())
+            startLine(commandType, entry, applied.getDecision(), applied.getCommitTimestamp())
                 .put("resource", command.resource())
                 .put("command", command.command()));
       } else {

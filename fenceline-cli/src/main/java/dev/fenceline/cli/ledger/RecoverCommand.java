@@ -1,6 +1,9 @@
 package dev.fenceline.cli.ledger;
 
-import dev.fenceline.client.delivery.EffectConsumer;
+import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.internal.NettyClients;
+import dev.fenceline.client.stream.ConsumerEndpoint;
+import dev.fenceline.client.stream.HeadKind;
 import dev.fenceline.ledger.LedgerDirectory;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
@@ -44,7 +47,7 @@ final class RecoverCommand implements Callable<Integer> {
       names = "--through-sequence",
       paramLabel = "N",
       description =
-          "The last block that the shard may have delivered, or 0 for a new shard. Default: the group's head.")
+          "The last block that the shard may have delivered, or 0 if no shard has delivered any. Default and maximum: the group's head.")
   @Nullable Long throughSequence;
 
   @Option(
@@ -57,16 +60,10 @@ final class RecoverCommand implements Callable<Integer> {
     checkOptions();
     ClusterDirectory directory = options.openDirectory();
     Principal shard = options.getShard();
-    try (EffectConsumer consumer = EffectConsumer.open(directory.getRoot(), shard)) {
+    try (var _ = options.lockShard(directory);
+        ConsumerEndpoint consumer = NettyClients.openConsumer(directory, shard, _ -> {})) {
       for (int group : options.groups) {
-        LedgerRecovery recovery =
-            LedgerRecovery.newBuilder()
-                .setSkipsCommands(commandPolicy.equals("skip"))
-                .setThroughSequence(
-                    Objects.requireNonNullElseGet(
-                        throughSequence,
-                        () -> consumer.readHead(group, HEAD_TIMEOUT).join().getSequence()))
-                .build();
+        LedgerRecovery recovery = createRecovery(consumer, group);
         long keptSequence =
             new LedgerDirectory(directory, shard).recoverGroup(group, recovery, !isRebuild);
         spec.commandLine()
@@ -85,6 +82,20 @@ final class RecoverCommand implements Callable<Integer> {
         .println(
             "Outage changes after kept_sequence are lost. Start the shard, and check its outages with `external status`.");
     return 0;
+  }
+
+  private LedgerRecovery createRecovery(ConsumerEndpoint consumer, int group) {
+    LedgerRecovery.Builder recovery =
+        LedgerRecovery.newBuilder().setSkipsCommands(commandPolicy.equals("skip"));
+    long maxSequence = Objects.requireNonNullElse(throughSequence, Long.MAX_VALUE);
+    if (maxSequence > 0) {
+      Position head =
+          consumer.readHead(group, HeadKind.CERTIFIED_OR_SUSPENDED, HEAD_TIMEOUT).join();
+      recovery
+          .setThroughSequence(Math.min(maxSequence, head.getSequence()))
+          .setEndEpoch(head.getEpoch() + 1);
+    }
+    return recovery.build();
   }
 
   private void checkOptions() {

@@ -4,6 +4,7 @@ import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.cli.ProcessFile;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Mixin;
@@ -38,8 +39,8 @@ final class StoppedShardOptions {
     return Principal.ofConsumer(index);
   }
 
-  /** Throws unless the shard consumes the groups and is stopped. */
-  ClusterDirectory openDirectory() throws IOException {
+  /** Throws unless the shard consumes the groups. */
+  ClusterDirectory openDirectory() {
     ClusterDirectory directory = directoryOption.open();
     List<Integer> consumedGroups = directory.getConfig().getMember(getShard()).consumedGroups();
     if (!consumedGroups.containsAll(groups)) {
@@ -47,9 +48,14 @@ final class StoppedShardOptions {
           spec.commandLine(),
           "--group is " + groups + ", but the shard consumes " + consumedGroups);
     }
+    return directory;
+  }
+
+  /** Throws unless the shard is stopped, and keeps it from starting until the result is closed. */
+  Closeable lockShard(ClusterDirectory directory) throws IOException {
     if (ProcessFile.findProcess(directory, getShard()).isPresent()) {
       throw new IOException(getShard() + " is running; stop it first");
     }
-    return directory;
+    return ProcessFile.lockOwnership(directory, getShard());
   }
 }

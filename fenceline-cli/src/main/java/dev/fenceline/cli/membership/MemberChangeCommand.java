@@ -1,9 +1,11 @@
 package dev.fenceline.cli.membership;
 
 import dev.fenceline.cli.ProcessFile;
+import dev.fenceline.ledger.GroupAssignments;
 import dev.fenceline.ledger.LedgerDirectory;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.MemberSecrets;
 import dev.fenceline.protocol.crypto.CertificateAuthority;
@@ -52,9 +54,21 @@ abstract class MemberChangeCommand extends ChangeCommand {
     return bundle;
   }
 
+  /** Throws if {@code entry} gives a group a second ledger shard. */
+  void checkSingleShard(ClusterConfig config, ClusterConfig.Member entry) {
+    for (int group : entry.port() == 0 ? List.<Integer>of() : entry.consumedGroups()) {
+      for (Principal shard : GroupAssignments.listShards(config, group)) {
+        checkUsage(
+            shard.equals(getMember()),
+            "group=%d has the ledger shard %s, and a second one would run its commands again; take the group from %2$s first"
+                .formatted(group, shard));
+      }
+    }
+  }
+
   /**
-   * Deletes the empty journals that {@code member add} has left in a shard's bundle. On the shard's
-   * host they would replace the real ones, and it would repeat its commands.
+   * Deletes the empty journals that an older {@code member add} has left in a shard's bundle. On
+   * the shard's host they would replace the real ones, and it would repeat its commands.
    */
   private void deleteUnusedJournals(Path bundleRoot) throws IOException {
     if (!Files.exists(ClusterDirectory.getClusterFile(bundleRoot))) {

@@ -51,11 +51,11 @@ public final class MemberCommand {
         var member =
             new ClusterConfig.Member(
                 secrets.getPublicKey(), "localhost", 0, 0, Set.of(), List.of());
+        ClusterConfig.Member added =
+            address.applyTo(config, principal, access.applyTo(principal, member));
+        checkSingleShard(config, added);
         MembershipChange.Builder change =
-            MembershipChanges.createMemberChange(
-                config,
-                principal,
-                address.applyTo(config, principal, access.applyTo(principal, member)));
+            MembershipChanges.createMemberChange(config, principal, added);
         session.checkChange(change);
         DurableFiles.replaceFile(marker, secrets.getPublicKey().toByteArray());
         session.publishChange(change, secrets);
@@ -69,14 +69,14 @@ public final class MemberCommand {
         printLine("Completing the interrupted addition, with the key and options that it chose.");
       }
       ClusterDirectory directory = session.getDirectory();
-      ClusterDirectory bundle = writeBundle(directory);
-      ClusterDirectory shardDirectory =
-          Files.isDirectory(ClusterDirectory.getBundleRoot(directory.getRoot()))
-              ? bundle
-              : directory;
-      if (session.getConfig().listLedgerShards().contains(principal)
-          && !Files.exists(shardDirectory.getDataDirectory(principal))) {
-        new LedgerDirectory(shardDirectory, principal).format();
+      writeBundle(directory);
+      if (session.getConfig().listLedgerShards().contains(principal)) {
+        // An empty journal would repeat the commands of any earlier shard of its groups.
+        List<Integer> groups = session.getConfig().getMember(principal).consumedGroups();
+        printLine(
+            "%s starts only after a recovery on its host. %s"
+                .formatted(
+                    principal, new LedgerDirectory(directory, principal).describeRecovery(groups)));
       }
       Files.delete(marker);
       DurableFiles.syncFile(directory.getRoot());
@@ -94,6 +94,7 @@ public final class MemberCommand {
       ClusterConfig.Member member = config.getMember(getMember());
       ClusterConfig.Member edited =
           address.applyTo(config, getMember(), access.applyTo(getMember(), member));
+      checkSingleShard(config, edited);
       // An unchanged entry is published too: the file may have an edit that no group has applied.
       session.publishChange(
           MembershipChanges.createMemberChange(config, getMember(), edited), null);

@@ -7,7 +7,9 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fenceline.cli.CommandResult;
+import dev.fenceline.cli.ProcessFile;
 import dev.fenceline.client.ledger.LedgerClient;
+import dev.fenceline.ledger.LedgerDirectory;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.evidence.EvidenceFiles;
@@ -25,12 +27,14 @@ import dev.fenceline.testkit.fixture.SigningGroup;
 import dev.fenceline.testkit.fixture.StreamSource;
 import java.io.InputStream;
 import java.net.URI;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -188,6 +192,82 @@ final class ExternalServiceIT extends ScriptedGroupFixture {
                 () -> operator.readStatus(0).join(),
                 current -> current.getSequence() == 2 || !current.getStreamError().isEmpty());
     assertThat(status.getStreamError()).startsWith("POSITION_ACKNOWLEDGED");
+  }
+
+  @Test
+  void reportsAnExecutionOnlyOnceAnEarlierCopyOfItsDiskIsDetectable() throws Exception {
+    sources.forEach(source -> source.setSubmitFilter(_ -> null));
+    DecisionKey decision = commitEffect(group, new Effect.ExternalCommand(ACCOUNT, "lift"));
+    awaitDelivery();
+    var answer = operator.readCommandState(ACCOUNT, decision, 1);
+    assertThat(readRecord())
+        .map(line -> line.get("type").asText())
+        .containsExactly("delivery", "unconfirmed_command");
+    assertThat(answer).isNotDone();
+
+    ConsumerPosition acknowledged =
+        ConsumerPosition.newBuilder().setAcknowledgedSequence(1).build();
+    for (StreamSource source : sources) {
+      source.setStatusFilter(status -> status.addConsumers(acknowledged));
+      source.setSubmitFilter(reply -> reply);
+    }
+    assertThat(answer.join().getState()).isEqualTo(CommandState.COMMAND_EXECUTED);
+    assertThat(readRecord())
+        .map(line -> line.at("/effects/0/command").asText())
+        .containsExactly("lift");
+
+    cluster.killMember(SHARD);
+    DurableFiles.deleteRecursively(directory.getDataDirectory(SHARD));
+    new LedgerDirectory(directory, SHARD).format();
+    cluster.start(List.of(SHARD));
+    assertThat(operator.readCommandState(ACCOUNT, decision, 1).join().getState())
+        .isEqualTo(CommandState.COMMAND_UNKNOWN);
+  }
+
+  @Test
+  void needsAChoiceForCommandsAfterARestoreThatItHasMissed() throws Exception {
+    commitLine(group, 1);
+    awaitDelivery();
+    cluster.killMember(SHARD);
+    DecisionKey decision = commitEffect(group, new Effect.ExternalCommand(ACCOUNT, "lift"));
+    SigningGroup lost = group;
+    group = lost.createRestoredGroup(1);
+    group.reinstateBlocks(lost, 2);
+    sources.forEach(source -> source.setGroup(group));
+    cluster.start(List.of(SHARD));
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> operator.readStatus(0).join().getStreamError().startsWith("COMMANDS_UNCERTAIN"));
+    assertThat(operator.readCommandState(ACCOUNT, decision, 2).join().getState())
+        .isEqualTo(CommandState.COMMAND_UNKNOWN);
+    cluster.killMember(SHARD);
+
+    // The recovery waits for the head, and meanwhile keeps the shard from starting.
+    AtomicInteger pollCount = new AtomicInteger();
+    for (StreamSource source : sources) {
+      source.setStatusFilter(status -> status.setRequestId(pollCount.incrementAndGet()));
+    }
+    CompletableFuture<CommandResult> recovery =
+        CompletableFuture.supplyAsync(
+            () ->
+                runCommand(
+                    "external",
+                    "recover",
+                    "--directory",
+                    root,
+                    "--index=0",
+                    "--group=0",
+                    "--commands=execute"));
+    await().atMost(TIMEOUT).until(() -> pollCount.get() > 2 * sources.size());
+    assertThatThrownBy(() -> ProcessFile.lockOwnership(directory, SHARD))
+        .isInstanceOf(OverlappingFileLockException.class);
+    sources.forEach(source -> source.setStatusFilter(_ -> {}));
+    recovery.join().getOutput();
+    cluster.start(List.of(SHARD));
+    awaitDelivery();
+    assertThat(operator.readCommandState(ACCOUNT, decision, 2).join().getState())
+        .isEqualTo(CommandState.COMMAND_EXECUTED);
   }
 
   @Test

@@ -61,6 +61,7 @@ abstract class ScriptedGroupFixture {
       nodes.add(new NettyNode(directory, replica));
       sources.add(
           nodes.getLast().start(environment -> new StreamSource(environment.scheduler(), group)));
+      sources.getLast().setSubmitFilter(reply -> reply);
       nodes.getLast().listen();
     }
     cluster.start(List.of(SHARD));

@@ -12,6 +12,7 @@ import dev.fenceline.client.Branch;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.client.ledger.LedgerClient;
+import dev.fenceline.ledger.LedgerDirectory;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.certificate.CertificateJson;
@@ -298,11 +299,20 @@ class MembershipIT {
   }
 
   private void rotateAddedShard() throws IOException {
-    // With host bundles, a new shard's journals go into its own bundle.
     Files.createDirectory(ClusterDirectory.getBundleRoot(root));
     Path bundleData = root.resolve("members/consumer-1/data");
-    runCommand("member", "add", "consumer-1", "--groups", 0, "--port", FreePorts.findRange(1))
-        .getOutput();
+    Object[] addition = {
+      "member", "add", "consumer-1", "--groups", 0, "--port", FreePorts.findRange(1)
+    };
+    assertThat(runCommand(addition).errors()).contains("has the ledger shard consumer-0");
+    runCommand("member", "revoke", "consumer-0").getOutput();
+    assertThat(runCommand(addition).getOutput()).contains("external recover");
+    assertThat(bundleData).doesNotExist();
+
+    // An earlier release has put a new shard's journals into its bundle.
+    new LedgerDirectory(
+            ClusterDirectory.open(root.resolve("members/consumer-1")), Principal.ofConsumer(1))
+        .format();
     assertThat(bundleData).isNotEmptyDirectory();
 
     runCommand("member", "rotate", "consumer-1").getOutput();

@@ -31,6 +31,9 @@ public final class GroupStream {
   /** A source that is silent this long after a page causes one early poll of the heads. */
   private static final long SILENCE_PROBE_MS = 150;
 
+  /** Unproven blocks count as a higher head after this time, so that they cannot stay for ever. */
+  private static final long PROOF_TIMEOUT_MS = 10_000;
+
   /** How long a closing stream waits for the confirmation of its last acknowledgement. */
   static final long CLOSE_TIMEOUT_MS = 3_000;
 
@@ -59,6 +62,7 @@ public final class GroupStream {
   /** This stream's share of the context's count. */
   private long unprovenByteCount;
 
+  private long proofDeadlineMs;
   private long polledSequence;
 
   /** The from_sequence of the request that awaits its page, or 0. */
@@ -184,9 +188,9 @@ public final class GroupStream {
       isProbeArmed &= !isSilent;
       pollHeads();
     }
-    // A source that has sent blocks also owes their proof.
+    boolean isProofDue = unprovenByteCount > 0 && context.getTimeMs() >= proofDeadlineMs;
     long expectedSequence =
-        Math.max(getHead().getSequence(), position.sequence() + (unprovenByteCount > 0 ? 1 : 0));
+        Math.max(getHead().getSequence(), position.sequence() + (isProofDue ? 1 : 0));
     source.limitTarget(expectedSequence);
     if (needsPages()
         && positionCheck.isReady()
@@ -312,6 +316,9 @@ public final class GroupStream {
 
   private void updateUnprovenByteCount() {
     long byteCount = pages.getUnprovenByteCount() + fragments.getOffset();
+    if (unprovenByteCount == 0) {
+      proofDeadlineMs = context.getTimeMs() + PROOF_TIMEOUT_MS;
+    }
     context.unprovenByteCount().addAndGet(byteCount - unprovenByteCount);
     unprovenByteCount = byteCount;
   }

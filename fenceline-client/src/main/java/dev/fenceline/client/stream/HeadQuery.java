@@ -17,7 +17,8 @@ final class HeadQuery implements HeadTracker.Listener {
   private final StreamContext context;
   private final int group;
   private final HeadKind kind;
-  private final long deadlineMs;
+  private final long startMs;
+  private final Duration timeout;
   private final CompletableFuture<Position> result;
   private final HeadTracker heads;
 
@@ -35,7 +36,8 @@ final class HeadQuery implements HeadTracker.Listener {
     this.context = context;
     this.group = group;
     this.kind = kind;
-    this.deadlineMs = context.getTimeMs() + timeout.toMillis();
+    this.startMs = context.getTimeMs();
+    this.timeout = timeout;
     this.result = result;
     this.heads = new HeadTracker(context, group, this);
     this.highestHead = Position.createStart(group);
@@ -58,7 +60,7 @@ final class HeadQuery implements HeadTracker.Listener {
   }
 
   void pollUntilDone() {
-    if (context.getTimeMs() >= deadlineMs) {
+    if (Duration.ofMillis(context.getTimeMs() - startMs).compareTo(timeout) >= 0) {
       failQuery(
           DeliveryException.Code.UNAVAILABLE,
           "no 5 active replicas reported the head within the timeout");

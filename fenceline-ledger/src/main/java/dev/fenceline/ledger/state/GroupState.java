@@ -12,13 +12,16 @@ import dev.fenceline.protocol.wire.CommandAnswer;
 import dev.fenceline.protocol.wire.CommandQuery;
 import dev.fenceline.protocol.wire.CommandRefusal;
 import dev.fenceline.protocol.wire.CommandState;
+import dev.fenceline.protocol.wire.LedgerAssignment;
 import dev.fenceline.protocol.wire.LedgerEntry;
+import dev.fenceline.protocol.wire.LedgerEntryOrBuilder;
 import dev.fenceline.protocol.wire.LedgerRecovery;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.LedgerStatusOrBuilder;
 import dev.fenceline.protocol.wire.Outage;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
+import dev.fenceline.protocol.wire.UnverifiedRestore;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -28,6 +31,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The service's state for one group: a deterministic function of the journal's entries. */
 public final class GroupState {
@@ -55,8 +59,9 @@ public final class GroupState {
   }
 
   /** Starts at {@code copy}. The state of each command that it may include is unknown. */
-  public static GroupState fromCopy(StateCopy copy) {
+  public static GroupState fromCopy(StateCopy copy, LedgerAssignment assignment) {
     GroupState state = new GroupState();
+    state.status.setAssignment(assignment);
     copy.resources().forEach(state.resources::addCopiedResource);
     state.status.setSequence(copy.position().getSequence()).setPosition(copy.position().toString());
     state.recoveries.addRecovery(
@@ -71,6 +76,20 @@ public final class GroupState {
 
   /** Applies an entry, and returns it with its branch id prefixes and refusals filled in. */
   public LedgerEntry applyEntry(LedgerEntry entry) {
+    status.setUptimeUs(entry.getUptimeUs());
+    if (entry.hasAssignment()) {
+      status.setAssignment(entry.getAssignment());
+    }
+    if (entry.hasUnverifiedRestore()) {
+      status.setUnverifiedRestore(entry.getUnverifiedRestore());
+      return entry;
+    }
+    if (entry.getConfirmedSequence() > 0) {
+      long sequence = entry.getConfirmedSequence();
+      status.setFirstUnconfirmedSequence(
+          sequence >= status.getLastCommandSequence() ? 0 : sequence + 1);
+      return entry;
+    }
     Outage outage = entry.getOutage();
     if (entry.hasOutage()) {
       outages.compute(outage.getResource(), (resource, old) -> outage.getIsDown() ? outage : null);
@@ -81,7 +100,8 @@ public final class GroupState {
       return entry;
     }
     if (entry.hasRewind()) {
-      status.setRewind(entry.getRewind());
+      // A journal from before a restore runs no command of the lost history without a recovery.
+      status.setRewind(entry.getRewind()).clearFirstUnconfirmedSequence();
       return entry;
     }
     LedgerEntry.Builder completed = entry.toBuilder().clearBranchIdPrefixes().clearRefusals();
@@ -108,6 +128,30 @@ public final class GroupState {
       results.addAll(StreamBlock.selectApplied(block.getResultsList()));
     }
     return results;
+  }
+
+  /** Returns whether {@code entry} did not execute the commands with this commit timestamp. */
+  public static boolean isCommandSkipped(LedgerEntryOrBuilder entry, long commitTimestamp) {
+    return entry.getAreCommandsSkipped()
+        || (entry.getMaxSkippedTimestamp() > 0
+            && commitTimestamp <= entry.getMaxSkippedTimestamp());
+  }
+
+  /** Returns the first block whose commands may lack a certified acknowledgement, or 0. */
+  public long getFirstUnconfirmedSequence() {
+    return status.getFirstUnconfirmedSequence();
+  }
+
+  public UnverifiedRestore getUnverifiedRestore() {
+    return status.getUnverifiedRestore();
+  }
+
+  public @Nullable LedgerAssignment findAssignment() {
+    return status.hasAssignment() ? status.getAssignment() : null;
+  }
+
+  public long getUptimeMicros() {
+    return status.getUptimeUs();
   }
 
   public Position getPosition(int group) {
@@ -159,6 +203,12 @@ public final class GroupState {
   }
 
   /** A resource applies branches in commit order, so its last commit tells what is delivered. */
+  public boolean isUndelivered(CommandQuery query) {
+    var commit = new CommitPosition(query.getCommitTimestamp(), query.getDecision());
+    return !recoveries.isInSkippedRange(commit.timestamp())
+        && resources.getResource(query.getResource()).getLastCommit().compareTo(commit) < 0;
+  }
+
   public CommandAnswer answerQuery(CommandQuery query) {
     List<CommandRefusal> matches =
         refusals.stream()
@@ -171,12 +221,15 @@ public final class GroupState {
       state = CommandState.COMMAND_REFUSED;
     } else if (recoveries.isInSkippedRange(commit.timestamp())) {
       state = CommandState.COMMAND_UNKNOWN;
-    } else if (resources.getResource(query.getResource()).getLastCommit().compareTo(commit) < 0) {
+    } else if (isUndelivered(query)) {
+      UnverifiedRestore restore = status.getUnverifiedRestore();
+      boolean isUnverified =
+          recoveries.getPolicy(restore) != Recoveries.CommandPolicy.EXECUTE
+              && commit.timestamp() <= Recoveries.getMaxTimestamp(restore);
       state =
-          recoveries.isSkippingCommands()
+          recoveries.isSkippingCommands() || isUnverified
               ? CommandState.COMMAND_UNKNOWN
               : CommandState.COMMAND_PENDING;
-
     } else if (commit.timestamp() <= evictedRefusalTimestamp) {
       state = CommandState.COMMAND_EXPIRED;
     } else {
@@ -228,7 +281,7 @@ public final class GroupState {
     if (entry.hasProof()) {
       status.setProof(entry.getProof());
     }
-    recoveries.onSequenceApplied(entry.getSequence());
+    recoveries.onDeliveryApplied(entry);
   }
 
   private void applyBranch(Applied applied, LedgerEntry.Builder entry) {
@@ -255,9 +308,15 @@ public final class GroupState {
 
   private void runCommand(
       Applied applied, String resource, EffectCursor cursor, LedgerEntry.Builder entry) {
-    if (entry.getAreCommandsSkipped()) {
+    if (isCommandSkipped(entry, applied.getCommitTimestamp())) {
       recoveries.onCommandSkipped(applied.getCommitTimestamp());
       return;
+    }
+    if (entry.getNeedsConfirmation()) {
+      status.setLastCommandSequence(entry.getSequence());
+      if (status.getFirstUnconfirmedSequence() == 0) {
+        status.setFirstUnconfirmedSequence(entry.getSequence());
+      }
     }
     Outage outage = outages.get(resource);
     if (outage == null) {

@@ -1,11 +1,24 @@
 package dev.fenceline.ledger.state;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.client.delivery.Position;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerRecovery;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.UnverifiedRestore;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The operator's recoveries of one group, and the commands that they skipped. */
 public final class Recoveries {
+  /** The operator's choice for commands that may have run already. */
+  public enum CommandPolicy {
+    EXECUTE,
+    SKIP,
+    UNDECIDED
+  }
+
   /** Oldest first. Only the last one can be in progress. */
   private final List<LedgerRecovery.Builder> recoveries = new ArrayList<>();
 
@@ -14,13 +27,49 @@ public final class Recoveries {
     return !recoveries.isEmpty() && !recoveries.getLast().getIsComplete();
   }
 
-  /** Returns the last block that the recovery in progress may repeat, or 0. */
-  public long getReplayEndSequence() {
-    return isInProgress() ? recoveries.getLast().getThroughSequence() : 0;
+  /** Returns the last block that the recovery in progress may repeat. */
+  public Position getReplayEnd(int group) {
+    if (!isInProgress()) {
+      return Position.createStart(group);
+    }
+    return new Position(group, recoveries.getLast().getThroughSequence(), getLastEpoch(), "");
   }
 
-  public boolean skipsCommandsAt(long sequence) {
-    return isSkippingCommands() && sequence <= recoveries.getLast().getThroughSequence();
+  /** Returns whether the recovery in progress skips every command of this block. */
+  public boolean skipsCommandsAt(Receipt receipt) {
+    return skipsSequence(receipt) && Restores.getRestartEpoch(receipt) <= getLastEpoch();
+  }
+
+  /** Returns whether this block replaces one whose commands the recovery in progress skips. */
+  public boolean isSkipInterrupted(Receipt receipt) {
+    return skipsSequence(receipt)
+        && Restores.getRestartEpoch(receipt) >= recoveries.getLast().getEndEpoch();
+  }
+
+  /** Returns what to do with the commands that committed before {@code restore} was accepted. */
+  public CommandPolicy getPolicy(UnverifiedRestore restore) {
+    if (restore.getRestartEpoch() == 0) {
+      return CommandPolicy.EXECUTE;
+    }
+    if (!recoveries.isEmpty() && recoveries.getLast().getEndEpoch() > restore.getRestartEpoch()) {
+      return recoveries.getLast().getSkipsCommands() ? CommandPolicy.SKIP : CommandPolicy.EXECUTE;
+    }
+    return restore.getSkipsCommands() ? CommandPolicy.SKIP : CommandPolicy.UNDECIDED;
+  }
+
+  /** Returns the highest commit timestamp of a command that {@code restore} may have hidden. */
+  public static long getMaxTimestamp(UnverifiedRestore restore) {
+    return restore.getResumeTimestamp() == 0 ? Long.MAX_VALUE : restore.getResumeTimestamp();
+  }
+
+  private boolean skipsSequence(Receipt receipt) {
+    return isSkippingCommands()
+        && receipt.getSequence() <= recoveries.getLast().getThroughSequence();
+  }
+
+  private long getLastEpoch() {
+    long endEpoch = recoveries.getLast().getEndEpoch();
+    return endEpoch == 0 ? Long.MAX_VALUE : endEpoch - 1;
   }
 
   boolean isSkippingCommands() {
@@ -55,9 +104,23 @@ public final class Recoveries {
         .setSkippedCommandCount(recovery.getSkippedCommandCount() + 1);
   }
 
-  void onSequenceApplied(long sequence) {
-    if (isInProgress() && sequence >= recoveries.getLast().getThroughSequence()) {
+  /** A recovery ends at its last block, or at a restore that has discarded that block. */
+  void onDeliveryApplied(LedgerEntry entry) {
+    if (isInProgress()
+        && (entry.getSequence() >= recoveries.getLast().getThroughSequence()
+            || readRestartEpoch(entry) > getLastEpoch())) {
       recoveries.getLast().setIsComplete(true);
+    }
+  }
+
+  private static long readRestartEpoch(LedgerEntry entry) {
+    try {
+      return entry.getBlocksCount() == 0
+          ? 0
+          : Restores.getRestartEpoch(
+              Receipt.parseFrom(entry.getBlocksList().getLast().getReceipt()));
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IllegalArgumentException("a recorded receipt is malformed", exception);
     }
   }
 }

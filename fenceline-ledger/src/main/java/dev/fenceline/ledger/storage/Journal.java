@@ -8,13 +8,14 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -86,15 +87,17 @@ public final class Journal implements Closeable {
 
   /**
    * Gives the new directory {@code target} the snapshot of {@code source}, if that is intact, and
-   * the entries before the first damage. It links complete files, and does not change {@code
-   * source}.
+   * the entries before the first damage after it, without those before a missing older segment. It
+   * links complete files, and does not change {@code source}.
    */
   public static void copyIntactPrefix(Path source, Path target) throws IOException {
     Files.createDirectory(target);
     long firstKey = Segments.getNextKey(new SnapshotFile(source).linkIfIntact(target));
     JournalScan scan = new JournalScan(source, firstKey, _ -> {});
     SyncMarker end = scan.getEnd();
-    for (Path file : scan.getSegments().headMap(end.segmentKey()).values()) {
+    long missingKey =
+        Segments.findLastMissingKey(scan.getSegments(), new SnapshotFile(target).readSegmentKeys());
+    for (Path file : scan.getSegments().subMap(missingKey, end.segmentKey()).values()) {
       Files.createLink(target.resolve(file.getFileName()), file);
     }
     Path lastFile = Segments.getFile(target, end.segmentKey());
@@ -175,12 +178,35 @@ public final class Journal implements Closeable {
     return byteCount;
   }
 
-  /** Deletes the segments before {@code key} that were complete at {@code time}. */
-  public void deleteSegments(long key, Instant time) throws IOException {
+  public List<Long> listSegmentKeys() {
+    return List.copyOf(segments.keySet());
+  }
+
+  /**
+   * Deletes the segments before {@code key} that were complete at {@code maxUptimeMicros}.
+   *
+   * @param lastUptimeMicros that of the journal's last entry
+   */
+  public void deleteSegments(long key, long maxUptimeMicros, long lastUptimeMicros)
+      throws IOException {
     while (segments.firstKey() < key
-        && Files.getLastModifiedTime(segments.firstEntry().getValue()).toInstant().isBefore(time)) {
+        && readUptimeAfter(segments.firstKey()).orElse(lastUptimeMicros) <= maxUptimeMicros) {
       Files.delete(segments.pollFirstEntry().getValue());
+      syncDirectory(directory);
     }
+  }
+
+  /** Returns the uptime of the first intact entry that starts a segment after {@code key}. */
+  private OptionalLong readUptimeAfter(long key) throws IOException {
+    for (Path file : segments.tailMap(key, false).values()) {
+      try (FileChannel input = FileChannel.open(file)) {
+        return OptionalLong.of(
+            JournalRecord.readPrefix(input, 0).readEntry(input, false).getUptimeUs());
+      } catch (JournalRecord.DamageException | NoSuchFileException _) {
+        // A later segment gives an upper bound. A request for the record reports the damage.
+      }
+    }
+    return OptionalLong.empty();
   }
 
   /** Syncs, and returns a view of the entries up to {@code generation} for another thread. */

@@ -79,6 +79,11 @@ public record JournalView(List<Segment> segments, long firstRetainedSequence) {
             byteCount += entry.getSerializedSize();
           }
         }
+        if (previousSequence < segment.maxSequence() && !segment.equals(segments.getLast())) {
+          throw new IOException(
+              "%s ends at sequence=%d, and the blocks from there through sequence=%d are missing"
+                  .formatted(segment.file(), previousSequence, segment.maxSequence()));
+        }
       } catch (JournalRecord.DamageException exception) {
         throw new IOException(segment.file() + ": " + exception.getMessage(), exception);
       }

@@ -4,6 +4,7 @@ import dev.fenceline.ledger.state.GroupState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -21,6 +22,21 @@ public final class Segments {
   /** Returns the key of a segment that starts directly after {@code state}. */
   public static long getNextKey(GroupState state) {
     return createKey(state.getRecordedGeneration(), state.getRecordedSequence() + 1);
+  }
+
+  /** Throws if one of {@code keys} is missing after the oldest segment, so not by retention. */
+  public static void checkListedSegments(Path directory, List<Long> keys) throws IOException {
+    long missingKey = findLastMissingKey(listSegments(directory), keys);
+    if (missingKey > 0) {
+      throw new IOException(getFile(directory, missingKey) + " is missing");
+    }
+  }
+
+  /** Returns the highest of {@code keys} that lies in a gap of {@code segments}, or 0. */
+  static long findLastMissingKey(NavigableMap<Long, Path> segments, List<Long> keys) {
+    return keys.stream()
+        .filter(key -> !segments.containsKey(key) && segments.lowerKey(key) != null)
+        .reduce(0L, Math::max);
   }
 
   static long createKey(int generation, long firstSequence) {

@@ -1,0 +1,66 @@
+package dev.fenceline.ledger;
+
+import dev.fenceline.ledger.state.GroupState;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.MembershipLog;
+import dev.fenceline.protocol.wire.LedgerAssignment;
+import dev.fenceline.protocol.wire.MemberEntry;
+import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.protocol.wire.SignedChange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells whether a journal holds every command of its group. A group forgets the acknowledgements of
+ * a consumer that it loses, so they cannot show that after a change of its shard.
+ */
+public final class GroupAssignments {
+  private GroupAssignments() {}
+
+  public static List<Principal> listShards(ClusterConfig config, int group) {
+    return config.listLedgerShards().stream()
+        .filter(shard -> config.getMember(shard).consumedGroups().contains(group))
+        .toList();
+  }
+
+  static LedgerAssignment getAssignment(ClusterConfig config, Principal shard, int group) {
+    LedgerAssignment.Builder assignment = LedgerAssignment.newBuilder().setConsumer(shard.index());
+    for (SignedChange signed : config.log().listChangesAfter(0)) {
+      MembershipChange change = MembershipLog.parseChange(signed);
+      MemberEntry entry = change.getMember().getEntry();
+      boolean hasGroup = entry.getPort() != 0 && entry.getGroupsList().contains(group);
+      if (change.hasMember() && hasGroup != (change.getMember().getPrincipal() == shard.encode())) {
+        assignment.setGeneration(change.getGeneration());
+      }
+    }
+    return assignment.build();
+  }
+
+  /** Returns why {@code shard} must not continue from {@code state}, or null. */
+  static @Nullable String describeConflict(
+      ClusterConfig config, Principal shard, int group, GroupState state) {
+    List<Principal> shards = listShards(config, group);
+    if (shards.indexOf(shard) != 0) {
+      return shards.contains(shard)
+          ? "group=%d has the shards %s, and each would run its commands; remove it from one with `fenceline member edit --groups` or `member revoke`"
+              .formatted(group, shards)
+          : "group=%d is no longer assigned to %s".formatted(group, shard);
+    }
+    LedgerAssignment recorded = state.findAssignment();
+    if (recorded == null
+        && state.getRecordedSequence() + state.getStatus().getRecoveriesCount() > 0) {
+      // An earlier release wrote the journal.
+      return null;
+    }
+    if (recorded != null && recorded.getConsumer() != shard.index()) {
+      return "the journal of group=%d is that of consumer-%d"
+          .formatted(group, recorded.getConsumer());
+    }
+    int generation = getAssignment(config, shard, group).getGeneration();
+    return generation > (recorded == null ? 0 : recorded.getGeneration())
+        ? "%s did not have group=%d at membership generation=%d, so its journal may lack commands that have run"
+            .formatted(shard, group, generation)
+        : null;
+  }
+}

@@ -1,0 +1,94 @@
+package dev.fenceline.ledger;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.ClusterGenerator;
+import dev.fenceline.protocol.config.ClusterLayout;
+import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.protocol.wire.LedgerRecovery;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each of two shards starts with the group of its own index. */
+final class GroupAssignmentsTest {
+  private static final Principal FIRST = Principal.ofConsumer(0);
+  private static final Principal SECOND = Principal.ofConsumer(1);
+
+  private ClusterDirectory directory;
+
+  @BeforeEach
+  void createCluster(@TempDir Path root) throws IOException {
+    directory =
+        new ClusterGenerator(ClusterLayout.createLocal(2, 2, 1, 2, 15_900), Map.of())
+            .writeTo(root.resolve("cluster"));
+    new LedgerDirectory(directory, FIRST).format();
+    new LedgerDirectory(directory, SECOND).format();
+  }
+
+  @Test
+  void needsARecoveryOfAGroupThatReturnsToItsShard() throws IOException {
+    setGroups(FIRST, 0);
+    openGroup(FIRST);
+    setGroups(FIRST);
+    setGroups(FIRST, 0);
+    assertThatThrownBy(() -> openGroup(FIRST)).hasMessageContaining("generation=2");
+    recoverGroup(FIRST);
+    openGroup(FIRST);
+  }
+
+  @Test
+  void needsARecoveryOfTheJournalOfAnotherShard() throws IOException {
+    recoverGroup(FIRST);
+    setGroups(FIRST);
+    setGroups(SECOND, 0, 1);
+    Files.move(
+        directory.getDataDirectory(FIRST).resolve("group-0"),
+        directory.getDataDirectory(SECOND).resolve("group-0"));
+    assertThatThrownBy(() -> openGroup(SECOND)).hasMessageContaining("that of consumer-0");
+    recoverGroup(SECOND);
+    openGroup(SECOND);
+  }
+
+  @Test
+  void startsNoSecondShardOfAGroup() throws IOException {
+    setGroups(SECOND, 0, 1);
+    recoverGroup(SECOND);
+    assertThatThrownBy(() -> openGroup(SECOND)).hasMessageContaining("each would run its commands");
+  }
+
+  private void setGroups(Principal shard, Integer... groups) {
+    ClusterConfig config = directory.getConfig();
+    var change =
+        MembershipChanges.createMemberChange(
+            config, shard, config.getMember(shard).withAccess(Set.of(), List.of(groups)));
+    directory =
+        directory.withConfig(
+            MembershipChanges.applyChanges(
+                config,
+                List.of(
+                    MembershipChanges.signChange(
+                        config, directory.loadKeyring(Principal.OPERATOR), change))));
+  }
+
+  private void recoverGroup(Principal shard) throws IOException {
+    new LedgerDirectory(directory, shard)
+        .recoverGroup(0, LedgerRecovery.getDefaultInstance(), true);
+  }
+
+  private void openGroup(Principal shard) throws IOException {
+    new LedgerDirectory(directory, shard)
+        .openGroup(0, new GroupLedger.Options(Duration.ofDays(1)), Runnable::run)
+        .close();
+  }
+}

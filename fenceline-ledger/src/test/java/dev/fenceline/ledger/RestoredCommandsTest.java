@@ -1,0 +1,181 @@
+package dev.fenceline.ledger;
+
+import static dev.fenceline.protocol.wire.CommandState.COMMAND_EXECUTED;
+import static dev.fenceline.protocol.wire.CommandState.COMMAND_UNKNOWN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.client.delivery.DeliveredBlock;
+import dev.fenceline.client.delivery.Delivery;
+import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.client.stream.VerifiedBlock;
+import dev.fenceline.ledger.state.GroupState;
+import dev.fenceline.ledger.storage.Journal;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.wire.CommandQuery;
+import dev.fenceline.protocol.wire.CommandState;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.LedgerRecovery;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Result;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Command N has the commit timestamp N. The restore keeps command 1 and imports command 2, a
+ * reservation in the backup becomes command 3 after the group has resumed, and command 4 is new.
+ */
+final class RestoredCommandsTest {
+  private static final String CRANE = "T01/quay/crane";
+  private static final DecisionKey DECISION =
+      DecisionKey.newBuilder().setHome("T01/quay").setName("lift").build();
+  private static final long RESTART_EPOCH = 1_000;
+  private static final List<DeliveredBlock> BLOCKS =
+      List.of(
+          createBlock(Receipt.newBuilder().setSequence(1), createCommand(1)),
+          createBlock(createRestoredReceipt(2).setIsSuspended(true), createCommand(2)),
+          createBlock(createRestoredReceipt(3), createResumption(3)),
+          createBlock(createRestoredReceipt(4), createCommand(3)),
+          createBlock(createRestoredReceipt(5), createCommand(4)));
+
+  private Path directory;
+  private GroupLedger ledger;
+
+  @BeforeEach
+  void openLedger(@TempDir Path root) throws IOException {
+    directory = root.resolve("group-0");
+    Journal.format(directory);
+    ledger = createLedger();
+  }
+
+  @AfterEach
+  void closeLedger() throws IOException {
+    ledger.close();
+  }
+
+  @Test
+  void runsEveryCommandIfTheShardWasVerifiedBeforeTheRestore() throws IOException {
+    ledger.onPositionVerified(0);
+    applyBlocks(BLOCKS);
+    assertThat(readStates()).containsOnly(COMMAND_EXECUTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, RESTART_EPOCH})
+  void endsAnInterruptedSkipWithTheLastCommandOfTheLostHistory(long verifiedEpoch)
+      throws IOException {
+    addRecovery(100, 0, true);
+    ledger.onPositionVerified(verifiedEpoch);
+    applyBlocks(BLOCKS);
+    assertThat(readStates())
+        .containsExactly(COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_EXECUTED);
+    assertThat(ledger.getDurableState().getRecoveries().getReplayEnd(0).getSequence()).isZero();
+  }
+
+  @Test
+  void skipsImportsBeyondTheSequenceOfARecoveryDuringTheSuspension() throws IOException {
+    addRecovery(1, RESTART_EPOCH, true);
+    ledger.onPositionVerified(RESTART_EPOCH);
+    for (DeliveredBlock block : BLOCKS) {
+      applyBlocks(List.of(block));
+    }
+    assertThat(readStates())
+        .containsExactly(COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_EXECUTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void needsAChoiceForEachCommandThatMayHaveRun(int appliedCount) throws IOException {
+    for (DeliveredBlock block : BLOCKS.subList(0, appliedCount)) {
+      // The shard of the last case has followed an import, and then misses a second restore.
+      applyBlocks(List.of(block));
+    }
+    long restartEpoch = appliedCount < 2 ? RESTART_EPOCH : RESTART_EPOCH + 1;
+    ledger.onPositionVerified(restartEpoch);
+    List<DeliveredBlock> remaining = BLOCKS.subList(appliedCount, BLOCKS.size());
+    assertThatThrownBy(() -> applyBlocks(remaining)).hasMessageStartingWith("COMMANDS_UNCERTAIN");
+    assertThat(readStates().subList(appliedCount, 4)).containsOnly(COMMAND_UNKNOWN);
+
+    addRecovery(1, restartEpoch, false);
+    applyBlocks(remaining);
+    assertThat(readStates()).containsOnly(COMMAND_EXECUTED);
+  }
+
+  private GroupLedger createLedger() throws IOException {
+    return new GroupLedger(
+        directory, 0, new GroupLedger.Options(Duration.ofDays(1)), Runnable::run);
+  }
+
+  private void addRecovery(long sequence, long epoch, boolean skipsCommands) throws IOException {
+    ledger.addRecovery(
+        LedgerRecovery.newBuilder()
+            .setThroughSequence(sequence)
+            .setEndEpoch(epoch + 1)
+            .setSkipsCommands(skipsCommands)
+            .build());
+  }
+
+  /** Restarts afterwards, so that each state comes from a replay of the journal. */
+  private void applyBlocks(List<DeliveredBlock> blocks) throws IOException {
+    ledger.applyDelivery(new Delivery(blocks, blocks.getLast().getPosition()));
+    ledger.close();
+    ledger = createLedger();
+  }
+
+  private List<CommandState> readStates() throws IOException {
+    GroupState state = ledger.getDurableState();
+    return LongStream.rangeClosed(1, 4)
+        .mapToObj(
+            number ->
+                CommandQuery.newBuilder()
+                    .setResource(CRANE)
+                    .setDecision(DECISION)
+                    .setCommitTimestamp(number))
+        .map(query -> state.answerQuery(query.build()).getState())
+        .toList();
+  }
+
+  private static Receipt.Builder createRestoredReceipt(long sequence) {
+    Receipt.Builder receipt = Receipt.newBuilder().setSequence(sequence).setEpoch(RESTART_EPOCH);
+    receipt.addRestoresBuilder().setRestartEpoch(RESTART_EPOCH).setKeptSequence(1);
+    return receipt;
+  }
+
+  private static Result createResumption(long timestamp) {
+    Result.Builder result = Result.newBuilder();
+    result.getRestoreBuilder().setResumeTimestamp(timestamp);
+    return result.build();
+  }
+
+  private static Result createCommand(long number) {
+    Result.Builder result = Result.newBuilder();
+    byte[] part = PartCodec.encodePart(List.of(new Effect.ExternalCommand(CRANE, "lift")));
+    result
+        .getAppliedBuilder()
+        .setDecision(DECISION)
+        .setBranchId(ByteString.copyFrom(new byte[32]))
+        .setCommitTimestamp(number)
+        .setPart(ByteString.copyFrom(part))
+        .addVersions(number);
+    return result.build();
+  }
+
+  private static DeliveredBlock createBlock(Receipt.Builder receipt, Result result) {
+    return new VerifiedBlock(
+        new StreamBlock(
+            receipt.build(), receipt.build().toByteString(), List.of(result.toByteString())),
+        0,
+        null);
+  }
+}
