@@ -5,7 +5,6 @@ import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
-import dev.fenceline.protocol.config.ClusterFileReader;
 import dev.fenceline.protocol.config.ReplacementSteps;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import java.io.IOException;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -74,6 +74,21 @@ final class ReplaceHostCommand implements Callable<Integer> {
         .printf(
             "Moved %s. Copy %s to %s and start it there. Copy %s to every other host; running processes reload it.%n",
             movedMembers, bundle.getRoot(), newHost, directory.getClusterFile());
+    movedMembers.stream()
+        .filter(config.listLedgerShards()::contains)
+        .forEach(shard -> printShardRecovery(config, shard));
+  }
+
+  private void printShardRecovery(ClusterConfig config, Principal shard) {
+    spec.commandLine()
+        .getOut()
+        .printf(
+            "%s has lost its journals, and does not start without them. Before the start, run there: `fenceline external recover --directory D --index %d --group %s --commands skip`. If a group has pruned blocks, use `external copy-state` instead.%n",
+            shard,
+            shard.index(),
+            config.getMember(shard).consumedGroups().stream()
+                .map(String::valueOf)
+                .collect(Collectors.joining(",")));
   }
 
   /** A host that is only stopped may hold a history that its group has not finished copying. */
@@ -101,7 +116,7 @@ final class ReplaceHostCommand implements Callable<Integer> {
 
   private List<Principal> findMovedMembers(ClusterDirectory directory, Path bundleRoot) {
     try {
-      ClusterFileReader.checkHost(newHost);
+      HostList.normalizeHost(newHost);
     } catch (IllegalArgumentException exception) {
       throw new ParameterException(spec.commandLine(), exception.getMessage(), exception);
     }

@@ -233,6 +233,20 @@ class InitCommandTest {
   }
 
   @Test
+  void namesTheRecoveryOfALedgerShardOnAReplacedHost() throws IOException {
+    Path hosts =
+        Files.writeString(root.resolve("hosts.txt"), REPLICA_HOSTS.replace("host-", "127.0.0.1"));
+    initialize("--hosts=" + hosts, "--base-port=" + FreePorts.findRange(32)).getOutput();
+    String host = ClusterDirectory.open(root).getConfig().getMember(Principal.ofConsumer(0)).host();
+
+    assertThat(
+            runCommand("cluster", "replace-host", "--directory", root, "--old", host, "--new", host)
+                .getOutput())
+        .contains(
+            "external recover --directory D --index 0 --group 0,1 --commands skip", "copy-state");
+  }
+
+  @Test
   void movesOnlyUnusedData() throws IOException {
     initialize("--consumers=1").getOutput();
     ClusterDirectory original = ClusterDirectory.open(root);
