@@ -222,34 +222,63 @@ function verifyKeySet(cluster, group, signed) {
   const epoch = BigInt.asUintN(64, receipt.getInt64(4));
   const later = replacements.filter(({ startEpoch }) => startEpoch > epoch);
   const pin = later[0]?.pin;
-  let hash = computeHash(TAG.RECEIPT, signed);
+  const hash = computeHash(TAG.RECEIPT, signed);
   if (pin === undefined || pin.getBytes(4).equals(hash)) return later;
   checkCondition(
     BigInt.asUintN(64, receipt.getInt64(3)) < pin.getInt64(3),
     `the keys of epoch=${epoch} end with another receipt, at sequence=${pin.getInt64(3)}`,
   );
-  if (new Set(later.map(({ index }) => index)).size < 3) return later;
-  // A damaged line can name the right parent, so the search keeps several candidates.
-  let linked = [hash];
-  for (const next of cluster.readReceipts?.(group) ?? []) {
-    const parent = readParentHash(next);
-    if (!linked.some((each) => parent?.equals(each))) continue;
-    hash = computeHash(TAG.RECEIPT, next);
-    linked = [...linked.filter((each) => !each.equals(hash)).slice(-15), hash];
-    if (replacements.some((each) => each.pin?.getBytes(4).equals(hash))) return later;
+  if (new Set(later.map(({ index }) => index)).size >= 3) {
+    checkCondition(
+      linksToPin(cluster, group, signed),
+      `the keys of epoch=${epoch} have expired, and no receipts lead to a pinned one`,
+    );
+    return later;
   }
-  throw new Error(`the keys of epoch=${epoch} have expired, and no receipts lead to a pinned one`);
+  const restores = Buffer.concat(receipt.listBytes(9));
+  for (const saved of listSavedReceipts(cluster, group)) {
+    checkCondition(
+      saved.sequence !== receipt.getInt64(3) ||
+        !saved.restores.equals(restores) ||
+        saved.bytes.equals(signed) ||
+        !linksToPin(cluster, group, saved.bytes),
+      `the pinned history of group=${group} has another receipt at sequence=${saved.sequence}`,
+    );
+  }
+  return later;
+}
+
+/** @type {(cluster: Cluster, group: number, receipt: Buffer) => boolean} */
+function linksToPin(cluster, group, receipt) {
+  const replacements = listReplacements(cluster.changes ?? [], group);
+  // A damaged line can name the right parent, so the search keeps several candidates.
+  let linked = [computeHash(TAG.RECEIPT, receipt)];
+  const isPinned = () =>
+    replacements.some(({ pin }) => pin?.getBytes(4).equals(linked[linked.length - 1]));
+  for (const saved of listSavedReceipts(cluster, group)) {
+    if (isPinned()) break;
+    if (linked.some((each) => each.equals(saved.parentHash))) {
+      const hash = computeHash(TAG.RECEIPT, saved.bytes);
+      linked = [...linked.filter((each) => !each.equals(hash)).slice(-15), hash];
+    }
+  }
+  return isPinned();
 }
 
 /**
- * Returns undefined for a damaged line of the saved receipts.
- * @type {(receipt: Buffer) => Buffer | undefined}
+ * Yields the group's saved receipts, without the damaged ones.
+ * @param {Cluster} cluster
+ * @param {number} group
  */
-function readParentHash(receipt) {
-  try {
-    return new Message(receipt).getBytes(8);
-  } catch {
-    return undefined;
+function* listSavedReceipts(cluster, group) {
+  for (const bytes of cluster.readReceipts?.(group) ?? []) {
+    try {
+      const receipt = new Message(bytes);
+      const restores = Buffer.concat(receipt.listBytes(9));
+      yield { bytes, restores, sequence: receipt.getInt64(3), parentHash: receipt.getBytes(8) };
+    } catch {
+      // A damaged line breaks only the chains that need its receipt.
+    }
   }
 }
 

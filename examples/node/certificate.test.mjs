@@ -1,10 +1,11 @@
 import assert from "node:assert/strict";
-import { generateKeyPairSync, sign } from "node:crypto";
+import { createHash, generateKeyPairSync, sign } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { findGroup, verifyCertificate, verifyDocument } from "./certificate.mjs";
 import { parseJson } from "./json.mjs";
+import { listReplacements } from "./membership.mjs";
 import { Message } from "./protobuf.mjs";
 import { readReceipts } from "./receipts.mjs";
 
@@ -120,6 +121,28 @@ test("accepts a verdict after a restore only with an operator signature", () => 
   };
   assert.equal(verifyRestored(Buffer.alloc(64, 1)), "COMMITTED");
   assert.throws(() => verifyRestored(Buffer.alloc(0)), /without operator_signature/);
+});
+
+test("rejects a block that the saved receipts show as dropped, and skips damaged ones", () => {
+  const changed = readVectorFile("replaced-keys/cluster.json");
+  const certificate = readVectorFile("replaced-keys/vectors.json").valid.one_retired_key;
+  const signed = new Message(Buffer.from(certificate.bytes, "base64")).getMessage(3).getBytes(1);
+  const rival = Buffer.concat([signed, Buffer.of(0x78, 1)]);
+  const pinnedHash = listReplacements(changed.changes, certificate.group).at(-1)?.pin?.getBytes(4);
+  assert.ok(pinnedHash);
+  for (const change of changed.changes) {
+    const bytes = Buffer.from(change.bytes, "base64");
+    const offset = bytes.indexOf(pinnedHash);
+    if (offset >= 0) createHash("sha256").update("\x02").update(rival).digest().copy(bytes, offset);
+    change.bytes = bytes.toString("base64");
+  }
+  const damaged = Buffer.of(0xff);
+
+  verifyCertificate({ ...changed, readReceipts: () => [damaged, signed] }, certificate);
+  assert.throws(
+    () => verifyCertificate({ ...changed, readReceipts: () => [damaged, rival] }, certificate),
+    /pinned history/,
+  );
 });
 
 test("applies the rules for replaced keys", () => {

@@ -41,6 +41,9 @@ final class Authorizer {
 
   private CertificateVerifier verifier;
 
+  /** Of the batch that is executing. */
+  private boolean isTimestampProofUnknown;
+
   Authorizer(
       ClusterConfig clusterFile, int group, CertificateVerifier verifier, RestoreState restores) {
     this.restores = restores;
@@ -66,6 +69,29 @@ final class Authorizer {
 
   boolean hasExpiredKeys(Certificate certificate) {
     return verifier.hasExpiredKeys(certificate.getProof());
+  }
+
+  /** Returns false if {@code certificate} is forged, or needs a change that is not applied yet. */
+  boolean hasKnownSigners(Certificate certificate) {
+    try {
+      verifier.withoutPins().verifyCertificate(certificate);
+      return true;
+    } catch (InvalidCertificateException exception) {
+      return false;
+    }
+  }
+
+  void setTimestampProofUnknown(boolean isUnknown) {
+    isTimestampProofUnknown = isUnknown;
+  }
+
+  /** Throws if an attempt of this batch could be ordered before its sender's last commit. */
+  void checkTimestampProof() throws RefusalException {
+    if (isTimestampProofUnknown) {
+      throw new RefusalException(
+          ErrorCode.INVALID_ARGUMENT,
+          "timestamp_proof is invalid under the applied membership changes");
+    }
   }
 
   long getKeyEpoch() {

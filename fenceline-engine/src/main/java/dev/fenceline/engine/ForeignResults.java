@@ -86,6 +86,7 @@ final class ForeignResults {
    * has passed that timestamp unless the two groups' clocks differ by more than a round.
    */
   void applyTimestampProof(Principal sender, TimestampProof proof) {
+    state.authorizer.setTimestampProofUnknown(false);
     if (proof.getTimestamp() <= state.clock.getTimestamp()
         || !state.rules.isAtLeast(RulesVersion.V2)) {
       return;
@@ -99,7 +100,10 @@ final class ForeignResults {
       state.clock.observeTimestamp(IssuedTimestamps.getIssuedTimestamp(result));
       state.clock.observeTimestamp(result.getVerdict().getRelease().getTimestamp());
     } catch (RefusalException _) {
-      // The sender is faulty, or a restore has discarded the commit. Neither is owed an order.
+      // A commit that a restore has discarded, or that an expired key set proves, is owed no order.
+      state.authorizer.setTimestampProofUnknown(
+          state.rules.isAtLeast(RulesVersion.V3)
+              && !state.authorizer.hasKnownSigners(proof.getVerdict()));
     }
   }
 

@@ -66,6 +66,7 @@ final class HomeRequests {
     } else {
       try {
         state.checkExpiryCap(fence);
+        state.authorizer.checkTimestampProof();
         checkCompensatedDecision(attempt);
         Release redirection =
             attempt.isDateImplicit() ? findRedirection(attempt.attempt().getDecision()) : null;

@@ -157,6 +157,7 @@ final class ParticipantRequests {
                   + " effects"));
     }
     try {
+      state.authorizer.checkTimestampProof();
       Vote vote = voter.castVote(attempt, decisionId, request.getAgeProof(), parts);
       if (attempt.isParallel() && !vote.hasDeclined()) {
         parallelAttempts.countOwnVote(

@@ -344,6 +344,8 @@ final class ParallelAttemptTest {
 
     ForkDetector detector = compareOutcomes(committed, aborted);
     assertThat(detector.listUnattributedForks()).hasSize(1);
+    assertThat(detector.listUnattributedForks().getFirst().listSuspectedGroups())
+        .containsExactly(0, 1);
     assertThat(detector.listForks()).isEmpty();
   }
 

@@ -145,9 +145,10 @@ final class Auditor {
 
   private void addSavedFile(Path file) {
     try {
-      Fork fork = EvidenceFiles.loadSavedFork(file, verifier);
-      savedForks.add(fork);
-      detector.addFork(fork);
+      Optional<Fork> fork = EvidenceFiles.loadSavedFork(file, verifier);
+      fork.ifPresent(savedForks::add);
+      fork.ifPresentOrElse(
+          detector::addFork, () -> warnings.accept("a restore explains the conflict in " + file));
     } catch (IOException exception) {
       failures.add("cannot load evidence: " + exception);
     }
@@ -187,11 +188,22 @@ final class Auditor {
       }
       for (Fork fork : detector.listForks()) {
         listReplicas(fork.group()).forEach(replica -> probe.sendEvidence(replica, fork.evidence()));
-        if (ledger.isConsumed(fork.group())) {
-          awaitLedger(fork.group(), ledger.reportFork(fork));
+      }
+      for (Fork fork : listForks()) {
+        if (fork.identifiesGroup() || fork.listVoteReceipts().stream().noneMatch(this::isLost)) {
+          fork.listSuspectedGroups().stream()
+              .filter(ledger::isConsumed)
+              .forEach(group -> awaitLedger(group, ledger.reportEvidence(group, fork.evidence())));
         }
       }
     }
+  }
+
+  /** Returns whether a restore has discarded the block of {@code receipt}. */
+  private boolean isLost(Receipt receipt) {
+    Receipt head = heads.getOrDefault(receipt.getGroup(), Receipt.getDefaultInstance());
+    return pendingRestores.containsKey(receipt.getGroup())
+        || Restores.findLoss(head, receipt.getEpoch(), receipt.getSequence()) != null;
   }
 
   private void searchLedger(LedgerClient ledger) {

@@ -145,6 +145,7 @@ public final class CertificateCommand {
     ClusterConfig config = directory.getConfig();
     var verifier = new CertificateVerifier(config, Ed25519Keyring.createVerifier(config));
     LinkedCertificates.verifyCertificate(directory, verifier, certificate);
+    LinkedCertificates.checkNotDropped(directory, certificate);
   }
 
   private static Certificate decodeCertificate(JsonNode text) throws InvalidCertificateException {

@@ -1,11 +1,13 @@
 package dev.fenceline.cli.verify;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.Receipt;
 import java.io.IOException;
 
 /** Verifies certificates of either format, with the saved receipts if a key set has expired. */
@@ -28,5 +30,23 @@ public final class LinkedCertificates {
       }
     }
     return certified;
+  }
+
+  /**
+   * Rejects a verified certificate that a retired key has completed for a dropped block, if the
+   * saved receipts show that. It reads the whole file.
+   */
+  static void checkNotDropped(ClusterDirectory directory, Certificate certificate)
+      throws IOException, InvalidCertificateException {
+    for (Certificate part : VoteCertificates.splitCertificate(certificate)) {
+      ByteString signed = part.getProof().getReceiptsList().getLast();
+      Receipt receipt = Receipt.parseFrom(signed);
+      if (receipt.getEpoch() < directory.getConfig().log().getKeyEpoch(receipt.getGroup())
+          && new ReceiptFile(directory, receipt.getGroup()).hasPinnedRival(signed)) {
+        throw new InvalidCertificateException(
+            "the pinned history of group=%d has another receipt at sequence=%d"
+                .formatted(receipt.getGroup(), receipt.getSequence()));
+      }
+    }
   }
 }

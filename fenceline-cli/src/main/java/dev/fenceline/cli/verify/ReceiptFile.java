@@ -82,6 +82,30 @@ final class ReceiptFile {
     return pinnedHashes.contains(hash);
   }
 
+  /**
+   * Returns whether another receipt for the block of {@code signed}, after the same restores, leads
+   * to a pin. The group has then dropped the block of {@code signed}.
+   */
+  boolean hasPinnedRival(ByteString signed) throws IOException {
+    if (!Files.exists(getPath())) {
+      return false;
+    }
+    Receipt receipt = Receipt.parseFrom(signed);
+    try (BufferedReader reader = openReader()) {
+      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+        SavedReceipt saved = parseLine(line);
+        if (saved != null
+            && saved.receipt().getSequence() == receipt.getSequence()
+            && saved.receipt().getRestoresList().equals(receipt.getRestoresList())
+            && !saved.bytes().equals(signed)
+            && linksToPin(saved.bytes())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   /** Waits until no other command writes the file. Every write needs this lock. */
   LockFile acquireLock(Duration timeout) throws IOException, InterruptedException {
     Path parent = Objects.requireNonNull(getPath().getParent());

@@ -5,17 +5,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.cli.ScriptedReplicasFixture;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.certificate.CertificateJson;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ReceiptPin;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReceiptFileIT extends ScriptedReplicasFixture {
   @Test
@@ -47,6 +51,37 @@ class ReceiptFileIT extends ScriptedReplicasFixture {
 
     assertThat(file.linksToPin(group.getBlock(1).receiptBytes())).isTrue();
     assertThat(file.linksToPin(spliced.toByteString())).isFalse();
+  }
+
+  @Test
+  void rejectsADroppedBlockThatARetiredKeyHasSigned() throws Exception {
+    Certificate dropped = commitDecision(group.createFork(0), "dropped");
+    Certificate kept = commitDecision(group, "kept");
+    group.appendBlock();
+    saveReceipts(Duration.ofMinutes(1));
+    directory.withConfig(pinReceipt(2)).saveClusterFile();
+
+    assertThat(verifyCertificate(dropped)).startsWith("INVALID").contains("sequence=1");
+    assertThat(verifyCertificate(kept)).startsWith("VALID");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only receipts distinguish the two blocks",
+      withExceptions = AssertionError.class)
+  void rejectsADroppedBlockWithoutSavedReceipts() throws Exception {
+    Certificate dropped = commitDecision(group.createFork(0), "dropped");
+    group.appendBlock();
+    group.appendBlock();
+    directory.withConfig(pinReceipt(2)).saveClusterFile();
+
+    assertThat(verifyCertificate(dropped)).startsWith("INVALID");
+  }
+
+  private String verifyCertificate(Certificate certificate) throws IOException {
+    Path file = root.resolve("certificate.json");
+    Files.writeString(file, CertificateJson.formatCertificate(certificate).toString());
+    return runOnCluster("certificate", "verify", file).output();
   }
 
   private String saveReceipts(Duration timeout) throws IOException, InterruptedException {

@@ -23,6 +23,7 @@ import dev.fenceline.protocol.wire.CommandAnswer;
 import dev.fenceline.protocol.wire.CommandQuery;
 import dev.fenceline.protocol.wire.CommandState;
 import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.LedgerClockQuery;
 import dev.fenceline.protocol.wire.LedgerEntry;
@@ -244,12 +245,17 @@ public final class LedgerClient implements AutoCloseable {
 
   /** As the operator, makes the shard of the forked group stop its delivery. Best effort. */
   public CompletableFuture<LedgerStatus> reportFork(Fork fork) {
-    Frame frame = Frame.newBuilder().setEvidence(fork.evidence()).build();
-    return readStatus(fork.group())
+    return reportEvidence(fork.group(), fork.evidence());
+  }
+
+  /** Like {@link #reportFork}, to the shard of any group that the evidence suspects. */
+  public CompletableFuture<LedgerStatus> reportEvidence(int group, Evidence evidence) {
+    Frame frame = Frame.newBuilder().setEvidence(evidence).build();
+    return readStatus(group)
         .thenCompose(
             status -> {
-              node.execute(() -> node.getConnection(getShard(fork.group())).send(frame));
-              return readStatus(fork.group());
+              node.execute(() -> node.getConnection(getShard(group)).send(frame));
+              return readStatus(group);
             });
   }
 

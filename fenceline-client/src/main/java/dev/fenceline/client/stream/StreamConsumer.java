@@ -49,6 +49,7 @@ public final class StreamConsumer implements Endpoint {
   private final long maxUnprovenBytes;
   private final Map<Integer, GroupStream> streams = new TreeMap<>();
   private final List<HeadQuery> headQueries = new ArrayList<>();
+  private final Map<Integer, Fork> suspicions = new TreeMap<>();
   private boolean isTicking;
 
   /** Calls {@code onFork} once for each group that forks; the caller saves the evidence. */
@@ -113,6 +114,15 @@ public final class StreamConsumer implements Endpoint {
   /** Stops the stream of the group of a fork that was verified when it was saved. */
   public void addSavedFork(Fork fork) {
     context.forkDetector().addFork(fork);
+  }
+
+  /** Stops the streams of a group that may have caused a fork, and does not call {@code onFork}. */
+  public void distrustGroup(int group, Fork fork) {
+    suspicions.putIfAbsent(group, fork);
+    GroupStream stream = streams.get(group);
+    if (stream != null) {
+      stream.onFork(fork.formatAlarm());
+    }
   }
 
   /** Verifies received evidence, and stops the stream of the group that it names. */
@@ -196,6 +206,10 @@ public final class StreamConsumer implements Endpoint {
   }
 
   private void startStream(int group, GroupStream stream) {
+    Fork suspicion = suspicions.get(group);
+    if (suspicion != null) {
+      stream.onFork(suspicion.formatAlarm());
+    }
     for (Fork fork : context.forkDetector().listForks()) {
       if (fork.group() == group) {
         stream.onFork(fork.formatAlarm());

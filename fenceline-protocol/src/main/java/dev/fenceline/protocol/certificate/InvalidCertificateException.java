@@ -1,7 +1,7 @@
 package dev.fenceline.protocol.certificate;
 
 /** A certificate or proof that does not verify. The message names the cause. */
-public final class InvalidCertificateException extends Exception {
+public class InvalidCertificateException extends Exception {
   private static final long serialVersionUID = 1;
 
   public InvalidCertificateException(String message) {

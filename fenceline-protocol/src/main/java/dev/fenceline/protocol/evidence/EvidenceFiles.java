@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 
 /** Saves and loads evidence as JSON files: readable fields, and the exact bytes in Base64. */
 public final class EvidenceFiles {
@@ -56,11 +57,15 @@ public final class EvidenceFiles {
 
   /**
    * Loads a file that a process has saved. It was verified then, so no later replacement of a key
-   * invalidates it. Throws if it does not verify, because skipping it would clear an alarm.
+   * invalidates it. Throws if it does not verify, because skipping it would clear an alarm. Returns
+   * nothing if a restore explains it, under an operator's key that was unknown at the time.
    */
-  public static Fork loadSavedFork(Path file, CertificateVerifier verifier) throws IOException {
+  public static Optional<Fork> loadSavedFork(Path file, CertificateVerifier verifier)
+      throws IOException {
     try {
-      return loadFork(file, new EvidenceVerifier(verifier.withoutPins()));
+      return Optional.of(loadFork(file, new EvidenceVerifier(verifier.withoutPins())));
+    } catch (NoConflictException exception) {
+      return Optional.empty();
     } catch (InvalidCertificateException exception) {
       throw new IOException(
           ("the saved evidence %s does not verify: %s. Replace a damaged file by another member's copy, "
@@ -75,7 +80,7 @@ public final class EvidenceFiles {
     try {
       List<Fork> forks = new ArrayList<>();
       for (Path file : listFiles(directory)) {
-        forks.add(loadSavedFork(file, verifier));
+        loadSavedFork(file, verifier).ifPresent(forks::add);
       }
       return forks;
     } catch (IOException exception) {

@@ -36,7 +36,7 @@ public final class EvidenceVerifier {
 
   public EvidenceVerifier(CertificateVerifier verifier) {
     this.verifier = verifier;
-    this.exemption = new RestoreExemption(verifier.getConfig(), verifier.getKeyring());
+    this.exemption = new RestoreExemption(verifier);
   }
 
   /** Pairs {@code first} with {@code second} and the receipts that directly precede it. */
@@ -92,8 +92,7 @@ public final class EvidenceVerifier {
             evidence);
       }
     }
-    throw new InvalidCertificateException(
-        "the two proofs do not conflict within one history of the group");
+    throw new NoConflictException("the two proofs do not conflict within one history of the group");
   }
 
   /** Returns, by sequence, the receipts of {@code proof} that can certify any kind of result. */
@@ -165,7 +164,7 @@ public final class EvidenceVerifier {
             certified.receipt(),
             secondCertified.receipt(),
             getRecordingBound(outcomes.getSecond(), secondCertified))) {
-      throw new InvalidCertificateException(
+      throw new NoConflictException(
           "an accepted restore discarded the block that recorded one of the two outcomes");
     }
     return new Fork(

@@ -1,9 +1,13 @@
 package dev.fenceline.protocol.evidence;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.VoteCertificates;
+import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.ConflictingOutcomes;
 import dev.fenceline.protocol.wire.Evidence;
+import dev.fenceline.protocol.wire.Receipt;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -21,6 +25,29 @@ public record Fork(int group, String description, List<Integer> doubleSigners, E
     ConflictingOutcomes outcomes = evidence.getOutcomes();
     return outcomes.getFirst().getFormatVersion() != VoteCertificates.FORMAT_VERSION
         && outcomes.getSecond().getFormatVersion() != VoteCertificates.FORMAT_VERSION;
+  }
+
+  /** Lists the receipts of both outcomes' votes. Their groups are the suspects of the conflict. */
+  public List<Receipt> listVoteReceipts() {
+    List<Receipt> receipts = new ArrayList<>();
+    ConflictingOutcomes outcomes = evidence.getOutcomes();
+    try {
+      for (Certificate certificate : List.of(outcomes.getFirst(), outcomes.getSecond())) {
+        for (Certificate part : VoteCertificates.splitCertificate(certificate)) {
+          receipts.add(Receipt.parseFrom(part.getProof().getReceipts(0)));
+        }
+      }
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IllegalStateException("a verified receipt is malformed", exception);
+    }
+    return receipts;
+  }
+
+  /** Lists the groups of which at least one has forked. */
+  public List<Integer> listSuspectedGroups() {
+    return identifiesGroup()
+        ? List.of(group)
+        : listVoteReceipts().stream().map(Receipt::getGroup).distinct().sorted().toList();
   }
 
   /** Returns one line for a log or a terminal. */

@@ -1,19 +1,17 @@
 package dev.fenceline.protocol.evidence;
 
-import dev.fenceline.protocol.config.ClusterConfig;
-import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Restore;
 
 /** Decides whether a restore of the group explains a conflict between two certified receipts. */
 final class RestoreExemption {
-  private final ClusterConfig config;
-  private final Keyring keyring;
+  /** Supplies the current configuration, since the operator's key can change. */
+  private final CertificateVerifier verifier;
 
-  RestoreExemption(ClusterConfig config, Keyring keyring) {
-    this.config = config;
-    this.keyring = keyring;
+  RestoreExemption(CertificateVerifier verifier) {
+    this.verifier = verifier;
   }
 
   /** Returns whether the receipts are on opposite sides of a cut below {@code sequence}. */
@@ -50,6 +48,7 @@ final class RestoreExemption {
   private boolean isValid(Receipt receipt, Restore restore) {
     return receipt.getEpoch() >= restore.getRestartEpoch()
         && (Restores.awaitsAcceptance(receipt)
-            || Restores.isAccepted(config, keyring, receipt.getGroup(), restore));
+            || Restores.isAccepted(
+                verifier.getConfig(), verifier.getKeyring(), receipt.getGroup(), restore));
   }
 }
