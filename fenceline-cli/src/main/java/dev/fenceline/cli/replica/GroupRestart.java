@@ -5,13 +5,13 @@ import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.server.storage.DurableFiles;
+import dev.fenceline.server.storage.RestartMarker;
 import dev.fenceline.server.storage.backup.BackupManifest;
 import dev.fenceline.server.storage.backup.LogSummary;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -90,8 +90,8 @@ final class GroupRestart {
               .formatted(epoch, backup.epoch()));
     }
     for (Principal replica : replicas) {
-      Path file = directory.getDataRoot().resolve(replica + ".restart-epoch");
-      if (Files.exists(file) && Long.parseLong(Files.readString(file).strip()) >= epoch) {
+      Path file = RestartMarker.getClaimPath(directory.getDataRoot(), replica);
+      if (RestartMarker.readClaimedEpoch(file) >= epoch) {
         throw new IOException(
             "%s was already restored with epoch=%d or later; restore all 7 replicas again with a new epoch"
                 .formatted(replica, epoch));

@@ -115,6 +115,10 @@ public final class ReplicaProcess {
             network.getEnvironment(),
             hasSpareCore,
             ReplicaProcess::haltProcess);
+    if (!storage.log().mayHaveLostRecords()) {
+      RestartMarker.checkNotSuperseded(
+          storage.directory(), RestartMarker.getClaimPath(directory.getDataRoot(), principal));
+    }
     // The state may need changes that this host has lost, or a key may have been retired meanwhile.
     network.fetchChanges();
     ReplicaMetrics metrics = new ReplicaMetrics(principal, storage);

@@ -1,5 +1,7 @@
 package dev.fenceline.server.storage;
 
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.server.storage.backup.LogSummary;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,6 +22,44 @@ public final class RestartMarker {
         data.getPath().resolve(FILE_NAME),
         ("format_version=1\nrestart_epoch=" + restartEpoch + "\n")
             .getBytes(StandardCharsets.UTF_8));
+  }
+
+  /**
+   * Returns the file beside the data directories that has the last restart epoch of {@code
+   * replica}.
+   */
+  public static Path getClaimPath(Path dataRoot, Principal replica) {
+    return dataRoot.resolve(replica + ".restart-epoch");
+  }
+
+  /** Returns 0 if {@code claimPath} does not exist. */
+  public static long readClaimedEpoch(Path claimPath) throws IOException {
+    if (!DurableFiles.isPresent(claimPath)) {
+      return 0;
+    }
+    try {
+      return Long.parseLong(Files.readString(claimPath, StandardCharsets.ISO_8859_1).strip());
+    } catch (NumberFormatException exception) {
+      throw new IOException(claimPath + " does not hold a restart epoch", exception);
+    }
+  }
+
+  /**
+   * Throws if {@code data}, whose log permits voting, precedes the restart in {@code claimPath}.
+   * Five such directories would continue the lost history.
+   */
+  public static void checkNotSuperseded(DataDirectory data, Path claimPath) throws IOException {
+    long claimedEpoch = readClaimedEpoch(claimPath);
+    if (claimedEpoch <= readEpoch(data)) {
+      return;
+    }
+    LogSummary log = LogSummary.readSummary(data.getLogPath());
+    if (log.certified().getSequence() > 0
+        && Math.max(log.epoch(), log.certified().getEpoch()) < claimedEpoch) {
+      throw new IOException(
+          "%s is from before the group's restore with restart_epoch=%d; start the replica on the restored directory or on an empty one. Only if that restore was never accepted, delete %s instead"
+              .formatted(data.getPath(), claimedEpoch, claimPath));
+    }
   }
 
   /** Returns 0 if no restart of the group has filled this directory. */

@@ -111,6 +111,23 @@ class BackupsTest {
   }
 
   @Test
+  void refusesADirectoryFromBeforeTheLastRestart() throws IOException {
+    Path claim = RestartMarker.getClaimPath(path, REPLICA);
+    try (DataDirectory source = openDirectory(path.resolve("source"));
+        DataDirectory target = openDirectory(path.resolve("target"))) {
+      RestartMarker.checkNotSuperseded(source, claim);
+      Files.writeString(claim, "1000");
+      assertThatThrownBy(() -> RestartMarker.checkNotSuperseded(source, claim))
+          .hasMessageContaining("is from before the group's restore with restart_epoch=1000");
+      Backups.restoreBackup(backup, manifest, target, OptionalLong.of(1000), true);
+      RestartMarker.checkNotSuperseded(target, claim);
+      // A replica that has rejoined on an empty directory has the epoch only in its log.
+      RestartMarker.writeEpoch(target, 0);
+      RestartMarker.checkNotSuperseded(target, claim);
+    }
+  }
+
+  @Test
   void rejectsAnAlteredBackupAndLeavesTheTargetEmpty() throws IOException {
     flipBit(findFiles(backup, ".blob").getFirst(), 40);
     try (DataDirectory data = openDirectory(path.resolve("target"))) {
