@@ -18,6 +18,7 @@ import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.EngineRow;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupConfig;
@@ -208,6 +209,9 @@ final class GroupState {
             .setSequence(lastReceipt.getSequence());
     if (lastReceipt.getSequence() > 0) {
       pin.setReceiptHash(Digests.computeDigest(Digests.Domain.RECEIPT, lastReceipt.toByteArray()));
+    }
+    if (rules.isAtLeast(RulesVersion.V3)) {
+      pin.setRestartEpoch(Restores.getRestartEpoch(lastReceipt));
     }
     groupConfig = groupConfig.toBuilder().setPin(pin).build();
     isConfigChanged = true;

@@ -57,10 +57,11 @@ final class ChainComparison {
     anchors.putIfAbsent(anchor.getReceiptBytes(), anchor);
   }
 
-  /** Lists the anchors in ascending sequence, without those that a restore in {@code head} lost. */
+  /** Lists the anchors in ascending sequence, without those that a restore may have lost. */
   private Stream<Anchor> listAnchors(Receipt head) {
     return anchors.values().stream()
         .filter(anchor -> Restores.findLoss(head, anchor.epoch(), anchor.sequence()) == null)
+        .filter(anchor -> !Restores.mayOmitRestoreAfter(head, anchor.epoch()))
         .sorted(Comparator.comparingLong(Anchor::sequence));
   }
 

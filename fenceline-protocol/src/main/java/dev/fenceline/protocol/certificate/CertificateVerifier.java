@@ -248,7 +248,8 @@ public final class CertificateVerifier {
             .equals(Digests.computeDigest(Digests.Domain.RECEIPT, signedBytes))) {
       return;
     }
-    if (Long.compareUnsigned(signed.getSequence(), pin.getSequence()) >= 0) {
+    if (Long.compareUnsigned(signed.getSequence(), pin.getSequence()) >= 0
+        && Long.compareUnsigned(signed.getEpoch(), pin.getRestartEpoch()) >= 0) {
       throw new InvalidCertificateException(
           "the keys of epoch=%d end with another receipt, at sequence=%d"
               .formatted(signed.getEpoch(), pin.getSequence()));

@@ -64,6 +64,14 @@ public final class Restores {
     return null;
   }
 
+  /**
+   * Returns whether {@code head} may omit a restore that followed {@code epoch}, as one too many.
+   */
+  public static boolean mayOmitRestoreAfter(Receipt head, long epoch) {
+    return head.getRestoresCount() == MAX_RESTORES_PER_RECEIPT
+        && epoch < head.getRestores(0).getRestartEpoch();
+  }
+
   /** Returns a pending restore that 3 replicas report, so that one is honest, or else null. */
   public static @Nullable Restore findPendingRestore(List<ReplicaStatus> statuses) {
     Map<Long, Integer> countsByEpoch = new HashMap<>();
