@@ -88,6 +88,12 @@ public final class AcceptRestoreCommand implements Callable<Integer> {
       boolean hasResumed =
           acceptance.acceptLoss(files, ignoresUnreachable, report, spec.commandLine().getErr());
       report.printSummary(spec.commandLine().getOut());
+      if (report.hasConflict()) {
+        throw new IOException(
+            "group="
+                + group
+                + " stays suspended, because a holder contradicts this restore; restore it again as the CONFLICT line says");
+      }
       if (!hasResumed) {
         throw new IOException(
             "group="

@@ -73,7 +73,7 @@ final class LedgerHistory {
       throw new IOException("it is still changing to the new history of group=" + group);
     }
     Receipt last = readLastReceipt(group, status);
-    RestoreLineage.checkRestores(head, last.getRestoresList());
+    new RestoreLineage(access, head).checkReceipt(last);
     if (last.getSequence() > 0 && last.getEpoch() < RestoreLineage.getKeptRestartEpoch(head)) {
       // The shard has not followed an earlier restore, whose import the backup holds.
       checkRecordComplete(status);
@@ -242,6 +242,9 @@ final class LedgerHistory {
     private void addProvenBlock(StreamBlock block, boolean isExpired) throws IOException {
       Receipt receipt = block.receipt();
       if (receiptHash != null && !receiptHash.equals(receipt.getParentReceiptHash())) {
+        if (sequence == restore.getKeptSequence()) {
+          throw RestoreLineage.createReplacedBlockFailure(receipt.getGroup(), sequence);
+        }
         throw new IOException(
             "its block with sequence="
                 + receipt.getSequence()

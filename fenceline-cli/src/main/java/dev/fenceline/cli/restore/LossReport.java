@@ -53,6 +53,7 @@ final class LossReport implements Closeable {
   private final List<String> notes = new ArrayList<>();
   private final Set<String> unreachableNotes = new HashSet<>();
   private final Set<DecisionKey> missingDecisions = new HashSet<>();
+  private boolean hasConflict;
 
   /** Replaces the file of {@code command} for this restore. */
   LossReport(Path clusterRoot, String command, int group, Restore restore) throws IOException {
@@ -118,13 +119,20 @@ final class LossReport implements Closeable {
 
   /** Records that {@code holder} may have more of the loss than this report shows. */
   void addUnreachable(String holder, IOException failure) {
-    addUnreachable(holder, String.valueOf(failure.getMessage()));
+    boolean isConflict = failure instanceof RestoreLineage.ConflictException;
+    hasConflict |= isConflict;
+    addFailure(
+        isConflict ? "conflict" : "unreachable", holder, String.valueOf(failure.getMessage()));
   }
 
   void addUnreachable(String holder, String cause) {
-    String note = "UNREACHABLE: " + holder + ": " + cause;
+    addFailure("unreachable", holder, cause);
+  }
+
+  private void addFailure(String type, String holder, String cause) {
+    String note = type.toUpperCase(Locale.ROOT) + ": " + holder + ": " + cause;
     if (unreachableNotes.add(note)) {
-      writeLine(createLine("unreachable").put("holder", holder).put("cause", cause));
+      writeLine(createLine(type).put("holder", holder).put("cause", cause));
       notes.add(note);
     }
   }
@@ -139,6 +147,11 @@ final class LossReport implements Closeable {
 
   static String describeGroup(int group) {
     return "group=" + group;
+  }
+
+  /** Returns whether a holder contradicts the restore itself, which no option overrides. */
+  boolean hasConflict() {
+    return hasConflict;
   }
 
   boolean isComplete() {

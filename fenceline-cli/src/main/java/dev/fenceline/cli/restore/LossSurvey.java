@@ -6,13 +6,13 @@ import dev.fenceline.cli.restore.RestoreSession.Inspection;
 import dev.fenceline.cli.verify.CertificateFiles;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.GroupConfigs;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.Receipt;
-import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.protocol.wire.RestoreInspection;
 import dev.fenceline.protocol.wire.Result;
@@ -40,6 +40,7 @@ public final class LossSurvey {
 
   private final LossReport report;
   private final LostDecisions lost;
+  private final RestoreLineage lineage;
 
   /** The receipt of an inspection of each other group that has answered. */
   private final Map<Integer, Receipt> otherHeads = new TreeMap<>();
@@ -47,7 +48,8 @@ public final class LossSurvey {
   /** Null unless the survey may change other groups. */
   private @Nullable LostVotes lostVotes;
 
-  LossSurvey(RestoreSession session, Inspection restored, LossReport report) {
+  LossSurvey(RestoreSession session, Inspection restored, LossReport report) throws IOException {
+    lineage = new RestoreLineage(session.access, restored.receipt());
     this.session = session;
     this.restored = restored;
     this.report = report;
@@ -166,7 +168,11 @@ public final class LossSurvey {
     // A commit moves from the queue to the stream, so this order misses none.
     Inspection other = searchQueuedCommits(otherGroup);
     otherHeads.put(otherGroup, other.receipt());
-    checkLineage(holder, other.answer().getVoidedRestoresList());
+    try {
+      lineage.checkRestores(other.answer().getVoidedRestoresList());
+    } catch (IOException exception) {
+      report.addUnreachable(holder, exception);
+    }
     completeAttempts(other);
     report.addReservations(holder, other.answer().getReservationCount());
     if (voidsLostBlocks) {
@@ -193,16 +199,17 @@ public final class LossSurvey {
           block ->
               block.results().forEach(result -> addRemoteResult(holder, head.getGroup(), result)));
     } catch (IOException exception) {
-      report.addUnreachable(holder, exception);
+      // A conflict concerns the other group's restore.
+      report.addUnreachable(holder, String.valueOf(exception.getMessage()));
     }
   }
 
   /**
    * Returns false, and reports {@code holder}, if it knows a history that the backup contradicts.
    */
-  private boolean checkLineage(String holder, List<Restore> restores) {
+  private boolean checkLineage(String holder, Receipt receipt) {
     try {
-      RestoreLineage.checkRestores(restored.receipt(), restores);
+      lineage.checkReceipt(receipt);
       return true;
     } catch (IOException exception) {
       report.addUnreachable(holder, exception);
@@ -256,13 +263,19 @@ public final class LossSurvey {
   }
 
   private void addCertificate(String source, Certificate certificate) throws IOException {
-    CertificateVerifier.CertifiedResult certified = session.verifyCertificate(source, certificate);
+    CertificateVerifier.CertifiedResult certified;
+    try {
+      certified = session.access.verifySavedCertificate(certificate);
+    } catch (InvalidCertificateException exception) {
+      report.addUnreachable(source, "it has an invalid certificate: " + exception.getMessage());
+      return;
+    }
     Verdict verdict = certified.result().getVerdict();
     Receipt receipt = certified.receipt();
     boolean isSharedHistory =
         receipt.getGroup() != group
             || Restores.awaitsAcceptance(receipt)
-            || checkLineage(source, receipt.getRestoresList());
+            || checkLineage(source, receipt);
     if (verdict.hasOutcome() && isSharedHistory) {
       lost.addVerdict(source, verdict);
     } else if (verdict.hasOutcome()) {

@@ -28,7 +28,7 @@ final class RestoreAcceptance {
 
   /**
    * Returns whether the group has resumed. It stays suspended if a holder was not read completely,
-   * unless {@code ignoresUnreachable} is set.
+   * unless {@code ignoresUnreachable} is set, and always if a holder contradicts the restore.
    */
   boolean acceptLoss(
       CertificateFiles files, boolean ignoresUnreachable, LossReport report, PrintWriter progress)
@@ -36,7 +36,7 @@ final class RestoreAcceptance {
     LossSurvey survey = new LossSurvey(session, restored, report);
     LostDecisions lost = survey.collectLoss(files, /* voidsLostBlocks= */ true);
     Map<Integer, Receipt> otherHeads = survey.getOtherHeads();
-    if (!report.isComplete() && !ignoresUnreachable) {
+    if (report.hasConflict() || (!report.isComplete() && !ignoresUnreachable)) {
       new MissingEffects(session, group, report).reportMissingParts(lost, otherHeads);
       return false;
     }

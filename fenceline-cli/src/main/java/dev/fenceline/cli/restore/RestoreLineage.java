@@ -1,28 +1,71 @@
 package dev.fenceline.cli.restore;
 
+import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Restore;
 import java.io.IOException;
 import java.util.List;
 
-/** Compares a suspended group's restores with those that a holder knows of. */
+/** Compares a suspended group's kept blocks and restores with what a holder knows of the group. */
 final class RestoreLineage {
-  private RestoreLineage() {}
+  /** Resuming would fork the group or hide its loss, and another restore avoids that. */
+  static final class ConflictException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private ConflictException(String message) {
+      super(message);
+    }
+  }
+
+  private final Receipt head;
+  private final Restore current;
+
+  /** The epoch of the last kept block, or {@link Long#MAX_VALUE} if there is none. */
+  private final long keptEpoch;
+
+  RestoreLineage(HolderAccess access, Receipt head) throws IOException {
+    this.head = head;
+    current = Restores.getLastRestore(head);
+    List<StreamBlock> blocks =
+        current.getKeptSequence() == 0
+            ? List.of()
+            : access.readPage(head.getGroup(), current.getKeptSequence() - 1).blocks();
+    keptEpoch = blocks.isEmpty() ? Long.MAX_VALUE : blocks.getFirst().receipt().getEpoch();
+  }
+
+  /** Throws unless {@code receipt} of the same group is kept, lost, or from the new history. */
+  void checkReceipt(Receipt receipt) throws IOException {
+    checkRestores(receipt.getRestoresList());
+    if (Restores.getRestartEpoch(receipt) < current.getRestartEpoch()) {
+      checkEpoch(receipt.getEpoch() + 1);
+    }
+    if (receipt.getSequence() <= current.getKeptSequence() && receipt.getEpoch() > keptEpoch) {
+      throw createReplacedBlockFailure(head.getGroup(), receipt.getSequence());
+    }
+  }
+
+  static ConflictException createReplacedBlockFailure(int group, long sequence) {
+    return new ConflictException(
+        "it proves that group=%d committed another block at sequence=%d than the backup holds; restore the group again without --keep-prepared-blocks"
+            .formatted(group, sequence));
+  }
+
+  private void checkEpoch(long minimumEpoch) throws ConflictException {
+    if (current.getRestartEpoch() < minimumEpoch) {
+      throw new ConflictException(
+          "it knows a history of group=%d that has passed restart_epoch=%d; correct the clock, and restore the group again with an epoch above %d"
+              .formatted(head.getGroup(), current.getRestartEpoch(), minimumEpoch));
+    }
+  }
 
   /**
-   * Throws unless every history in {@code accepted} shares the kept blocks of {@code head}, and
-   * began before its restart epoch. A sequence and an epoch tell a lost block from a kept one only
-   * then.
+   * Throws unless every history in {@code accepted} shares the kept blocks, and began before the
+   * restart epoch. A sequence and an epoch tell a lost block from a kept one only then.
    */
-  static void checkRestores(Receipt head, List<Restore> accepted) throws IOException {
-    Restore current = Restores.getLastRestore(head);
+  void checkRestores(List<Restore> accepted) throws IOException {
     for (Restore other : accepted) {
-      if (other.getRestartEpoch() > current.getRestartEpoch()) {
-        throw new IOException(
-            "it knows a restore of group=%d with the higher restart_epoch=%d; correct the clock, and restore the group again with a higher epoch"
-                .formatted(head.getGroup(), other.getRestartEpoch()));
-      }
+      checkEpoch(other.getRestartEpoch());
       if (other.getRestartEpoch() > getKeptRestartEpoch(head)
           && other.getKeptSequence() < current.getKeptSequence()) {
         throw new IOException(

@@ -57,17 +57,6 @@ final class RestoreSession {
     }
   }
 
-  /** Verifies a planner's certificate from the file {@code source}. */
-  CertificateVerifier.CertifiedResult verifyCertificate(String source, Certificate certificate)
-      throws IOException {
-    try {
-      return access.verifySavedCertificate(certificate);
-    } catch (InvalidCertificateException exception) {
-      throw new IOException(
-          source + " has an invalid certificate: " + exception.getMessage(), exception);
-    }
-  }
-
   Inspection inspectGroup(int group) throws IOException {
     return inspectGroup(group, RestoreInspection.newBuilder().setAfterTimestamp(Long.MAX_VALUE));
   }

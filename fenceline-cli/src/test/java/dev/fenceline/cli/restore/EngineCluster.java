@@ -10,6 +10,7 @@ import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.doubles.DigestKeyring;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.certificate.VoteCertificates;
@@ -42,7 +43,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
-import java.util.stream.IntStream;
 import picocli.CommandLine;
 
 /**
@@ -75,6 +75,8 @@ final class EngineCluster implements HolderAccess {
 
   /** Whether the record of a group's original history has only effects, as release 0.1.0's does. */
   boolean hasLegacyRecords;
+
+  boolean ignoresUnreachable;
 
   private final CertificateVerifier verifier =
       new CertificateVerifier(config, new DigestKeyring(Principal.OPERATOR));
@@ -111,9 +113,21 @@ final class EngineCluster implements HolderAccess {
     }
     for (int round = 0; round < 5; round++) {
       timeMs += RETENTION_SECONDS * 1000 / 2;
-      IntStream.range(0, GROUP_COUNT).forEach(this::recordBlocks);
+      for (int group = 0; group < GROUP_COUNT; group++) {
+        reportTime(group);
+        recordBlocks(group);
+      }
     }
     assertThat(groups).allMatch(group -> group.engine.getPrunedSequence() > 0);
+  }
+
+  private void reportTime(int group) {
+    for (int index = 0; index < Quorums.QUORUM; index++) {
+      Request.Builder request = Request.newBuilder();
+      request.getAdvanceClockBuilder().setReportedTimeMs(timeMs);
+      executeRequest(group, Principal.ofReplica(group, index), request);
+    }
+    timeMs += 100;
   }
 
   /** Restarts a group from a backup of {@code source}, after every attempt has expired. */
@@ -141,11 +155,7 @@ final class EngineCluster implements HolderAccess {
     try (LossReport report = new LossReport(directory, "accept", group, restored.getRestore())) {
       hasResumed =
           new RestoreAcceptance(session, restored)
-              .acceptLoss(
-                  files,
-                  /* ignoresUnreachable= */ false,
-                  report,
-                  new PrintWriter(Writer.nullWriter()));
+              .acceptLoss(files, ignoresUnreachable, report, new PrintWriter(Writer.nullWriter()));
       report.printSummary(new PrintWriter(summary));
     }
     assertThat(groups.get(group).isSuspended()).isNotEqualTo(hasResumed);

@@ -56,10 +56,15 @@ final class EngineGroup {
     engine = new Engine(config, group, verifier, store, 0);
   }
 
+  EngineGroup createCopy(int lastSequence) {
+    EngineGroup copy = new EngineGroup(config, group);
+    inputs.subList(0, lastSequence).forEach(copy::executeInput);
+    return copy;
+  }
+
   /** Returns the group as restarted from a backup of its first {@code keptSequence} blocks. */
   EngineGroup createRestored(int keptSequence, long newEpoch) {
-    EngineGroup restored = new EngineGroup(config, group);
-    inputs.subList(0, keptSequence).forEach(restored::executeInput);
+    EngineGroup restored = createCopy(keptSequence);
     restored.epoch = newEpoch;
     restored.restartEpoch = newEpoch;
     return restored;

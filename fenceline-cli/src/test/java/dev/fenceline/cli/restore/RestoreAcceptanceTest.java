@@ -159,7 +159,28 @@ class RestoreAcceptanceTest {
     restoreGroup(0, 1);
     acceptRestore(0, List.of());
     cluster.groups.set(0, original.createRestored(1, cluster.groups.get(0).epoch - 1));
-    assertSuspended(List.of(), "with the higher restart_epoch=");
+    cluster.ignoresUnreachable = true;
+    assertSuspended(List.of(), "CONFLICT: group=1: it knows a history of group=0 that has passed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void neverResumesWithABlockThatTheGroupHasReplaced(int recordedCount) throws IOException {
+    planner.commitEffects(0, false, Planner.createLine(0));
+    EngineGroup deposedLeader = cluster.groups.get(0);
+    EngineGroup majority = deposedLeader.createCopy(1);
+    cluster.appendBlock(0);
+    majority.epoch++;
+    cluster.groups.set(0, majority);
+    Planner.Run run = planner.commitEffects(0, false, Planner.createLine(0));
+    cluster.appendBlock(0);
+    cluster.records.put(0, majority.blocks.subList(0, 1 + recordedCount));
+    cluster.restoreGroup(deposedLeader, 2);
+    cluster.ignoresUnreachable = true;
+
+    assertSuspended(
+        planner.writeHistory(directory, recordedCount == 0 ? List.of(run) : List.of(), false),
+        "another block at sequence=2 than the backup holds; restore the group again without");
   }
 
   @Test
