@@ -69,7 +69,7 @@ final class FailoverScenarioTest {
           siteDelayMs);
     }
     scenario.cluster.runFor(Duration.ofSeconds(20));
-    runLoad(100);
+    runSequentialLoad(100);
     Duration healthyMedian = getMedianLatency();
     Duration healthyWorst = takeWorstLatency();
     assertThat(scenario.cluster.getEpoch(0)).isZero();
@@ -79,7 +79,7 @@ final class FailoverScenarioTest {
         scenario.cluster.listNodes().stream().map(Node::getPrincipal).toList(),
         15);
     scenario.cluster.runFor(Duration.ofSeconds(10));
-    runLoad(100);
+    runSequentialLoad(100);
     assertThat(getMedianLatency()).isLessThan(healthyMedian.multipliedBy(11).dividedBy(10));
     assertThat(takeWorstLatency()).isLessThan(healthyWorst.multipliedBy(5).dividedBy(4));
     scenario.cluster.runFor(Duration.ofSeconds(60));
@@ -126,6 +126,15 @@ final class FailoverScenarioTest {
                     return Duration.ofNanos(scenario.cluster.getQueue().getNowNanos() - startNanos);
                   }));
       scenario.cluster.runFor(Duration.ofMillis(10));
+    }
+  }
+
+  /** Overlapping commits wait for the client's batches, whose delay drifts by half the latency. */
+  private void runSequentialLoad(int count) {
+    for (int index = 0; index < count; index++) {
+      runLoad(1);
+      scenario.awaitResult(latencies.getLast());
+      scenario.cluster.runFor(Duration.ofMillis(50));
     }
   }
 
