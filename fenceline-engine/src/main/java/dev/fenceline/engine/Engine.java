@@ -23,8 +23,10 @@ import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.SettlementProgress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The state machine of one group. See docs/commit-protocol.md. Not thread-safe. */
@@ -178,6 +180,27 @@ public final class Engine implements StateMachine {
   @Override
   public int getReservationCount() {
     return state.reservations.listAttempts().size();
+  }
+
+  @Override
+  public SettlementProgress getSettlementProgress() {
+    LongStream reserved =
+        state.reservations.listAttempts().stream()
+            .limit(1)
+            .mapToLong(ReservedAttempt::proposedTimestamp);
+    LongStream queued =
+        state.commitOrder.listQueuedCommits().stream()
+            .mapToLong(commit -> commit.admittedTimestamp);
+    LongStream backlogged =
+        state.backlog.listBacklogs().stream()
+            .mapToLong(backlog -> backlog.getSums().getOldestAdmittedTimestamp());
+    return SettlementProgress.newBuilder()
+        .setSequence(state.lastReceipt.getSequence())
+        .setEpoch(state.lastReceipt.getEpoch())
+        .setTimestamp(state.clock.getTimestamp())
+        .setOldestUnsettledTimestamp(
+            LongStream.concat(reserved, LongStream.concat(queued, backlogged)).min().orElse(0))
+        .build();
   }
 
   @Override

@@ -16,6 +16,7 @@ import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.SettlementProgress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -153,6 +154,8 @@ public interface StateMachine {
   RulesVersion getRulesVersion();
 
   int getReservationCount();
+
+  SettlementProgress getSettlementProgress();
 
   /** Returns whether the next block would apply commits of the backlog, even without requests. */
   boolean isBacklogDue();

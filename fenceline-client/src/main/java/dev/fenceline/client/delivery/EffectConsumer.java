@@ -70,10 +70,17 @@ public interface EffectConsumer extends AutoCloseable {
   CompletableFuture<Void> confirmPosition(Position position);
 
   /**
-   * Returns a position at or after every block that was certified before the call. It fails with
-   * {@link DeliveryException} if no quorum answers within {@code timeout}.
+   * Returns a position after the group's effects of every commit that was certified before the
+   * call. Like a read, it waits for the reservations and queued commits that the group has at that
+   * time. It fails with {@link DeliveryException} if that takes longer than {@code timeout}.
    */
   CompletableFuture<Position> readHead(int group, Duration timeout);
+
+  /**
+   * Returns a position at or after every block that was certified before the call. It waits for no
+   * other group, so a later block may apply an earlier commit.
+   */
+  CompletableFuture<Position> readCertifiedHead(int group, Duration timeout);
 
   /**
    * Cancels all subscriptions and closes the connections. It waits for a running handler, unless

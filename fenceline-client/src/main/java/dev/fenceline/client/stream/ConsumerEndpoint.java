@@ -163,6 +163,11 @@ public final class ConsumerEndpoint implements EffectConsumer {
 
   @Override
   public CompletableFuture<Position> readHead(int group, Duration timeout) {
+    return readHead(group, HeadKind.APPLIED, timeout);
+  }
+
+  @Override
+  public CompletableFuture<Position> readCertifiedHead(int group, Duration timeout) {
     return readHead(group, HeadKind.CERTIFIED, timeout);
   }
 

@@ -2,8 +2,10 @@ package dev.fenceline.client.stream;
 
 /** Selects what the result of a head query follows. */
 public enum HeadKind {
+  /** The blocks that apply every commit that was certified before the query. */
+  APPLIED,
   /** Every block that was certified before the query. */
   CERTIFIED,
-  /** The same, also in a restored group that awaits the operator. */
+  /** Like {@link #CERTIFIED}, also in a restored group that awaits the operator. */
   CERTIFIED_OR_SUSPENDED
 }

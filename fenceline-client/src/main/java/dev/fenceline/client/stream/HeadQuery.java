@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** Finds a proven block at or after every block that was certified before the query began. */
+/** Finds a proven block at or after those that its {@link HeadKind} selects. */
 final class HeadQuery implements HeadTracker.Listener {
   private static final long POLL_INTERVAL_MS = 500;
 
@@ -24,6 +24,8 @@ final class HeadQuery implements HeadTracker.Listener {
 
   /** The first report of each replica. Any 5 of them bound the certified blocks. */
   private final Map<Integer, Long> executedSequences = new TreeMap<>();
+
+  private final Map<Integer, SettlementBarrier> barriers = new TreeMap<>();
 
   private Position highestHead;
 
@@ -63,12 +65,19 @@ final class HeadQuery implements HeadTracker.Listener {
     if (Duration.ofMillis(context.getTimeMs() - startMs).compareTo(timeout) >= 0) {
       failQuery(
           DeliveryException.Code.UNAVAILABLE,
-          "no 5 active replicas reported the head within the timeout");
+          executedSequences.size() >= Quorums.QUORUM && needsSettlement()
+              ? "an earlier reservation or commit is not settled within the timeout; `cluster status` lists the waiting reservations"
+              : "no 5 active replicas reported the head within the timeout");
     }
     if (!isDone()) {
       heads.pollHeads();
       context.schedule(POLL_INTERVAL_MS, this::pollUntilDone);
     }
+  }
+
+  @Override
+  public boolean needsSettlement() {
+    return kind == HeadKind.APPLIED;
   }
 
   @Override
@@ -84,6 +93,9 @@ final class HeadQuery implements HeadTracker.Listener {
     if (head.isAfter(highestHead)) {
       highestHead = head;
     }
+    barriers
+        .computeIfAbsent(replicaIndex, unused -> new SettlementBarrier(status.getSettlement()))
+        .addReport(status.getSettlement(), highestHead);
     long coveredCount =
         executedSequences.values().stream()
             .filter(sequence -> sequence <= highestHead.getSequence())
@@ -94,7 +106,9 @@ final class HeadQuery implements HeadTracker.Listener {
     if (context.getHead(group).getIsSuspended() && kind != HeadKind.CERTIFIED_OR_SUSPENDED) {
       // Later blocks will reinstate effects that were delivered before the restore.
       failQuery(DeliveryException.Code.RESTORE_PENDING, Restores.describeSuspension(group));
-    } else {
+    } else if (!needsSettlement()
+        || barriers.values().stream().filter(barrier -> barrier.isPassedAt(highestHead)).count()
+            >= Quorums.QUORUM) {
       result.complete(highestHead);
     }
   }

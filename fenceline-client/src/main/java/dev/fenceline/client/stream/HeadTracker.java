@@ -21,6 +21,10 @@ final class HeadTracker {
 
     /** Follows the answer of the fifth active replica. */
     default void onPollCompleted() {}
+
+    default boolean needsSettlement() {
+      return false;
+    }
   }
 
   private final StreamContext context;
@@ -117,7 +121,12 @@ final class HeadTracker {
 
   private boolean requestHead(int replicaIndex) {
     Frame request =
-        Frame.newBuilder().setStatus(StatusRequest.newBuilder().setRequestId(requestId)).build();
+        Frame.newBuilder()
+            .setStatus(
+                StatusRequest.newBuilder()
+                    .setRequestId(requestId)
+                    .setIncludeSettlement(listener.needsSettlement()))
+            .build();
     boolean isSent = context.getConnection(group, replicaIndex).send(request);
     if (isSent) {
       awaitedReplicas |= 1 << replicaIndex;

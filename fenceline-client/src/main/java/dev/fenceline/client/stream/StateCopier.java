@@ -76,7 +76,7 @@ public final class StateCopier {
 
   public StateCopy copyState() {
     long restartEpoch = readTime().getRestartEpoch();
-    Position start = consumer.readHead(group, timeout).join();
+    Position start = consumer.readCertifiedHead(group, timeout).join();
     for (List<String> names = listResources("");
         !names.isEmpty();
         names = listResources(names.get(names.size() - 1))) {
@@ -93,7 +93,7 @@ public final class StateCopier {
         BoundedStream.deliverThrough(
             consumer,
             start,
-            consumer.readHead(group, timeout).join(),
+            consumer.readCertifiedHead(group, timeout).join(),
             timeout,
             this::replayDelivery);
     GroupTimeAnswer time = readTime();

@@ -92,7 +92,9 @@ public final class EffectRoutes implements AutoCloseable {
 
   private List<Position> readHeads(EffectConsumer consumer, String terminal) {
     List<CompletableFuture<Position>> heads =
-        getGroups(terminal).stream().map(group -> consumer.readHead(group, HEAD_TIMEOUT)).toList();
+        getGroups(terminal).stream()
+            .map(group -> consumer.readCertifiedHead(group, HEAD_TIMEOUT))
+            .toList();
     return heads.stream().map(CompletableFuture::join).toList();
   }
 

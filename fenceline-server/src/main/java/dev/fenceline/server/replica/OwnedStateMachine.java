@@ -12,6 +12,7 @@ import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.SettlementProgress;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -161,6 +162,11 @@ final class OwnedStateMachine implements StateMachine {
   @Override
   public int getReservationCount() {
     return getDelegate().getReservationCount();
+  }
+
+  @Override
+  public SettlementProgress getSettlementProgress() {
+    return getDelegate().getSettlementProgress();
   }
 
   @Override

@@ -164,12 +164,16 @@ final class StatusService {
 
   /** The details name resources and decisions, so they need the grants that a stream needs. */
   void sendStatus(Connection connection, StatusRequest request) {
-    ReplicaStatus status =
-        getStatus(request.getIncludeDetails() && streamService.mayReadGroup(connection.getPeer()));
+    ReplicaStatus.Builder status =
+        getStatus(request.getIncludeDetails() && streamService.mayReadGroup(connection.getPeer()))
+            .toBuilder();
+    if (request.getIncludeSettlement()) {
+      status.setSettlement(chain.getEngine().getSettlementProgress());
+    }
     connection.send(
         Frame.newBuilder()
             .setStatusReply(
-                status.toBuilder()
+                status
                     .setRequestId(request.getRequestId())
                     .setHasMembershipLock(
                         request.getAcquireMembershipLock()

@@ -12,10 +12,13 @@ import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.testkit.simulation.invariant.Violations;
 import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A consumer of every group. It stores its positions atomically with what it processes. */
 public final class ConsumerNode extends Node {
   private final Position[] positions;
+  private @Nullable EffectConsumer effects;
 
   ConsumerNode(SimulatedCluster cluster, Principal principal) {
     super(cluster, principal);
@@ -27,6 +30,11 @@ public final class ConsumerNode extends Node {
     return positions[group].getSequence();
   }
 
+  /** Returns the consumer of the last start. */
+  EffectConsumer getEffects() {
+    return Objects.requireNonNull(effects);
+  }
+
   @Override
   Endpoint createEndpoint(Environment environment) {
     ConsumerEndpoint consumer =
@@ -35,6 +43,7 @@ public final class ConsumerNode extends Node {
             _ -> environment.scheduler()::execute,
             fork -> cluster.recordAlarm(getPrincipal(), fork.evidence()),
             () -> {});
+    effects = consumer;
     for (Position position : positions) {
       var _ =
           consumer

@@ -1,0 +1,40 @@
+package dev.fenceline.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.client.delivery.EffectConsumer;
+import dev.fenceline.client.delivery.Position;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A commit has returned, and its participant, group 1, holds only the reservation. */
+final class HeadScenarioTest {
+  private final Scenario scenario = new Scenario(ClusterPlan.createDefault(2));
+  private final SimulatedCluster cluster = scenario.cluster;
+  private final EffectConsumer consumer = cluster.getConsumer().getEffects();
+  private Runnable stopDropping;
+
+  @BeforeEach
+  void commitWithoutSettlement() {
+    stopDropping =
+        scenario.dropFrames(
+            (sender, receiver, _) -> sender.isReplicaOf(0) && receiver.isReplicaOf(1));
+    scenario.awaitCommit(scenario.startCommit(0, "first", Scenario.createLease("a", 0, 1)));
+    cluster.getCoordinator(0).kill();
+  }
+
+  @Test
+  void followsTheBlockThatAppliesAnEarlierCommit() {
+    CompletableFuture<Position> head = consumer.readHead(1, Scenario.TIMEOUT);
+    Position certified = scenario.awaitResult(consumer.readCertifiedHead(1, Scenario.TIMEOUT));
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.getLeader(1).getStatus().getReservationCount()).isEqualTo(1);
+    assertThat(head).isNotDone();
+
+    stopDropping.run();
+    assertThat(scenario.awaitResult(head).isAfter(certified)).isTrue();
+    assertThat(cluster.getLeader(1).getStatus().getReservationCount()).isZero();
+  }
+}
