@@ -50,6 +50,7 @@ class BackupsTest {
 
   private final StorageFixture fixture = new StorageFixture();
   private Path backup;
+  private long emptyStateManifestBytes;
   private BackupManifest manifest;
 
   @BeforeEach
@@ -64,6 +65,7 @@ class BackupsTest {
       }
       log.append(StorageFixture.createCertificateRecord(2, 8));
       fixture.syncLog(log);
+      emptyStateManifestBytes = Files.size(findFile(data.getStatePath(), "MANIFEST-"));
       Checkpoint checkpoint = new Checkpoint(5);
       checkpoint.addChange(writer -> writer.put(KEY, VALUE));
       store.storeCheckpoint(checkpoint, StateStore.View::close);
@@ -172,7 +174,8 @@ class BackupsTest {
   void failsToBackUpAStateThatTheLogDoesNotContinue() throws IOException {
     try (FileChannel channel =
         FileChannel.open(findFile(path.resolve("source"), "MANIFEST-"), StandardOpenOption.WRITE)) {
-      channel.truncate(channel.size() - 1);
+      // Within the record of the flush, which a compaction may have followed.
+      channel.truncate(emptyStateManifestBytes + 1);
     }
     assertBackupFails("the log lacks the certified block with sequence=5");
   }
