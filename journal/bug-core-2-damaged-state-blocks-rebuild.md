@@ -8,7 +8,8 @@
 
 **Fix.** When the first chunk of a live state arrives, for which 3 peers have vouched, the replica compares its free space above `min_free_disk_bytes` with the size of `state.damaged`.
 If a second state of that size does not fit, it deletes the damaged one and logs that. Until then the damaged state stays, since it may be the only copy.
+The backfill also pauses below `min_free_disk_bytes`, so a replica whose history does not fit keeps voting.
 
-**Test.** `RocksStateStoreTest.deletesTheDamagedStateOnlyIfADownloadNeedsItsSpace`.
+**Test.** `RocksStateStoreTest.deletesTheDamagedStateOnlyIfADownloadNeedsItsSpace`, `CatchUpScenarioTest.pausesTheBackfillWhileItsDiskIsNearlyFull`.
 
 **Cost.** On such a volume the damaged state is not available for inspection afterwards.

@@ -109,6 +109,10 @@ final class HistoryBackfill {
       stallTimeoutNanos = Math.min(2 * stallTimeoutNanos, Pin.IDLE_TIMEOUT_NANOS);
       abortRange();
     }
+    // A write to a full disk would stop the replica, which can vote without its history.
+    if (store.isNearlyFull()) {
+      abortRange();
+    }
     if (download == null) {
       startRange();
     } else {
@@ -128,7 +132,7 @@ final class HistoryBackfill {
       stopBackfill();
     } else if (firstSequence >= boundary) {
       moveBoundary(boundary);
-    } else {
+    } else if (!store.isNearlyFull()) {
       rangeBlockCount = Math.min(2 * rangeBlockCount, MAX_RANGE_BLOCK_COUNT);
       download =
           new SnapshotDownload<>(

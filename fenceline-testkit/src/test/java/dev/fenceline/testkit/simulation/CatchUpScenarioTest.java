@@ -375,6 +375,22 @@ final class CatchUpScenarioTest {
   }
 
   @Test
+  void pausesTheBackfillWhileItsDiskIsNearlyFull() {
+    startGroup(PLAN, 60);
+    Runnable stopDropping = rejoinWithoutHistory();
+    long missingCount = recipient.getStatus().getMissingHistoryBlockCount();
+    recipient.getStore().setNearlyFull(true);
+    scenario.cluster.runFor(Duration.ofSeconds(1));
+
+    stopDropping.run();
+    scenario.cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(recipient.getStatus().getMissingHistoryBlockCount()).isEqualTo(missingCount);
+    recipient.getStore().setNearlyFull(false);
+    scenario.awaitSettlement();
+  }
+
+  @Test
   void servesChangesAfterABackfillInAnIdleGroup() {
     startGroup(PLAN, 20);
     List<ReplicaNode> replicas = scenario.cluster.listReplicas(0);
