@@ -71,6 +71,7 @@ final class WirePart {
     int operationMask =
         1 << random.nextInt(1, LINE_PAIR + 1) | (random.nextBoolean() ? 0 : random.nextInt());
     long amount = OPERANDS[random.nextInt(OPERANDS.length)];
+    long firstStart = random.nextBoolean() ? 0 : OPERANDS[random.nextInt(OPERANDS.length)] - 150;
     for (int index = 0; index < recordCount; index++) {
       int operation = random.nextInt(1, LINE_PAIR + 1);
       while ((operationMask & 1 << operation) == 0) {
@@ -78,7 +79,10 @@ final class WirePart {
       }
       int zoneOffset = zoneOffsets[random.nextInt(zoneOffsets.length)];
       String name = namePrefix + index % resourceCount;
-      Operand start = new Operand(index * 100L, random.nextInt(2, Long.BYTES + 1));
+      Operand start =
+          new Operand(
+              firstStart + index * 100L,
+              firstStart == 0 ? random.nextInt(2, Long.BYTES + 1) : Long.BYTES);
       Operand unused = new Operand(random.nextLong(), random.nextInt(Long.BYTES + 1));
       switch (operation) {
         case EffectCursor.ACQUIRE_LEASE, EffectCursor.RELEASE_LEASE -> {

@@ -7,6 +7,7 @@ import dev.fenceline.client.internal.query.Reversal;
 import dev.fenceline.client.stream.AppliedCursor;
 import dev.fenceline.engine.TestGroup.Reply;
 import dev.fenceline.engine.WirePart.Operand;
+import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.effect.Effect;
@@ -55,7 +56,7 @@ class WirePartTest {
 
     cluster.getGroup(0).rules = RulesVersion.CURRENT;
     checkReads(cluster.getGroup(0).appliedResults.getLast());
-    checkImport(List.of(ACCOUNT));
+    checkImport(0, List.of(ACCOUNT));
   }
 
   @Test
@@ -85,6 +86,42 @@ class WirePartTest {
       acceptedCount += checkGeneratedParts(new SplittableRandom(seed), rules);
     }
     assertThat(acceptedCount).isGreaterThan(SEED_COUNT * PARTS_PER_SEED / 4);
+  }
+
+  /** The parts share their resources, so they also become claims and queued commits. */
+  @Test
+  void settlesAndImportsGeneratedPartsThatContend() {
+    long backlogCount = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      cluster = new TestCluster(Map.of(), seed);
+      SplittableRandom random = new SplittableRandom(seed);
+      TestGroup participant = cluster.getGroup(1);
+      participant.executeBlock(List.of());
+      List<Reply> verdicts = new ArrayList<>();
+      for (int index = 0; index < PARTS_PER_SEED; index++) {
+        byte[] part = WirePart.generatePart(random, "T01/z1", "shared-");
+        Attempt.Builder builder =
+            cluster.createAttempt(cluster.createDecision(), List.of()).toBuilder();
+        builder.addCandidatesBuilder().addParts(cluster.registerPart(1, part));
+        Attempt attempt = builder.build();
+        verdicts.add(cluster.commitAttempt(attempt, cluster.reserveAttempt(1, attempt)));
+        if (random.nextBoolean()) {
+          cluster.finalizeVerdict(1, verdicts.removeLast());
+        }
+        cluster.timeMs += random.nextInt(1_000);
+      }
+      backlogCount += participant.store.countRows(KeySpace.BACKLOG_COMMIT);
+      verdicts.forEach(verdict -> cluster.finalizeVerdict(1, verdict));
+      while (participant.engine.isBacklogDue()) {
+        participant.executeBlock(List.of());
+      }
+      for (HistoryRecord record :
+          participant.readHistory("T01/z1/shared-0", 1, 99).getRecordsList()) {
+        assertThat(PartCodec.decodePart(record.getEffects().toByteArray())).isNotEmpty();
+      }
+      checkImport(1, List.of("T01/z1/shared-0", "T01/z1/shared-1"));
+    }
+    assertThat(backlogCount).isPositive();
   }
 
   /** Returns the number of accepted parts. */
@@ -117,7 +154,7 @@ class WirePartTest {
         checkCompensation(applied);
       }
     }
-    checkImport(resources.stream().distinct().toList());
+    checkImport(0, resources.stream().distinct().toList());
     return acceptedCount;
   }
 
@@ -166,10 +203,10 @@ class WirePartTest {
     }
   }
 
-  private void checkImport(List<String> resources) {
+  private void checkImport(int group, List<String> resources) {
     List<ResourceAnswer> expected =
-        resources.stream().map(cluster.getGroup(0)::readResource).toList();
-    TestRestore restore = new TestRestore(cluster, 0, 1);
+        resources.stream().map(cluster.getGroup(group)::readResource).toList();
+    TestRestore restore = new TestRestore(cluster, group, 1);
     restore.importEverything();
     assertThat(resources.stream().map(restore.group::readResource).toList()).isEqualTo(expected);
   }

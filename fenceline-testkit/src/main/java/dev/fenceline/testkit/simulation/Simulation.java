@@ -97,6 +97,11 @@ public final class Simulation {
     CompletableFuture<ResourceState> read = workload.startFinalRead();
     cluster.runUntil(
         PROGRESS_TIMEOUT, "a read succeeds", () -> read.state() == Future.State.SUCCESS);
+    if (cluster.getPlan().groupCount() > 1 && sampler.drawPercent(25)) {
+      new QuietPhase(cluster, sampler, workload, PROGRESS_TIMEOUT).runPhase();
+      cluster.runUntilClear(PROGRESS_TIMEOUT, cluster::findUnsettledNode);
+      cluster.getMonitor().checkFinalState();
+    }
   }
 
   private Map<String, Long> countEvents() {

@@ -333,9 +333,30 @@ final class Workload {
           Branch.of(
               generator.createCommand(zone + "/crane-0"),
               generator.createCommand(generator.drawResource()));
-      ClientNode coordinator = cluster.getCoordinator(0);
-      startGoal(new Goal(coordinator, createDecisionId(zone), List.of(branch)), 0);
+      startPursuedDecision(zone, branch);
     }
+  }
+
+  void stopFollowUps() {
+    remainingFollowUpCount = 0;
+  }
+
+  /** Coordinator 0 repeats its call until the decision has an outcome. */
+  void startPursuedDecision(String home, Branch branch) {
+    startGoal(new Goal(cluster.getCoordinator(0), createDecisionId(home), List.of(branch)), 0);
+  }
+
+  /** Coordinator 0 makes one call with the home last, and needs no outcome. */
+  void startSingleCall(String home, Branch branch) {
+    runUnlessShed(
+        () -> {
+          var _ =
+              cluster
+                  .getCoordinator(0)
+                  .launch(createDecisionId(home), List.of(branch))
+                  .commit(Duration.ofSeconds(10), CertificateFormat.VERDICT);
+        },
+        () -> {});
   }
 
   /** Reads a resource of the settled cluster. */
