@@ -5,7 +5,6 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.SignedChange;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Converts between the cluster file and the part of it that a group keeps in its replicated state.
@@ -82,37 +82,33 @@ public final class GroupConfigs {
   }
 
   /**
-   * Throws {@link ConfigException} if {@code file} withdraws a grant or a consumer of {@code
-   * applied} without a signed change. It may lack a coordinator, because that key is then refused.
+   * Returns, for each coordinator and consumer, the terminals that {@code file} withdraws without a
+   * signed change. A consumer that loses the group loses all terminals.
    */
-  public static void checkWithdrawals(ClusterConfig file, int group, GroupConfig applied) {
+  public static Map<Principal, Set<String>> collectWithdrawals(
+      ClusterConfig file, int group, GroupConfig applied) {
     ClusterConfig ordered =
         MembershipChanges.applyChanges(
             applyConfig(file, group, applied),
             file.log().listChangesAfter(applied.getGeneration()));
-    List<String> withdrawals = new ArrayList<>();
+    Map<Principal, Set<String>> withdrawals = new HashMap<>();
     for (Principal coordinator : file.getPrincipals(Principal.Role.COORDINATOR)) {
-      List<String> terminals =
+      Set<String> terminals =
           ordered.terminals().keySet().stream()
               .filter(
                   name ->
                       ordered.isGranted(coordinator, name) && !file.isGranted(coordinator, name))
-              .sorted()
-              .toList();
+              .collect(Collectors.toSet());
       if (!terminals.isEmpty()) {
-        withdrawals.add("the terminals " + terminals + " of " + coordinator);
+        withdrawals.put(coordinator, terminals);
       }
     }
     List<Integer> fileConsumers = listConsumers(file, group);
     listConsumers(ordered, group).stream()
         .filter(index -> !fileConsumers.contains(index))
-        .forEach(index -> withdrawals.add(Principal.ofConsumer(index).toString()));
-    if (!withdrawals.isEmpty()) {
-      throw new ConfigException(
-          ("the cluster file lacks entries that are in force in group=%d: %s. An edit of the file withdraws nothing. "
-                  + "Undo it, and use `fenceline member edit` or `fenceline member revoke`; the data directory is intact")
-              .formatted(group, String.join(", ", withdrawals)));
-    }
+        .forEach(
+            index -> withdrawals.put(Principal.ofConsumer(index), ordered.terminals().keySet()));
+    return withdrawals;
   }
 
   /**

@@ -2,10 +2,8 @@ package dev.fenceline.server.replica;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.config.ClusterConfig;
-import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.config.GroupConfigs;
 import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.crypto.Keyring;
@@ -39,6 +37,7 @@ final class ConfigService {
   private final int group;
   private final Scheduler scheduler;
   private final Membership membership;
+  private final FileWithdrawals withdrawals;
   private final Keyring keyring;
   private final ExecutionChain chain;
   private final Consumer<ClusterConfig> onApplied;
@@ -58,17 +57,13 @@ final class ConfigService {
     this.chain = chain;
     this.onApplied = onApplied;
     scheduler = environment.scheduler();
+    withdrawals = new FileWithdrawals(membership, group);
     membership.addListener(this::onMembershipChanged);
     onMembershipChanged(membership.getConfig());
   }
 
-  /** Throws {@link ConfigException} if only the cluster file withdraws a grant or a consumer. */
-  void start() {
-    synchronizeConfig();
-    // Under earlier rules, a block that this replica lacks may still apply an edit of the file.
-    if (appliedConfig != null && chain.getEngine().getRulesVersion().isAtLeast(RulesVersion.V2)) {
-      GroupConfigs.checkWithdrawals(membership.getConfig(), group, appliedConfig);
-    }
+  FileWithdrawals getWithdrawals() {
+    return withdrawals;
   }
 
   GroupConfig createFileConfig() {
@@ -89,6 +84,7 @@ final class ConfigService {
       GroupConfig effective = Objects.requireNonNullElseGet(applied, this::createFileConfig);
       membership.restoreChanges(effective.getChangesList());
       ClusterConfig config = GroupConfigs.applyConfig(membership.getConfig(), group, effective);
+      withdrawals.setAppliedConfig(applied);
       appliedKeyEpoch = config.log().getKeyEpoch(group);
       reportEditedFile();
       onApplied.accept(config);
@@ -181,7 +177,7 @@ final class ConfigService {
         || !file.getGrantsList().equals(appliedConfig.getGrantsList())
         || !file.getConsumersList().equals(appliedConfig.getConsumersList())) {
       LOGGER.error(
-          "The group ignores the edited grants, consumers or terminals of the cluster file. Undo the edit, and use `fenceline member` or `fenceline terminal`.");
+          "The cluster file has edited grants, consumers or terminals. This replica refuses requests for what it withdraws, but the group ignores the edit. Undo it, and use `fenceline member` or `fenceline terminal`.");
     }
   }
 }

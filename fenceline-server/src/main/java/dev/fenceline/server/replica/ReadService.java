@@ -37,6 +37,7 @@ final class ReadService {
     }
   }
 
+  private final FileWithdrawals withdrawals;
   private final Consensus consensus;
   private final RestoreStatus restoreStatus;
   private final BackgroundExecution background;
@@ -53,7 +54,9 @@ final class ReadService {
       Consensus consensus,
       BackgroundExecution background,
       ReadBarrier readBarrier,
-      RestoreStatus restoreStatus) {
+      RestoreStatus restoreStatus,
+      FileWithdrawals withdrawals) {
+    this.withdrawals = withdrawals;
     this.restoreStatus = restoreStatus;
     this.consensus = consensus;
     this.background = background;
@@ -87,6 +90,7 @@ final class ReadService {
       if (!consensus.isActive()) {
         throw new RefusalException(ErrorCode.UNAVAILABLE, "the replica is recovering");
       }
+      withdrawals.checkQuery(connection.getPeer(), request.getQuery());
       ReadBarrier.checkCapacity(waitingBytes, connection.getPeer());
     } catch (RefusalException exception) {
       sendReply(connection, request, ReadReply.newBuilder().setRefusal(exception.getRefusal()));

@@ -38,7 +38,7 @@ public final class Replica implements Endpoint, FramePreparer {
   public void start() {
     services.keyExchange.start();
     services.consensus.start(services.chain.getEngine().getLastReceipt());
-    services.configService.start();
+    services.configService.synchronizeConfig();
     services.synchronizeEpoch();
     services.environment.scheduler().schedule(TICK_NANOS, this::onTick);
   }

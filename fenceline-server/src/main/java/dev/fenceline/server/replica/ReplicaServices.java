@@ -107,11 +107,26 @@ final class ReplicaServices {
     orderTimer = new OrderTimer(environment.scheduler(), observer);
     submitService =
         new SubmitService(
-            environment, parser, foreignProofs, consensus, pool, chain, store, orderTimer);
+            environment,
+            parser,
+            foreignProofs,
+            consensus,
+            pool,
+            chain,
+            store,
+            orderTimer,
+            configService.getWithdrawals());
     speculationService =
         new SpeculationService(
-            environment, consensus, chain, background, readBarrier, provisional, restoreStatus);
-    streamService = new StreamService(environment, chain, store);
+            environment,
+            consensus,
+            chain,
+            background,
+            readBarrier,
+            provisional,
+            restoreStatus,
+            configService.getWithdrawals());
+    streamService = new StreamService(environment, chain, store, configService.getWithdrawals());
     groupLinks = new GroupLinks(environment);
     resultForwarder = new ResultForwarder(environment, consensus, groupLinks, voteAuthenticators);
     deliveryReporter = new DeliveryReporter(environment, consensus, groupLinks);
@@ -147,7 +162,8 @@ final class ReplicaServices {
             new ResultReceiver(foreignProofs, forkDetector, submitService, deliveryReporter),
             deliveryReporter,
             deliveryAudit,
-            new ReadService(consensus, background, readBarrier, restoreStatus),
+            new ReadService(
+                consensus, background, readBarrier, restoreStatus, configService.getWithdrawals()),
             relayService,
             streamService,
             statusService,

@@ -69,6 +69,7 @@ final class SpeculationService {
     }
   }
 
+  private final FileWithdrawals withdrawals;
   private final Environment environment;
 
   private final Consensus consensus;
@@ -97,7 +98,9 @@ final class SpeculationService {
       BackgroundExecution background,
       ReadBarrier readBarrier,
       ProvisionalStore provisional,
-      RestoreStatus restoreStatus) {
+      RestoreStatus restoreStatus,
+      FileWithdrawals withdrawals) {
+    this.withdrawals = withdrawals;
     this.restoreStatus = restoreStatus;
     this.environment = environment;
 
@@ -228,6 +231,7 @@ final class SpeculationService {
     } catch (IllegalArgumentException exception) {
       throw new RefusalException(exception);
     }
+    withdrawals.checkLaunch(coordinator, parsed);
     throttle.admitLaunch(
         coordinator.index(),
         launch.getLaunchId(),

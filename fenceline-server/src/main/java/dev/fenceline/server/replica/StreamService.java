@@ -28,6 +28,7 @@ import java.util.Map;
 final class StreamService {
   private static final int MAX_PAGE_BYTES = 1 << 20;
 
+  private final FileWithdrawals withdrawals;
   private final int group;
   private final ExecutionChain chain;
   private final StateStore store;
@@ -37,7 +38,12 @@ final class StreamService {
   private final Map<Principal, Boolean> permissions = new HashMap<>();
   private ClusterConfig config;
 
-  StreamService(Environment environment, ExecutionChain chain, StateStore store) {
+  StreamService(
+      Environment environment,
+      ExecutionChain chain,
+      StateStore store,
+      FileWithdrawals withdrawals) {
+    this.withdrawals = withdrawals;
     this.config = environment.config();
     this.group = environment.keyring().getPrincipal().group();
     this.chain = chain;
@@ -91,17 +97,18 @@ final class StreamService {
 
   /** Returns whether {@code reader} may see the data of every terminal in this group. */
   boolean mayReadGroup(Principal reader) {
-    return permissions.computeIfAbsent(
-        reader,
-        _ ->
-            switch (reader.role()) {
-              case REPLICA -> reader.group() == group;
-              case OPERATOR -> true;
-              case CONSUMER ->
-                  config.members().containsKey(reader)
-                      && config.getMember(reader).consumedGroups().contains(group);
-              case COORDINATOR -> config.isGrantedGroup(reader, group);
-            });
+    return !withdrawals.isGroupWithdrawn(reader)
+        && permissions.computeIfAbsent(
+            reader,
+            _ ->
+                switch (reader.role()) {
+                  case REPLICA -> reader.group() == group;
+                  case OPERATOR -> true;
+                  case CONSUMER ->
+                      config.members().containsKey(reader)
+                          && config.getMember(reader).consumedGroups().contains(group);
+                  case COORDINATOR -> config.isGrantedGroup(reader, group);
+                });
   }
 
   private void sendReceipt(Connection connection, long sequence) {

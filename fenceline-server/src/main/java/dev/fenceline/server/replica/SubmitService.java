@@ -33,6 +33,7 @@ final class SubmitService {
   private static final int MAX_RESULT_DIGESTS = 256;
   private static final int MAX_WAITERS_PER_BATCH = 8;
 
+  private final FileWithdrawals withdrawals;
   private final Environment environment;
   private final InputParser parser;
   private final ForeignProofs foreignProofs;
@@ -59,7 +60,9 @@ final class SubmitService {
       RequestPool pool,
       ExecutionChain chain,
       StateStore store,
-      OrderTimer orderTimer) {
+      OrderTimer orderTimer,
+      FileWithdrawals withdrawals) {
+    this.withdrawals = withdrawals;
     this.orderTimer = orderTimer;
     this.environment = environment;
     this.parser = parser;
@@ -265,6 +268,10 @@ final class SubmitService {
     }
     pool.checkCapacity(pending, consensus.isLeader());
     pool.attachParts(pending);
+    // A follower whose file differs times the batch that it forwards, and would depose the leader.
+    if (!isForwarded) {
+      withdrawals.checkBatch(batch, pending.parts);
+    }
     if (!source.equals(self) && !batch.hasValidSignature(environment.keyring())) {
       throw new RefusalException(
           ErrorCode.PERMISSION_DENIED, "the batch lacks a valid signature of " + batch.sender());

@@ -79,7 +79,9 @@ class StreamServiceTest {
     store.storeCheckpoint(replacement, StateStore.View::close);
     store.awaitCheckpoints();
     chain.loadSnapshot();
-    service = new StreamService(environment, chain, store);
+    service =
+        new StreamService(
+            environment, chain, store, new FileWithdrawals(environment.membership(), 0));
   }
 
   @AfterEach

@@ -3,6 +3,9 @@ package dev.fenceline.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -26,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,27 +84,52 @@ class ClusterFileScenarioTest {
   }
 
   @Test
-  void refusesToStartWithAGrantThatOnlyTheFileWithdraws() {
-    Map<Principal, ClusterConfig.Member> members = new HashMap<>(original.members());
-    members.put(SECOND, original.getMember(SECOND).withAccess(Set.of(), List.of()));
+  void refusesAtAdmissionAGrantThatOnlyTheFileWithdraws() {
+    restartInTurn(replicas, withdrawGrantInFile());
+    long epoch = cluster.getEpoch(0);
 
-    expectStartFailure(original.withMembers(members), "terminals [T01] of coordinator-1");
+    FencelineClient client = cluster.getCoordinator(1).getClient();
+    DecisionId id = Scenario.createId("withdrawn");
+    assertDenied(client.commit(id, List.of(Scenario.createLease("third", 100))));
+    // A refusal without a certificate leaves a signed request in doubt.
+    assertThat(scenario.awaitResult(client.abort(id)))
+        .isInstanceOf(Outcome.Unknown.class)
+        .asString()
+        .contains("cluster file withdraws");
+    assertDenied(client.readOutcome(id));
+    assertThat(cluster.getEpoch(0)).isEqualTo(epoch);
 
     setGrants();
-    cluster.setConfig(cluster.getMembership().getConfig());
-    replicas.get(2).kill();
-    replicas.get(2).start();
     awaitGeneration(1);
     assertPermissionDenied();
     scenario.awaitSettlement();
   }
 
   @Test
-  void refusesToStartWithAConsumerThatOnlyTheFileRemoves() {
+  void keepsALeaderWhoseFileAloneWithdrawsAGrant() {
+    cluster.setConfig(withdrawGrantInFile());
+    replicas.forEach(Node::kill);
+    replicas.subList(0, 2).forEach(Node::start);
+    cluster.setConfig(original);
+    replicas.subList(2, 7).forEach(Node::start);
+    scenario.commitCommands(0, 2, Duration.ofSeconds(1));
+    assertThat(cluster.getLeader(0).getPrincipal().index()).isLessThan(2);
+    long epoch = cluster.getEpoch(0);
+
+    scenario.commitCommands(1, 2, Duration.ofSeconds(1));
+
+    assertThat(cluster.getEpoch(0)).isEqualTo(epoch);
+  }
+
+  @Test
+  void keepsWaitingForAConsumerThatOnlyTheFileRemoves() {
     Map<Principal, ClusterConfig.Member> members = new HashMap<>(original.members());
     members.remove(Principal.ofConsumer(0));
+    cluster.getConsumer().kill();
 
-    expectStartFailure(original.withMembers(members), "consumer-0");
+    restartInTurn(replicas, original.withMembers(members));
+
+    assertThat(replicas).allMatch(replica -> replica.getStatus().getConsumersCount() == 1);
   }
 
   @Test
@@ -236,6 +265,17 @@ class ClusterFileScenarioTest {
         "1000 for setting checkpoint_interval_ms, but the group's state has 60000");
     restartInTurn(replicas.subList(2, 3), original);
     scenario.awaitSettlement();
+  }
+
+  private ClusterConfig withdrawGrantInFile() {
+    Map<Principal, ClusterConfig.Member> members = new HashMap<>(original.members());
+    members.put(SECOND, original.getMember(SECOND).withAccess(Set.of(), List.of()));
+    return original.withMembers(members);
+  }
+
+  private void assertDenied(CompletableFuture<?> call) {
+    cluster.runUntil(Scenario.TIMEOUT, "the call ends", call::isDone);
+    assertThatThrownBy(call::join).hasMessageContaining("cluster file withdraws");
   }
 
   private void setGrants(String... terminals) {
