@@ -10,9 +10,8 @@ import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.Frame;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
@@ -53,7 +52,8 @@ final class LedgerEndpoint implements Endpoint {
       // Random phases keep the groups' syncs from delaying one page together.
       scheduleMaintenance(worker, environment.random().nextLong(MAINTENANCE_INTERVAL_NANOS));
     }
-    loadEvidence();
+    EvidenceFiles.loadSavedForks(evidenceDirectory, environment.createVerifier())
+        .forEach(this::addFork);
   }
 
   @Override
@@ -66,7 +66,7 @@ final class LedgerEndpoint implements Endpoint {
     if (frame.hasLedger()) {
       requests.handleRequest(connection, frame.getLedger());
     } else if (frame.hasEvidence() && connection.getPeer().equals(Principal.OPERATOR)) {
-      consumer.observeEvidence(frame.getEvidence());
+      addEvidence(frame.getEvidence());
     } else {
       consumer.onFrame(connection, frame);
     }
@@ -88,23 +88,32 @@ final class LedgerEndpoint implements Endpoint {
             });
   }
 
-  private void loadEvidence() {
-    var verifier = new EvidenceVerifier(environment.createVerifier());
+  private void addEvidence(Evidence evidence) {
     try {
-      for (Path file : EvidenceFiles.listFiles(evidenceDirectory)) {
-        try {
-          consumer.observeEvidence(EvidenceFiles.loadFork(file, verifier).evidence());
-        } catch (InvalidCertificateException exception) {
-          LOGGER.warn("Ignoring {}: {}", file, exception.getMessage());
-        }
-      }
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
+      addFork(new EvidenceVerifier(environment.createVerifier()).verifyEvidence(evidence));
+    } catch (InvalidCertificateException exception) {
+      LOGGER.warn("Ignoring the operator's evidence: {}", exception.getMessage());
+    }
+  }
+
+  /** A command cannot be undone, so evidence that identifies no group stops all its suspects. */
+  private void addFork(Fork fork) {
+    if (fork.identifiesGroup()) {
+      consumer.addSavedFork(fork);
+      return;
+    }
+    for (int group : fork.listSuspectedGroups()) {
+      consumer.distrustGroup(group, fork);
+      saveFork(group, fork);
     }
   }
 
   private void handleFork(Fork fork) {
-    GroupWorker worker = workers.get(fork.group());
+    saveFork(fork.group(), fork);
+  }
+
+  private void saveFork(int group, Fork fork) {
+    GroupWorker worker = workers.get(group);
     if (worker == null) {
       return;
     }

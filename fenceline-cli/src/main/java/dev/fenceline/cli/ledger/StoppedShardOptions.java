@@ -4,6 +4,7 @@ import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.cli.ProcessFile;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.transport.NettyNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -41,7 +42,7 @@ final class StoppedShardOptions {
 
   /** Throws unless the shard consumes the groups. */
   ClusterDirectory openDirectory() {
-    ClusterDirectory directory = directoryOption.open();
+    ClusterDirectory directory = NettyNode.fetchCurrentConfig(directoryOption.open(), getShard());
     List<Integer> consumedGroups = directory.getConfig().getMember(getShard()).consumedGroups();
     if (!consumedGroups.containsAll(groups)) {
       throw new ParameterException(

@@ -70,7 +70,6 @@ public final class NettyClients {
       ClusterDirectory directory, Principal principal, Consumer<Fork> onFork) {
     Path evidenceDirectory = directory.getRoot().resolve(EvidenceFiles.DIRECTORY_NAME);
     NettyNode node = new NettyNode(directory, principal);
-    node.fetchChanges();
     EventExecutor handlerExecutor =
         new DefaultEventExecutor(new DefaultThreadFactory(principal + "-handler", true));
     AtomicReference<Runnable> awaitStreams = new AtomicReference<>(() -> {});
@@ -90,7 +89,6 @@ public final class NettyClients {
           }
         };
     try {
-      List<Fork> savedForks = loadForks(evidenceDirectory, node);
       var consumer =
           new ConsumerEndpoint(
               node.getEnvironment(),
@@ -101,6 +99,8 @@ public final class NettyClients {
       awaitStreams.set(consumer::awaitStreamClosure);
       node.setFailureHandler(consumer::failSubscriptions);
       node.addRetirementHandler(consumer::onKeyRetired);
+      node.fetchChanges();
+      List<Fork> savedForks = loadForks(evidenceDirectory, node);
       StreamConsumer streams = node.start(environment -> consumer.getStreams());
       node.execute(() -> savedForks.forEach(streams::addSavedFork));
       return consumer;

@@ -94,6 +94,10 @@ public final class LedgerClient implements AutoCloseable {
     node = new NettyNode(directory, principal);
     indexShards(getConfig());
     node.getEnvironment().membership().addListener(this::indexShards);
+    if (replicas == null) {
+      // The cluster file may lack a shard, and nothing else would connect to a current process.
+      node.fetchChanges();
+    }
     channel = node.start(LedgerChannel::new);
   }
 

@@ -2,8 +2,8 @@ package dev.fenceline.protocol.config;
 
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.SignedChange;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
 /**
@@ -11,7 +11,7 @@ import java.util.function.Consumer;
  * learned. Any thread may read it; only the node's thread changes it.
  */
 public final class Membership {
-  private final List<Consumer<ClusterConfig>> listeners = new ArrayList<>();
+  private final List<Consumer<ClusterConfig>> listeners = new CopyOnWriteArrayList<>();
   private volatile ClusterConfig config;
 
   public Membership(ClusterConfig config) {
