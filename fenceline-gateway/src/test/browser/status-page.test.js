@@ -91,6 +91,11 @@ async function lookUpDecision(page, decision) {
   await page.getByRole("button", { name: "Look up" }).click();
 }
 
+/** @type {(members: {pid: number | null}[], signal: string) => void} */
+function signalMembers(members, signal) {
+  for (const { pid } of members) if (pid !== null) process.kill(pid, signal);
+}
+
 test("shows nothing without the right token", async (context) => {
   const page = await openPage(context, "wrong");
   await page.getByText("does not accept this token").waitFor();
@@ -182,6 +187,42 @@ test("follows a decision's branches across a leader change", async (context) => 
   assert.equal(await page.locator("img").count(), 0);
 });
 
+test("looks a recent launch up with its implicit date", async (context) => {
+  const decision = createDecision("overnight");
+  const yesterday = new Date(Date.now() - 86_400_000).toISOString().slice(0, 10);
+  const branches = [createBranch("overnight")];
+  await postJson("/v1/decisions/abort", { ...decision, date: yesterday });
+  await postJson("/v1/decisions/launch", { ...decision, date: "today", branches });
+  const page = await openPage(context, token);
+  await page.getByRole("button", { name: "overnight" }).click();
+  await page.locator("#decision").getByText("ABORTED", { exact: true }).waitFor();
+});
+
+test("repeats a lookup until every participant has answered", async (context) => {
+  const decision = createDecision("two-groups");
+  const effects = ["T01/quay-1/fees", "T01/quay-2/fees"].map((resource) => ({
+    op: "post_ledger_line",
+    resource,
+    amount: 1,
+  }));
+  const { certificate } = await postJson("/v1/decisions/commit", {
+    ...decision,
+    branches: [{ effects }],
+  });
+  /** @type {{group: number, pid: number | null}[]} */
+  const replicas = JSON.parse(runCommand("cluster", "status", "--json")).replicas;
+  const participants = replicas.filter(({ group }) => group !== certificate.group);
+  const page = await openPage(context, token);
+  context.after(() => signalMembers(participants, "SIGCONT"));
+  signalMembers(participants, "SIGSTOP");
+  await lookUpDecision(page, decision);
+  const reason = page.locator("#decision").getByText("has applied its effects is unknown");
+  await reason.waitFor();
+
+  signalMembers(participants, "SIGCONT");
+  await reason.waitFor({ state: "hidden" });
+});
+
 test("shows an outage as unknown, and completes a lookup after it", async (context) => {
   const decision = createDecision("before-outage");
   const { certificate } = await postJson("/v1/decisions/commit", {
@@ -191,13 +232,9 @@ test("shows an outage as unknown, and completes a lookup after it", async (conte
   /** @type {{replicas: {group: number, pid: number | null}[], ledgers: {pid: number}[]}} */
   const { replicas, ledgers } = JSON.parse(runCommand("cluster", "status", "--json"));
   const members = [...replicas.filter(({ group }) => group === certificate.group), ...ledgers];
-  /** @type {(signal: string) => void} */
-  const signalMembers = (signal) => {
-    for (const { pid } of members) if (pid !== null) process.kill(pid, signal);
-  };
   const page = await openPage(context, token);
-  context.after(() => signalMembers("SIGCONT"));
-  signalMembers("SIGSTOP");
+  context.after(() => signalMembers(members, "SIGCONT"));
+  signalMembers(members, "SIGSTOP");
   await page.route("**/v1/status/decision?*", (route) => route.abort("timedout"), { times: 1 });
   await lookUpDecision(page, decision);
   await page.getByRole("alert").getByText("consumer-0 does not answer").waitFor();
@@ -207,7 +244,7 @@ test("shows an outage as unknown, and completes a lookup after it", async (conte
   await page.locator("#reservations").getByText("Unknown for 1 of 2 groups").waitFor();
   await page.locator("#decision").getByText("UNKNOWN", { exact: true }).waitFor();
 
-  signalMembers("SIGCONT");
+  signalMembers(members, "SIGCONT");
   await page.locator("#decision").getByText("COMMITTED", { exact: true }).waitFor();
 });
 
@@ -217,7 +254,7 @@ test("fits 200 groups on one screen, and lists the unhealthy ones first", async 
   const groups = Array.from({ length: 200 }, (_, group) => ({
     group,
     health: faults[group]?.[0] ?? "HEALTHY",
-    epoch: group % 23,
+    epoch: group === 140 ? null : group % 23,
     leader_index: (group % 23) % 7,
     replica_states: Array.from({ length: 7 }, (_, index) =>
       index < (faults[group]?.[1] ?? 0) ? (group === 17 ? "RECOVERING" : "DOWN") : "ACTIVE",
@@ -252,6 +289,8 @@ test("fits 200 groups on one screen, and lists the unhealthy ones first", async 
     recent_decisions: [],
   });
   await page.getByText("197 of 200").waitFor();
+  await page.locator("#totals").getByText("≥ 11.0 ms").waitFor();
+  await page.locator("#hot-resources").getByText("Unknown for 1 of 200 groups").waitFor();
   await page.getByText(`replica-17-0 (recovering: ${HOSTILE_NAME})`).waitFor();
   const grid = await page.locator("#group-grid").boundingBox();
   assert.ok(grid && grid.y + grid.height < 900);

@@ -60,6 +60,7 @@ final class GatewayCommand implements Callable<Integer> {
             coordinator,
             new InetSocketAddress(host, Objects.requireNonNullElse(port, configuredPort)));
     Runtime.getRuntime().addShutdownHook(new Thread(gateway::close));
+    ProcessFile.markListening(directory, coordinator);
     spec.commandLine()
         .getErr()
         .printf(

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -26,9 +27,10 @@ import java.util.stream.Stream;
 public final class ProcessFile {
   private static final String SUFFIX = ".pid";
 
-  // Two one-byte regions: the first excludes a second process, the second marks the pid as valid.
+  // One-byte regions: they exclude a second process, mark the pid as valid, and mark a bound port.
   private static final long OWNERSHIP_POSITION = 0;
   private static final long VALIDITY_POSITION = 1;
+  private static final long LISTENING_POSITION = 2;
 
   /** Closing any channel to a file releases this process's locks on it, so these stay open. */
   private static final Map<Path, FileChannel> OWNED_FILES = new HashMap<>();
@@ -65,6 +67,26 @@ public final class ProcessFile {
               .orElse("another process is starting " + principal + ", or is changing its data"));
     }
     return channel;
+  }
+
+  /** Records that this process, which has acquired the file, has bound the member's ports. */
+  public static synchronized void markListening(ClusterDirectory directory, Principal principal)
+      throws IOException {
+    Objects.requireNonNull(OWNED_FILES.get(getPath(directory, principal)))
+        .lock(LISTENING_POSITION, 1, false);
+  }
+
+  /** Returns whether another process runs {@code principal}, and has bound its ports. */
+  public static synchronized boolean isListening(ClusterDirectory directory, Principal principal) {
+    Path file = getPath(directory, principal);
+    if (OWNED_FILES.containsKey(file)) {
+      return false;
+    }
+    try (FileChannel channel = FileChannel.open(file, READ)) {
+      return channel.tryLock(LISTENING_POSITION, 1, true) == null;
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   /** Returns the process that runs {@code principal}, if there is one. */

@@ -1,7 +1,10 @@
 package dev.fenceline.ledger;
 
+import com.sun.net.httpserver.HttpServer;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.wire.LedgerStatus;
-import io.prometheus.metrics.exporter.httpserver.HTTPServer;
+import io.prometheus.metrics.exporter.httpserver.HealthyHandler;
+import io.prometheus.metrics.exporter.httpserver.MetricsHandler;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -30,7 +33,7 @@ final class LedgerMetrics {
     this.statuses = statuses;
   }
 
-  static HTTPServer startServer(
+  static HttpServer startServer(
       InetSocketAddress address,
       Supplier<CompletableFuture<Map<Integer, LedgerStatus>>> statusSource)
       throws IOException {
@@ -42,12 +45,12 @@ final class LedgerMetrics {
                 .collectMetrics();
     registry.register(collector);
     try {
-      return HTTPServer.builder()
-          .inetAddress(address.getAddress())
-          .port(address.getPort())
-          .registry(registry)
-          .executorService(Executors.newVirtualThreadPerTaskExecutor())
-          .buildAndStart();
+      HttpServer http = HttpServer.create(address, Limits.METRICS_BACKLOG);
+      http.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+      http.createContext("/metrics", new MetricsHandler(registry));
+      http.createContext("/-/healthy", new HealthyHandler());
+      http.start();
+      return http;
     } catch (IOException exception) {
       throw new IOException(
           "cannot serve metrics on " + address + ": " + exception.getMessage(), exception);

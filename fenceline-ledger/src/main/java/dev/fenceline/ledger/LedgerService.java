@@ -1,12 +1,12 @@
 package dev.fenceline.ledger;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.evidence.EvidenceFiles;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.transport.NettyNode;
-import io.prometheus.metrics.exporter.httpserver.HTTPServer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,7 +28,7 @@ public final class LedgerService implements Closeable {
   private final ExecutorService snapshotWriter = createExecutor("ledger-snapshot");
   private final Map<Integer, GroupWorker> workers = new TreeMap<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
-  private @Nullable HTTPServer metricsServer;
+  private @Nullable HttpServer metricsServer;
 
   private LedgerService(ClusterDirectory directory, Principal principal) {
     node = new NettyNode(directory, principal);
@@ -96,7 +96,7 @@ public final class LedgerService implements Closeable {
       return;
     }
     if (metricsServer != null) {
-      metricsServer.close();
+      metricsServer.stop(0);
     }
     node.close();
     workers.values().forEach(GroupWorker::close);

@@ -35,5 +35,8 @@ public final class Limits {
   /** The input and output that a replica buffers for all peers outside its group together. */
   public static final int MAX_CLIENT_BUFFER_BYTES = 64 << 20;
 
+  /** The listen backlog of a metrics port. Prometheus's own server has 3, and so drops a burst. */
+  public static final int METRICS_BACKLOG = 512;
+
   private Limits() {}
 }

@@ -9,8 +9,6 @@ import dev.fenceline.protocol.config.ClusterGenerator;
 import dev.fenceline.protocol.config.ClusterLayout;
 import dev.fenceline.protocol.config.Setting;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -263,22 +261,12 @@ public final class LocalCluster implements AutoCloseable {
                             ? report.getState() == ReplicaReport.State.ACTIVE
                             : report.status().isPresent())
                 .map(ReplicaReport::replica),
-            members.stream().filter(member -> member.role() != Role.REPLICA && isListening(member)))
+            members.stream()
+                .filter(
+                    member ->
+                        member.role() != Role.REPLICA
+                            && ProcessFile.isListening(directory, member)))
         .toList();
-  }
-
-  private boolean isListening(Principal member) {
-    ClusterConfig.Member address = directory.getConfig().getMember(member);
-    String host =
-        member.role() == Role.COORDINATOR
-            ? getGatewayHost(directory.getConfig(), member)
-            : address.host();
-    try (var socket = new Socket()) {
-      socket.connect(new InetSocketAddress(host, address.port()), (int) STATUS_TIMEOUT.toMillis());
-      return true;
-    } catch (IOException exception) {
-      return false;
-    }
   }
 
   private void endProcesses(List<Principal> members, Duration gracePeriod)

@@ -34,6 +34,16 @@ import org.jspecify.annotations.Nullable;
 final class StatusPrinter {
   private static final String ROW_FORMAT = "%-15s %-11s %-9s %6s %10s %12s %8s  %s%n";
 
+  /** The JSON fields that are unknown for a replica that does not answer. */
+  private static final List<String> STATUS_FIELDS =
+      List.of(
+          "epoch",
+          "is_leader",
+          "config_generation",
+          "is_config_change_pending",
+          "committed_sequence",
+          "provisional_entry_count");
+
   private final LocalCluster cluster;
   private final ClusterDirectory directory;
   private final List<ReplicaReport> reports;
@@ -79,6 +89,9 @@ final class StatusPrinter {
               .put("is_config_change_pending", status.getIsConfigChangePending())
               .put("committed_sequence", status.getCommittedSequence())
               .put("provisional_entry_count", status.getProvisionalEntryCount());
+      if (report.status().isEmpty()) {
+        STATUS_FIELDS.forEach(replica::putNull);
+      }
       putLocation(replica, report.replica());
     }
     listAlarms().forEach(json.putArray("alarms")::add);

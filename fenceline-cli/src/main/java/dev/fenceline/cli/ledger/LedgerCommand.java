@@ -56,6 +56,7 @@ public final class LedgerCommand implements Callable<Integer> {
     var options = new GroupLedger.Options(Duration.ofSeconds(retentionSeconds));
     try (LedgerService service = LedgerService.start(directory, index, options)) {
       Runtime.getRuntime().addShutdownHook(new Thread(service::close));
+      ProcessFile.markListening(directory, Principal.ofConsumer(index));
       service.getTermination().join();
     }
     return 0;

@@ -10,6 +10,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -19,6 +20,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterCommandIT {
   @TempDir Path root;
@@ -31,7 +34,7 @@ class ClusterCommandIT {
   }
 
   @Test
-  void startsOnlyWhatIsNotRunning() throws IOException {
+  void startsOnlyWhatIsNotRunning() throws Exception {
     initializeCluster("--base-port=0");
     assertThat(startCluster(root, "--dry-run").getOutput().lines())
         .hasSize(9)
@@ -47,11 +50,14 @@ class ClusterCommandIT {
 
     checkProbeBesideIdleConnections(Principal.ofReplica(0, 1), "/livez");
     checkProbeBesideIdleConnections(Principal.ofConsumer(0), "/metrics");
+    checkConnectionBurst(started.at("/replicas/1"));
+    checkConnectionBurst(started.at("/ledgers/0"));
 
     runClusterCommand("stop", root, "--force", "--only=replica-0-3").getOutput();
     JsonNode degraded = runClusterCommand("status", root, "--json").parseOutput();
     assertThat(degraded.at("/replicas/3/state").asText()).isEqualTo("DOWN");
-    assertThat(degraded.at("/replicas/3/pid").isNull()).isTrue();
+    assertThat(List.of("pid", "epoch", "is_leader", "committed_sequence"))
+        .allMatch(field -> degraded.at("/replicas/3/" + field).isNull());
 
     JsonNode restarted = startCluster(root, "--json").parseOutput();
     assertThat(restarted.at("/replicas/3/state").asText()).isEqualTo("ACTIVE");
@@ -103,15 +109,16 @@ class ClusterCommandIT {
         .contains("ABORTED");
   }
 
-  @Test
-  void reportsAPortThatIsInUse() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"replica-0-1", "consumer-0", "coordinator-0"})
+  void reportsAPortThatIsInUse(String name) throws IOException {
     initializeCluster("--base-port=0");
-    int port = ClusterDirectory.open(root).getConfig().getMember(Principal.ofReplica(0, 1)).port();
+    int port = ClusterDirectory.open(root).getConfig().getMember(Principal.parseName(name)).port();
     try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      CommandResult result = startCluster(root, "--only=replica-0-1");
+      CommandResult result = startCluster(root, "--only=" + name);
 
       assertThat(result.exitCode()).isEqualTo(1);
-      assertThat(result.errors()).contains("replica-0-1 is not running", "cannot listen on");
+      assertThat(result.errors()).contains(name + " is not running", "cannot listen on");
     }
   }
 
@@ -146,6 +153,27 @@ class ClusterCommandIT {
     for (Socket socket : sockets) {
       socket.close();
     }
+  }
+
+  /** While the process does not run, only the listen backlog can complete a connection. */
+  private static void checkConnectionBurst(JsonNode member) throws Exception {
+    var address =
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), member.get("metrics_port").asInt());
+    sendSignal(member, "STOP");
+    try {
+      for (int count = 0; count < 30; count++) {
+        try (var socket = new Socket()) {
+          socket.connect(address, 10_000);
+        }
+      }
+    } finally {
+      sendSignal(member, "CONT");
+    }
+  }
+
+  private static void sendSignal(JsonNode member, String signal) throws Exception {
+    String command = "kill -" + signal + " " + member.get("pid");
+    assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
   }
 
   private static Socket startRequest(int port, String path) throws IOException {

@@ -83,7 +83,9 @@ public final class BranchLog implements DecisionListener {
   synchronized List<ObjectNode> formatRecentDecisions() {
     return entries.sequencedKeySet().reversed().stream()
         .limit(RECENT_DECISION_COUNT)
-        .map(id -> StatusJson.formatDecision(id.toKey()))
+        .map(
+            id ->
+                StatusJson.formatDecision(id.toKey()).put("is_date_implicit", id.isDateImplicit()))
         .toList();
   }
 
@@ -128,7 +130,7 @@ public final class BranchLog implements DecisionListener {
   }
 
   private synchronized void addRun(DecisionId id, String cause, List<Speculation> speculations) {
-    Entry entry = Objects.requireNonNullElseGet(entries.get(id), Entry::new);
+    Entry entry = Objects.requireNonNullElseGet(entries.remove(id), Entry::new);
     if (entry.runs().size() == MAX_RUNS_PER_DECISION) {
       entry.runs().remove(1);
     }

@@ -29,8 +29,8 @@ final class ConsumerAlarms {
     this.membership = membership;
   }
 
-  /** Takes each poll, by group. {@code previous} is the poll before it, or empty. */
-  List<String> updateAlarms(List<GroupReport> reports, List<GroupReport> previous) {
+  /** Takes each poll, by group. */
+  List<String> updateAlarms(List<GroupReport> reports) {
     ClusterConfig config = membership.getConfig();
     List<String> alarms = new ArrayList<>();
     List<Principal> ledgerShards = config.listLedgerShards();
@@ -40,13 +40,12 @@ final class ConsumerAlarms {
       List<Integer> stalledGroups = new ArrayList<>();
       for (int group : config.getMember(consumer).consumedGroups()) {
         GroupReport report = reports.get(group);
-        GroupReport earlier = previous.isEmpty() ? report : previous.get(group);
         // Only a group's first ledger shard gets status requests.
         if (ledgerShards.contains(consumer)
             && visitedGroups.add(group)
             && report.ledger().isEmpty()) {
           unansweredGroups.add(group);
-        } else if (checkStalled(consumer, report, earlier)) {
+        } else if (checkStalled(consumer, report)) {
           stalledGroups.add(group);
         }
       }
@@ -64,16 +63,19 @@ final class ConsumerAlarms {
     return alarms;
   }
 
-  private boolean checkStalled(Principal consumer, GroupReport report, GroupReport earlier) {
+  private boolean checkStalled(Principal consumer, GroupReport report) {
     var subscription = new Subscription(consumer, report.group());
+    if (!report.canOrderRequests()) {
+      backlogs.remove(subscription);
+      return false;
+    }
     long sequence = report.getAcknowledgedSequence(consumer);
     Backlog backlog = backlogs.get(subscription);
     if (backlog != null && backlog.acknowledgedSequence() == sequence) {
       return report.timeNanos() - backlog.startNanos() > ACKNOWLEDGEMENT_TIMEOUT.toNanos();
     }
     backlogs.remove(subscription);
-    if (report.countCommits(earlier).orElse(0L) > 0
-        && sequence <= earlier.computeMedian(ReplicaStatus::getCommittedSequence)) {
+    if (sequence < report.computeMedian(ReplicaStatus::getLastAppliedSequence)) {
       backlogs.put(subscription, new Backlog(report.timeNanos(), sequence));
     }
     return false;

@@ -98,6 +98,11 @@ record GroupReport(
         : Health.HEALTHY;
   }
 
+  boolean canOrderRequests() {
+    Health health = getHealth(/* isForked= */ false);
+    return health != Health.NO_QUORUM && health != Health.RESTORE_PENDING;
+  }
+
   Optional<Long> computeCommitRate(GroupReport previous) {
     return countCommits(previous)
         .map(count -> Math.round(count * 1e9 / (timeNanos - previous.timeNanos)));

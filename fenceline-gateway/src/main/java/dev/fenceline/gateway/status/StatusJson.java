@@ -71,10 +71,10 @@ final class StatusJson {
             .put("committed_sequence", sequence.orElse(null))
             .put(
                 "order_latency_p50_ms",
-                convertLatency(report.selectDetails().getOrderLatencyP50Us()))
+                convertLatency(report, report.selectDetails().getOrderLatencyP50Us()))
             .put(
                 "order_latency_p99_ms",
-                convertLatency(report.selectDetails().getOrderLatencyP99Us()))
+                convertLatency(report, report.selectDetails().getOrderLatencyP99Us()))
             .put(
                 "provisional_entry_count",
                 report.findMedian(ReplicaStatus::getProvisionalEntryCount).orElse(null))
@@ -108,9 +108,11 @@ final class StatusJson {
     return json;
   }
 
-  /** A replica reports 0 if it has no recent sample. */
-  private static @Nullable Double convertLatency(int micros) {
-    return micros == 0 ? null : micros / 1000.0;
+  /**
+   * A replica reports 0 without a recent sample, and its old samples after commits have stopped.
+   */
+  private static @Nullable Double convertLatency(GroupReport report, int micros) {
+    return micros == 0 || !report.canOrderRequests() ? null : micros / 1000.0;
   }
 
   private static List<String> listAlarms(GroupReport report) {

@@ -111,7 +111,7 @@ final class StatusPoller implements AutoCloseable {
         .distinct()
         .forEach(forks::observeEvidence);
     status = StatusJson.formatStatus(membership.getConfig(), reports, previous, forks);
-    consumerAlarms.updateAlarms(reports, previous).forEach(status.withArrayProperty("alarms")::add);
+    consumerAlarms.updateAlarms(reports).forEach(status.withArrayProperty("alarms")::add);
     pollEndNanos = System.nanoTime();
     var _ = executor.schedule(this::closeIfIdle, IDLE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
   }

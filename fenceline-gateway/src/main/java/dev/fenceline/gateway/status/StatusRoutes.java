@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.client.BranchId;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.internal.query.Explainer;
 import dev.fenceline.gateway.api.RequestJson;
 import dev.fenceline.gateway.api.ResultJson;
 import dev.fenceline.gateway.http.Request;
@@ -77,6 +78,7 @@ public final class StatusRoutes implements AutoCloseable {
                 Response.ofJson(
                     explanation.isUnknown() ? 504 : 200,
                     ResultJson.formatExplanation(explanation)
+                        .put("is_final", Explainer.isFinal(explanation))
                         .set("runs", branchLog.formatRuns(id, liveBranchLister.apply(id)))));
   }
 

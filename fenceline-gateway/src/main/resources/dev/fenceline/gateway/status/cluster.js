@@ -76,6 +76,7 @@ function renderTotals(groups) {
     return knownCount > 0 && knownCount < groups.length ? `≥ ${sum}` : sum;
   };
   const latencies = groups.flatMap((group) => group.order_latency_p99_ms ?? []);
+  const latencyPrefix = groups.some((group) => group.health === "NO_QUORUM") ? "≥ " : "";
   const unansweredCount = computeSum((group) => Number(group.consumer_lag_blocks === null));
   const worstLag = Math.max(...groups.map((group) => group.consumer_lag_blocks ?? 0));
   const totals = [
@@ -84,13 +85,13 @@ function renderTotals(groups) {
     ["Commits a second", formatSum((group) => group.commits_per_second)],
     [
       "Worst ordering p99",
-      latencies.length > 0 ? `${formatNumber(Math.max(...latencies), 1)} ms` : "–",
+      latencies.length > 0 ? `${latencyPrefix}${formatNumber(Math.max(...latencies), 1)} ms` : "–",
     ],
     ["Provisional entries", formatSum((group) => group.provisional_entry_count)],
     ["Reservations", formatSum((group) => group.reservation_count)],
     unansweredCount > 0
-      ? ["Consumer lag unknown", `${unansweredCount} of ${groups.length}`, "warning"]
-      : ["Worst consumer lag", `${formatNumber(worstLag)} blocks`],
+      ? ["Ledger lag unknown", `${unansweredCount} of ${groups.length}`, "warning"]
+      : ["Worst ledger lag", `${formatNumber(worstLag)} blocks`],
   ];
   setContent(
     "totals",
@@ -110,7 +111,9 @@ function renderInactiveReplicas(groups) {
   const names = groups.flatMap(({ group, replica_states: states, recovery_causes: causes }) =>
     states.flatMap((state, index) => {
       const description = state.toLowerCase() + (causes[index] ? `: ${causes[index]}` : "");
-      return state === "ACTIVE" && !causes[index] ? [] : `replica-${group}-${index} (${description})`;
+      return state === "ACTIVE" && !causes[index]
+        ? []
+        : `replica-${group}-${index} (${description})`;
     }),
   );
   const omittedCount = names.splice(MAX_NAMED_REPLICAS).length;
@@ -179,7 +182,7 @@ function renderGroups(groups) {
         getContent: (row) => formatNumber(row.reservation_count),
       },
       {
-        title: "Consumer lag (blocks)",
+        title: "Ledger lag (blocks)",
         isNumber: true,
         getContent: (row) => formatNumber(row.consumer_lag_blocks),
       },
@@ -252,6 +255,15 @@ function renderContention(status) {
     unansweredCount === 0
       ? claim
       : `Unknown for ${unansweredCount} of ${status.groups.length} groups. None is reported.`;
+  /** @type {(rows: unknown[]) => HTMLElement | string} */
+  const describeOmission = (rows) =>
+    unansweredCount === 0 || rows.length === 0
+      ? ""
+      : createElement(
+          "p",
+          "muted",
+          `Unknown for ${unansweredCount} of ${status.groups.length} groups.`,
+        );
   setContent(
     "hot-resources",
     createTable(
@@ -267,6 +279,7 @@ function renderContention(status) {
       ],
       qualifyClaim("No resource has 8 or more provisional holds."),
     ),
+    describeOmission(status.hot_resources),
   );
   setContent(
     "reservations",
@@ -289,5 +302,6 @@ function renderContention(status) {
       ],
       qualifyClaim("No reservation waits for its home group."),
     ),
+    describeOmission(status.waiting_reservations),
   );
 }

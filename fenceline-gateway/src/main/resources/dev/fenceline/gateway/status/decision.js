@@ -1,7 +1,7 @@
 import { createElement, createTable, getElement, setContent } from "./elements.js";
 
 /**
- * @typedef {{home: string, date: number, name: string}} DecisionKey
+ * @typedef {{home: string, date: number, name: string, is_date_implicit?: boolean}} DecisionKey
  * @typedef {{branch_id: string, state: string, feasibility: string, failure: string | null, epochs: Record<string, number>}} BranchRun
  * @typedef {{time_ms: number, cause: string, branches: BranchRun[]}} Run
  * @typedef {{outcome: string, branch_id?: string, group: number, epoch: number, signers: number[]}} Certificate
@@ -25,8 +25,11 @@ export function createDecisionLink(key) {
   link.dataset.key = `${key.home}/${key.name}`;
   link.addEventListener("click", () => {
     const form = /** @type {HTMLFormElement} */ (getElement("decision-form"));
+    const values = key.is_date_implicit ? { ...key, date: "today" } : key;
     for (const field of /** @type {const} */ (["home", "date", "name"])) {
-      /** @type {HTMLInputElement} */ (form.elements.namedItem(field)).value = String(key[field]);
+      /** @type {HTMLInputElement} */ (form.elements.namedItem(field)).value = String(
+        values[field],
+      );
     }
     form.requestSubmit();
   });

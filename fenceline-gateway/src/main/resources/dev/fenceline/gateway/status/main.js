@@ -17,7 +17,7 @@ let refreshError = "";
 let updateTimeMs;
 
 /**
- * The lookup that is repeated until it has an outcome or is refused.
+ * The lookup that is repeated until it is final or is refused.
  * @type {{query: string, isRunning: boolean} | undefined}
  */
 let activeLookup;
@@ -105,7 +105,7 @@ async function refreshDecision() {
   try {
     const decision = await fetchJson(`/v1/status/decision?${lookup.query}`);
     if (lookup === activeLookup) renderDecision(decision);
-    isFinal = decision.certificate !== null;
+    isFinal = decision.is_final;
   } catch (error) {
     isFinal = error instanceof RefusalError;
     showMessage(

@@ -12,18 +12,18 @@ import dev.fenceline.protocol.wire.ReplicaState;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ConsumerAlarmsTest {
   private ConsumerAlarms alarms;
-  private List<GroupReport> previous = List.of();
+  private int activeCount = Quorums.GROUP_SIZE;
   private Optional<LedgerStatus> ledger = Optional.of(LedgerStatus.getDefaultInstance());
 
   @BeforeEach
@@ -61,6 +61,22 @@ class ConsumerAlarmsTest {
     assertThat(pollGroup(135, 6, 6)).isEmpty();
   }
 
+  @Test
+  void reportsCommitsThatWereUnacknowledgedBeforeTheFirstPoll() {
+    assertThat(pollGroup(0, 20, 0)).isEmpty();
+    assertThat(pollGroup(31, 20, 0)).singleElement().asString().contains("consumer-1 has not");
+  }
+
+  @Test
+  void blamesNoConsumerWhileTheGroupCannotOrderItsAcknowledgement() {
+    assertThat(pollGroup(0, 5, 5)).isEmpty();
+    assertThat(pollGroup(2, 6, 5)).isEmpty();
+    activeCount = Quorums.QUORUM - 1;
+    assertThat(pollGroup(40, 6, 5)).isEmpty();
+    activeCount = Quorums.GROUP_SIZE;
+    assertThat(pollGroup(42, 6, 5)).isEmpty();
+  }
+
   /** Each block of the group holds one commit. */
   private List<String> pollGroup(int timeSeconds, long sequence, long acknowledgedSequence) {
     ReplicaStatus status =
@@ -68,6 +84,7 @@ class ConsumerAlarmsTest {
             .setState(ReplicaState.ACTIVE)
             .setCommittedSequence(sequence)
             .setCommittedDecisionCount(sequence)
+            .setLastAppliedSequence(sequence)
             .addConsumers(ConsumerPosition.newBuilder().setAcknowledgedSequence(sequence))
             .addConsumers(
                 ConsumerPosition.newBuilder()
@@ -79,10 +96,10 @@ class ConsumerAlarmsTest {
             new GroupReport(
                 0,
                 TimeUnit.SECONDS.toNanos(timeSeconds),
-                Collections.nCopies(Quorums.GROUP_SIZE, Optional.of(status)),
+                IntStream.range(0, Quorums.GROUP_SIZE)
+                    .mapToObj(index -> Optional.of(status).filter(_ -> index < activeCount))
+                    .toList(),
                 ledger));
-    List<String> messages = alarms.updateAlarms(reports, previous);
-    previous = reports;
-    return messages;
+    return alarms.updateAlarms(reports);
   }
 }

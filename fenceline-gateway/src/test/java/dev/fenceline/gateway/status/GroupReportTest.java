@@ -3,12 +3,22 @@ package dev.fenceline.gateway.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterGenerator;
+import dev.fenceline.protocol.config.ClusterLayout;
+import dev.fenceline.protocol.crypto.Ed25519Keyring;
+import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.wire.ReplicaState;
 import dev.fenceline.protocol.wire.ReplicaStatus;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -56,5 +66,30 @@ class GroupReportTest {
 
     assertThat(new GroupReport(0, 0, replicas, Optional.empty()).getHealth(false))
         .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 9.0", "4, null"})
+  void reportsNoLatencyWithoutAQuorum(int activeCount, String expected, @TempDir Path root)
+      throws IOException {
+    ClusterConfig config =
+        new ClusterGenerator(ClusterLayout.createLocal(1, 1, 1, 1, 7000), Map.of())
+            .writeTo(root)
+            .getConfig();
+    var forks =
+        new ForkDetector(
+            new CertificateVerifier(config, Ed25519Keyring.createVerifier(config)), _ -> {});
+    ReplicaStatus status =
+        ReplicaStatus.newBuilder().setState(ReplicaState.ACTIVE).setOrderLatencyP99Us(9000).build();
+    List<Optional<ReplicaStatus>> replicas =
+        IntStream.range(0, Quorums.GROUP_SIZE)
+            .mapToObj(index -> Optional.of(status).filter(_ -> index < activeCount))
+            .toList();
+    List<GroupReport> reports = List.of(new GroupReport(0, 0, replicas, Optional.empty()));
+
+    assertThat(
+            StatusJson.formatStatus(config, reports, List.of(), forks)
+                .at("/groups/0/order_latency_p99_ms"))
+        .hasToString(expected);
   }
 }

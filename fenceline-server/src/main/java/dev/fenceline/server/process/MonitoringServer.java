@@ -1,9 +1,11 @@
 package dev.fenceline.server.process;
 
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Readiness;
 import dev.fenceline.protocol.wire.ReplicaStatus;
-import io.prometheus.metrics.exporter.httpserver.HTTPServer;
+import io.prometheus.metrics.exporter.httpserver.MetricsHandler;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -36,14 +38,11 @@ final class MonitoringServer {
     PrometheusRegistry registry = new PrometheusRegistry();
     registry.register((MultiCollector) () -> metrics.collectMetrics(server.awaitStatus()));
     try {
-      HTTPServer.builder()
-          .inetAddress(address.getAddress())
-          .port(address.getPort())
-          .registry(registry)
-          .executorService(Executors.newVirtualThreadPerTaskExecutor())
-          .registerHealthHandler(false)
-          .defaultHandler(server::answerProbe)
-          .buildAndStart();
+      HttpServer http = HttpServer.create(address, Limits.METRICS_BACKLOG);
+      http.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+      http.createContext("/metrics", new MetricsHandler(registry));
+      http.createContext("/", server::answerProbe);
+      http.start();
     } catch (IOException exception) {
       throw new IOException(
           "cannot serve metrics on " + address + ": " + exception.getMessage(), exception);

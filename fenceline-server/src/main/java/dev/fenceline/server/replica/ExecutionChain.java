@@ -87,6 +87,7 @@ final class ExecutionChain {
   private long authenticSequence;
   private long storedSequence;
   private long committedDecisionCount;
+  private long lastAppliedSequence;
   private long staleEpochCount;
   private boolean isHistoryComplete;
 
@@ -175,6 +176,10 @@ final class ExecutionChain {
 
   long getCommittedDecisionCount() {
     return committedDecisionCount;
+  }
+
+  long getLastAppliedSequence() {
+    return lastAppliedSequence;
   }
 
   long getStaleEpochCount() {
@@ -311,6 +316,9 @@ final class ExecutionChain {
           .batches()
           .forEach(range -> recentBatches.put(range.digest(), new CommittedBatch(block, range)));
       committedDecisionCount += output.committedDecisionCount();
+      if (output.hasAppliedResult()) {
+        lastAppliedSequence = committedSequence;
+      }
       staleEpochCount += output.staleEpochCount();
       committedSinceCheckpoint.add(tentative.source());
       Checkpoint checkpoint = output.checkpoint();

@@ -94,6 +94,7 @@ final class StatusService {
             .addAllConsumers(engine.listConsumerPositions())
             .setPruningPausedAtSequence(engine.getPruningPausedAtSequence())
             .setCommittedDecisionCount(chain.getCommittedDecisionCount())
+            .setLastAppliedSequence(chain.getLastAppliedSequence())
             .setStaleEpochCount(chain.getStaleEpochCount())
             .setConfigGeneration(configService.getGeneration())
             .setConfigDigest(configService.computeAppliedDigest())

@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Explains a decision from its outcome, this client's state and the replicas' status reports. */
 public final class Explainer {
+  private static final String UNKNOWN_PART_PREFIX = "Whether group ";
 
   private final Dispatcher dispatcher;
   private final ClusterConfig config;
@@ -58,6 +59,12 @@ public final class Explainer {
     this.coordinator = coordinator;
     this.queries = queries;
     this.operations = operations;
+  }
+
+  /** Returns whether a later explanation of the decision would add nothing. */
+  public static boolean isFinal(Explanation explanation) {
+    return explanation.outcome().isPresent()
+        && explanation.reasons().stream().noneMatch(text -> text.startsWith(UNKNOWN_PART_PREFIX));
   }
 
   /** Call it once. */
@@ -165,8 +172,10 @@ public final class Explainer {
     parts.failures.forEach(
         (group, cause) ->
             reasons.add(
-                "Whether group %d has applied its effects is unknown: %s"
-                    .formatted(group, cause.getMessage())));
+                UNKNOWN_PART_PREFIX
+                    + group
+                    + " has applied its effects is unknown: "
+                    + cause.getMessage()));
   }
 
   private CompletableFuture<Void> describeWaits(DecisionId id, List<String> reasons) {

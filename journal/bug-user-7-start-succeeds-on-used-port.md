@@ -1,0 +1,12 @@
+# `cluster start` reported a gateway or shard whose port another program had
+
+Found by a model-run tester of the operator's procedures. It exited with 0 and printed the other program's URL, while the member
+exited.
+
+**Cause.** Ready meant a locked pid file and a port that accepts a connection, whoever listens.
+
+**Fix.** The member locks a third byte of its pid file after it has bound its ports, and `cluster start` waits for that lock.
+
+**Test.** `ClusterCommandIT.reportsAPortThatIsInUse`.
+
+**Cost.** None.
