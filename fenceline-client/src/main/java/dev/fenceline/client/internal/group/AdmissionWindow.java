@@ -27,9 +27,9 @@ public final class AdmissionWindow {
    * These limit the growth of the allowance in one tick. A launch causes a commit only after its
    * think time, so filling an empty window at once would make the load oscillate with that period.
    */
-  private static final int BASE_CALLS_PER_TICK = 8;
+  private static final int BASE_CALLS_PER_TICK = 14;
 
-  private static final double CALLS_PER_ANSWER = 0.7;
+  private static final double CALLS_PER_ANSWER = 0.65;
   private static final double CALLS_PER_PEAK_ANSWER = 0.55;
   private static final int PEAK_MEMORY_MULTIPLE = 3;
 
