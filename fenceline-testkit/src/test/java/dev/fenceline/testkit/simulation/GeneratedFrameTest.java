@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class GeneratedFrameTest {
   private static final Principal FAULTY_COORDINATOR = Principal.ofCoordinator(2);
-  private static final int FRAME_COUNT = 1500;
+  private static final int FRAME_COUNT = 2500;
   private static final long FRAME_INTERVAL_NANOS = 2_000_000;
 
   /** After an invalid message, a replica ignores its sender for 10 ticks. */
