@@ -12,6 +12,7 @@ import dev.fenceline.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TombstoneLimitTest {
   private final TestCluster cluster = new TestCluster();
@@ -20,7 +21,26 @@ class TombstoneLimitTest {
   void storesNoTombstonePastTheLimitAndStillReleasesALateAttempt() {
     assertThat(reserveAfterAbort(createAttempt()).getReleaseReason())
         .isEqualTo(ReleaseReason.CANCELLED);
-    Principal sender = Principal.ofCoordinator(0);
+    fillTombstones(Principal.ofCoordinator(0));
+    Attempt attempt = createAttempt();
+    assertThat(reserveAfterAbort(attempt).listStatuses()).containsExactly(CandidateStatus.RESERVED);
+    cluster.timeMs = attempt.getFences(0).getExpiryMs();
+    cluster.finalizeVerdict(1, cluster.resolveAttempt(Principal.ofReplica(1, 0), attempt));
+    assertThat(cluster.getGroup(1).engine.getReservationCount()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "All coordinators share one limit on tombstones",
+      withExceptions = AssertionError.class)
+  void declinesALateAttemptAfterAnotherCoordinatorHasFilledTheLimit() {
+    fillTombstones(Principal.ofCoordinator(1));
+
+    assertThat(reserveAfterAbort(createAttempt()).listStatuses())
+        .doesNotContain(CandidateStatus.RESERVED);
+  }
+
+  private void fillTombstones(Principal sender) {
     for (int blockIndex = 0; blockIndex < 8; blockIndex++) {
       List<Request> aborts = new ArrayList<>();
       for (int index = 0; index < 1 << 14; index++) {
@@ -31,11 +51,6 @@ class TombstoneLimitTest {
           sender,
           executeRequests(0, sender, aborts).stream().map(TestCluster::createFinalize).toList());
     }
-    Attempt attempt = createAttempt();
-    assertThat(reserveAfterAbort(attempt).listStatuses()).containsExactly(CandidateStatus.RESERVED);
-    cluster.timeMs = attempt.getFences(0).getExpiryMs();
-    cluster.finalizeVerdict(1, cluster.resolveAttempt(Principal.ofReplica(1, 0), attempt));
-    assertThat(cluster.getGroup(1).engine.getReservationCount()).isZero();
   }
 
   private Attempt createAttempt() {

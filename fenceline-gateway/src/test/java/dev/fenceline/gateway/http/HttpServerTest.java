@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** HTTP framing and memory limits, over raw loopback sockets. */
 class HttpServerTest {
@@ -148,6 +149,18 @@ class HttpServerTest {
   void acceptsAnAbsoluteTarget() throws IOException {
     assertThat(readHead(sendText("GET http://localhost:7030/livez?a=b HTTP/1.1\r\n\r\n")))
         .startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A declared length is reserved until the body's timeout",
+      withExceptions = AssertionError.class)
+  void servesALargeRequestBesideStalledUploads() throws IOException {
+    for (int count = 0; count < BufferBudget.MAX_BYTES / HttpServer.MAX_BODY_BYTES; count++) {
+      readHead(sendText(LARGEST_UPLOAD));
+    }
+
+    assertThat(readHead(sendText(createChunkedRequest(1 << 20)))).startsWith("HTTP/1.1 200");
   }
 
   private static CompletableFuture<Response> createResponse(byte[] body) {

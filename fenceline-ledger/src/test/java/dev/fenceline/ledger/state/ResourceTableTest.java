@@ -6,10 +6,13 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.Applied;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryMXBean;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ResourceTableTest {
   /** There are enough names for collisions in the table's cache. */
@@ -23,17 +26,40 @@ final class ResourceTableTest {
     List<String> violations = new ArrayList<>();
     for (int version = 1; version <= 3; version++) {
       for (String name : names) {
-        byte[] part = PartCodec.encodePart(List.of(new Effect.ExternalCommand(name, "move")));
-        table.applyBranch(
-            Applied.newBuilder()
-                .setCommitTimestamp(version)
-                .setPart(ByteString.copyFrom(part))
-                .addVersions(version)
-                .build(),
-            violations::add);
+        table.applyBranch(createCommand(name, version), violations::add);
       }
     }
     assertThat(violations).isEmpty();
     assertThat(names).allMatch(name -> table.getResource(name).getVersion() == 3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The table keeps every resource in the heap",
+      withExceptions = AssertionError.class)
+  void boundsTheHeapOfIdleResources() {
+    ResourceTable table = new ResourceTable(false);
+    long initialBytes = measureLiveHeapBytes();
+    for (int index = 0; index < 300_000; index++) {
+      table.applyBranch(createCommand("T01/yard/container-" + index, 1), _ -> {});
+    }
+
+    assertThat(measureLiveHeapBytes() - initialBytes).isLessThan(16 << 20);
+    assertThat(table.getResource("T01/yard/container-0").getVersion()).isOne();
+  }
+
+  private static long measureLiveHeapBytes() {
+    MemoryMXBean memory = ManagementFactory.getMemoryMXBean();
+    memory.gc();
+    return memory.getHeapMemoryUsage().getUsed();
+  }
+
+  private static Applied createCommand(String resource, int version) {
+    byte[] part = PartCodec.encodePart(List.of(new Effect.ExternalCommand(resource, "move")));
+    return Applied.newBuilder()
+        .setCommitTimestamp(version)
+        .setPart(ByteString.copyFrom(part))
+        .addVersions(version)
+        .build();
   }
 }
