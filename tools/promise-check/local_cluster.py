@@ -44,12 +44,14 @@ def run_nftables(script: str) -> str:
 
 
 class LocalCluster:
+    base_port = 19000
+
     def __init__(self, directory: Path, group_count: int, settings: dict[str, int]) -> None:
         self.directory, self.settings = directory, settings
         options = ["--groups", group_count, "--terminals", 2, "--coordinators", 3]
         options += [f"--set={key}={value}" for key, value in settings.items()]
         result = run_command(
-            "cluster", "init", "--directory", directory, "--base-port", 19000, *options
+            "cluster", "init", "--directory", directory, "--base-port", self.base_port, *options
         )
         if result.returncode != 0:
             raise RuntimeError(f"cluster init failed: {result.stderr}")
@@ -65,8 +67,12 @@ class LocalCluster:
         shutil.copytree(directory, self.operator_directory, ignore=shutil.ignore_patterns("data"))
         self.operator_lock = threading.Lock()
         self.bundle_directories: dict[str, Path] = {}
-        for name in ("logs", "clocks"):
-            (directory / name).mkdir(exist_ok=True)
+        self.gateway_urls = GATEWAY_URLS
+        (directory / "logs").mkdir(exist_ok=True)
+        self.prepare_faults()
+
+    def prepare_faults(self) -> None:
+        (self.directory / "clocks").mkdir()
         self.set_clock_offset(self.members, 0)
         self.mark_connections()
 
@@ -83,11 +89,21 @@ class LocalCluster:
             return ["ledger", "--index", "0", "--record-retention-seconds", "604800"]
         if member in GATEWAY_NAMES:
             index = GATEWAY_NAMES.index(member)
-            port = GATEWAY_URLS[index].rpartition(":")[2]
+            port = self.gateway_urls[index].rpartition(":")[2]
             return ["gateway", "--coordinator", str(index), "--port", port]
         _, group, replica_index = member.split("-")
         options = ["--group", group, "--index", replica_index, *self.liar_options.get(member, [])]
         return ["faulty-replica" if member in self.liar_options else "replica", *options]
+
+    def build_fault_environment(self, member: str) -> dict[str, str]:
+        return {
+            "LD_PRELOAD": str(FAKETIME_LIBRARY),
+            "FAKETIME_TIMESTAMP_FILE": str(self.directory / "clocks" / member),
+            "FAKETIME_CACHE_DURATION": "1",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+            "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+            "NO_FAKE_STAT": "1",
+        }
 
     def start_members(self, members: Iterable[str]) -> None:
         for member in members:
@@ -95,12 +111,7 @@ class LocalCluster:
             environment = os.environ | {
                 "FENCELINE_JAVA_OPTIONS": SHORT_RUN_JAVA_OPTIONS if is_liar else "-XX:-UsePerfData",
                 "FENCELINE_DATA_ROOT": str(self.directory / "data"),
-                "LD_PRELOAD": str(FAKETIME_LIBRARY),
-                "FAKETIME_TIMESTAMP_FILE": str(self.directory / "clocks" / member),
-                "FAKETIME_CACHE_DURATION": "1",
-                "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-                "FAKETIME_FORCE_MONOTONIC_FIX": "0",
-                "NO_FAKE_STAT": "1",
+                **self.build_fault_environment(member),
             }
             directory = self.bundle_directories.get(member, self.directory)
             with (self.directory / f"logs/{member}.log").open("a") as log_file:
@@ -116,7 +127,10 @@ class LocalCluster:
         self.start_members(self.members)
         honest = [name for name in self.replicas if name not in self.liar_options]
         is_ready = wait_until(lambda: all(map(self.is_active, honest)), 90) and wait_until(
-            lambda: all(fetch_text(f"{url}/livez") is not None for url in GATEWAY_URLS.values()), 60
+            lambda: all(
+                fetch_text(f"{url}/livez") is not None for url in self.gateway_urls.values()
+            ),
+            60,
         )
         if not is_ready:
             raise TimeoutError(f"the cluster did not start; see {self.directory}/logs")

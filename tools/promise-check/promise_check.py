@@ -19,8 +19,9 @@ from final_state import FinalStateCollector
 from follow_up_workload import FollowUpWorkload
 from fork_scenario import COLLUDERS, check_fork
 from key_scenario import KEY_SETTINGS, run_key_schedule
-from local_cluster import FAKETIME_LIBRARY, GATEWAY_URLS, LocalCluster
+from local_cluster import FAKETIME_LIBRARY, LocalCluster
 from outage_scenario import OUTAGE_BEHAVIORS, OutageScenario
+from power_scenario import PowerLossCluster, PowerScenario
 from pruning_scenario import PRUNING_SETTINGS, PruningScenario
 from recording_client import LAUNCHER, CommandLineClient, Gateway, JsonLinesLog
 from restore_scenario import RESTORE_BEHAVIORS, RestoreScenario
@@ -62,7 +63,7 @@ def record_cluster(
     """Starts `cluster`. On exit, collects its final state and kills it."""
     try:
         cluster.start_all()
-        session = RecordingSession(cluster.directory, output_directory, GATEWAY_URLS)
+        session = RecordingSession(cluster.directory, output_directory, cluster.gateway_urls)
         yield session
         session.collector.collect_state(output_directory, cluster.operator_directory)
     finally:
@@ -104,6 +105,15 @@ def run_outage_scenario(seed: int, settings: dict[str, int], output_directory: P
     return print_report(record) and any(counts)
 
 
+def run_power_scenario(seed: int, settings: dict[str, int], output_directory: Path) -> bool:
+    cluster = PowerLossCluster(output_directory / "cluster", 2, settings)
+    fault_log = JsonLinesLog(output_directory / "faults.jsonl")
+    with record_cluster(cluster, output_directory, fault_log) as session:
+        scenario = PowerScenario(cluster, session.log, fault_log)
+        run_load(session.create_workload(seed), scenario.inject_faults)
+    return print_report(load_record(output_directory))
+
+
 def run_pruning_scenario(seed: int, settings: dict[str, int], output_directory: Path) -> bool:
     cluster = LocalCluster(output_directory / "cluster", 2, settings | PRUNING_SETTINGS)
     fault_log = JsonLinesLog(output_directory / "faults.jsonl")
@@ -134,6 +144,7 @@ RECORDED_SCENARIOS: dict[str, Callable[[int, dict[str, int], Path], bool]] = {
     "faults": run_fault_scenario,
     "keys": run_key_scenario,
     "outage": run_outage_scenario,
+    "power": run_power_scenario,
     "pruning": run_pruning_scenario,
     "restore": run_restore_scenario,
 }
@@ -145,7 +156,7 @@ def run_fork_scenario(output_directory: Path) -> bool:
         cluster.liar_options[replica] = ["--behavior", "twins", "--colluders", "0,1,2"]
     try:
         cluster.start_all()
-        session = RecordingSession(cluster.directory, output_directory, GATEWAY_URLS)
+        session = RecordingSession(cluster.directory, output_directory, cluster.gateway_urls)
         return check_fork(cluster, session.gateways)
     finally:
         cluster.kill_members(cluster.processes)
@@ -158,7 +169,6 @@ def enter_namespaces() -> None:
             sys.exit(
                 "`run` needs root and the packages nftables, iproute2, libfaketime and nodejs."
             )
-        subprocess.run([LAUNCHER, "--version"], check=True)
         options = ["--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
         os.execvp("unshare", ["unshare", *options, sys.executable, *sys.argv])
     if len(subprocess.check_output(["ip", "-o", "link", "show", "up"])) > 0:
@@ -166,11 +176,13 @@ def enter_namespaces() -> None:
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     # libfaketime leaves a semaphore in /dev/shm for each killed process.
     subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/dev/shm"], check=True)
-    os.environ["FENCELINE_NO_BUILD"] = "1"
 
 
 def run_scenarios(seed: int, scenario: str, settings: dict[str, int]) -> bool:
-    enter_namespaces()
+    subprocess.run([LAUNCHER, "--version"], check=True)
+    os.environ["FENCELINE_NO_BUILD"] = "1"
+    if scenario != "power":
+        enter_namespaces()
     output_directory = Path(tempfile.mkdtemp(prefix=f"promise-check-{seed}-"))
     print(f"seed={seed}; {output_directory} is kept if a check fails", flush=True)
     has_passed = True
