@@ -18,7 +18,7 @@ a report did the same at any later time. 200,000 simulated seeds had missed both
 | The same, but trust the disk after a timeout | Closed | Open: delays can force the timeout. | A leader change for each restart. Not built. |
 | Keep voting, and hand over after each restart | Closed | Shorter, but open until that handover commits. | The same, and it fences all speculation. Not built. |
 | **Sign suspects and reports once 5 intact replicas have synced the epoch** | Closed: signatures reach `P`. | Closed for reports; open for votes in flight. | One message delay and one broadcast for each leader change. |
-| Commit-vote once 5 replicas have synced the certificate | Closed | Would close it for commit votes too. | A third phase for every block. Not built. |
+| Commit-vote once 5 replicas have synced the certificate | Closed | Would close it for commit votes too. | A third phase for every block. [Built later](bug-limit-2-rollback-and-later-liar.md). |
 
 In `TestGroup`, with 0.5 ms links and 0.25 ms syncs, the median time from a handover to the next commit over 101 handovers is 4.0 ms with the own sync
 alone, and 4.4 ms with confirmations. The commit path gains one flag in the leader's message, and a restart nothing, since status replies carry the flag.

@@ -321,6 +321,7 @@ public final class ConsensusNode implements Consensus {
       epoch.proposals.addProposal(message.getProposal());
     }
     epoch.collector.addVotes(sender.index, message);
+    epoch.voter.addConfirmation(sender.index, message.getSyncedCertificateSequence());
     if (!message.getSuspectSignature().isEmpty()) {
       epoch.suspicion.addSuspect(
           sender.index, message.getSuspectSkipCount(), message.getSuspectSignature());

@@ -14,8 +14,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Casts the votes of one epoch. A commit vote is signed once its block and certificate are synced,
- * and a prepare vote once it is synced or under the durable {@link VoteCeiling}.
+ * Casts the votes of one epoch. A commit vote is signed once its block and certificate are synced
+ * here and on 5 replicas in all, and a prepare vote once it is synced or under the durable {@link
+ * VoteCeiling}.
  */
 final class Voter {
   private static final int RESEND_TICKS = 2;
@@ -24,6 +25,7 @@ final class Voter {
   private final VoteCollector collector;
   private final Consumer<SignedPrepareVote> onPrepareVote;
   private final VoteCeiling ceiling;
+  private final CertificateConfirmation confirmation;
   private final long epoch;
 
   /** Accepted proposals that await a prepare vote, in order. */
@@ -31,9 +33,6 @@ final class Voter {
 
   private final List<BlockId> unsyncedVotes = new ArrayList<>();
   private long syncRequestedSequence;
-
-  /** The highest block of this epoch whose prepare certificate is known to be durable. */
-  private long durablePreparedSequence;
 
   private @Nullable BlockVote lastPrepareVote;
   private @Nullable BlockVote lastCommitVote;
@@ -44,6 +43,7 @@ final class Voter {
     this.collector = collector;
     this.onPrepareVote = onPrepareVote;
     ceiling = new VoteCeiling(context);
+    confirmation = new CertificateConfirmation(context);
     epoch = context.getEpoch();
     if (hasVoted()) {
       // The vote may have been logged but not sent before a restart.
@@ -87,29 +87,38 @@ final class Voter {
     unsyncedVotes.clear();
     long preparedSequence = syncRequestedSequence;
     if (!hasNewCertificate && ceiling.coversLastVote()) {
-      signVotes(prepareVotes, preparedSequence);
+      signVotes(prepareVotes);
       return;
     }
     long startNanos = context.getNowNanos();
     ceiling.raiseAndSync(
         () -> {
           if (context.getEpoch() == epoch && context.isActive) {
-            signVotes(prepareVotes, preparedSequence);
+            confirmation.confirmCertificate(preparedSequence);
+            signVotes(prepareVotes);
             context.timeouts.recordDelay(context.getNowNanos() - startNanos);
           }
         });
   }
 
-  /** Sends the commit votes that have waited only for their blocks' execution. */
+  /** Records that a peer has synced this epoch's certificates through {@code sequence}. */
+  void addConfirmation(int senderIndex, long sequence) {
+    if (confirmation.addConfirmation(senderIndex, sequence)) {
+      castCommitVotes();
+    }
+  }
+
+  /** Sends the commit votes that have waited only for execution or for confirmations. */
   void castCommitVotes() {
     if (context.isActive) {
-      signVotes(List.of(), durablePreparedSequence);
+      signVotes(List.of());
     }
   }
 
   /** Repeats the latest votes while they are undecided. They imply the earlier ones. */
   void onTick() {
     ceiling.onTick();
+    confirmation.onTick();
     if (++ticksSinceSend < RESEND_TICKS || !context.isActive) {
       return;
     }
@@ -139,7 +148,7 @@ final class Voter {
         && (parent.isCertified || parent.hash.equals(lastVote.getHash()));
   }
 
-  private void signVotes(List<BlockId> prepareVotes, long preparedSequence) {
+  private void signVotes(List<BlockId> prepareVotes) {
     ConsensusMessage.Builder message = ConsensusMessage.newBuilder();
     for (BlockId vote : prepareVotes) {
       if (!isCertified(vote.getSequence())) {
@@ -153,12 +162,11 @@ final class Voter {
                 .build());
       }
     }
-    durablePreparedSequence = preparedSequence;
     context.chain.advanceExecution();
     for (ChainBlock block : context.chain.getExecutedPath()) {
       // A carried block gets no commit vote: a hidden certificate could outrank its own.
       if (block.rank.epoch() == epoch
-          && block.getSequence() <= preparedSequence
+          && block.getSequence() <= confirmation.getConfirmedSequence()
           && (lastCommitVote == null || block.getSequence() > lastCommitVote.getSequence())) {
         lastCommitVote =
             context.application.authenticateVote(

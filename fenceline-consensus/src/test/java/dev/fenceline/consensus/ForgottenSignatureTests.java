@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.EpochProof;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -103,5 +105,72 @@ final class ForgottenSignatureTests {
 
     group.healNetwork();
     group.waitUntilAllActive();
+  }
+
+  /**
+   * Replica 4 forgets a block for which 4 commit votes may exist. Only after it has committed in a
+   * later epoch does replica 1 become the second liar, and offer the fifth vote.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void certifiesNoDroppedBlockAfterRollbackAndLaterLiar(boolean hasFifthCertificateHolder) {
+    TestReplica rolledBack = group.getReplica(4);
+    TestDisk oldDisk = rolledBack.disk.createCopy();
+    TestReplica leaderTwin = createTwin(0);
+    TestReplica lateLiarTwin = createTwin(1);
+    long sequence = group.checker.getCommittedSequence();
+    group.checker.faultyIndexes.addAll(List.of(0, 1, 4));
+    group.links = (_, recipient) -> recipient.index != 1;
+    // No certificate holds the prepare vote of replica 4, so no peer can expose its rollback.
+    group.filter =
+        (senderIndex, recipientIndex, message) -> {
+          boolean isWithheld =
+              (senderIndex == 4 && message.getPrepareVotesCount() > 0)
+                  || (recipientIndex == 2 && message.getSyncedCertificateSequence() > 0)
+                  || (message.hasPrepareCertificate()
+                      && (recipientIndex == 3
+                          || (recipientIndex == 2 && !hasFifthCertificateHolder)));
+          return isWithheld ? null : message;
+        };
+    group.getReplica(0).application.addRequest(-1);
+    group.runFor(20 * MILLISECOND);
+    assertThat(rolledBack.application.getExecutedHead().getSequence()).isEqualTo(sequence + 1);
+    assertThat(group.checker.getCommittedSequence()).isEqualTo(sequence);
+
+    List<TestReplica> oldSide = Stream.of(0, 1, 5, 6).map(group::getReplica).toList();
+    oldSide.forEach(TestReplica::pause);
+    // The faulty leader ignores the evidence of its own old disk.
+    group.filter =
+        (_, recipientIndex, message) ->
+            recipientIndex == 0 && message.hasStatus()
+                ? message.toBuilder().clearPrepareCertificate().build()
+                : message;
+    group.links = (sender, recipient) -> oldSide.contains(sender) == oldSide.contains(recipient);
+    rolledBack.restartOn(oldDisk);
+    Stream.of(2, 3).map(group::getReplica).forEach(replica -> replica.restartOn(replica.disk));
+    leaderTwin.start();
+    lateLiarTwin.start();
+    group.commitRequest(10 * SECOND);
+    group.runFor(SECOND);
+    assertThat(rolledBack.application.committed.getEpoch()).isPositive();
+    assertThat(group.checker.isCommitted(-1)).isEqualTo(hasFifthCertificateHolder);
+
+    oldSide.forEach(TestReplica::resume);
+    group.runFor(SECOND);
+    assertThat(group.getReplica(1).application.getExecutedHead().getSequence())
+        .isEqualTo(sequence + 1);
+
+    List.of(group.getReplica(0), group.getReplica(1), leaderTwin, lateLiarTwin)
+        .forEach(TestReplica::kill);
+    group.healNetwork();
+    group.commitRequest(10 * SECOND);
+    group.waitUntilAllActive();
+  }
+
+  private TestReplica createTwin(int index) {
+    TestReplica twin = new TestReplica(group, index);
+    twin.disk = group.getReplica(index).disk.createCopy();
+    group.replicas.add(twin);
+    return twin;
   }
 }

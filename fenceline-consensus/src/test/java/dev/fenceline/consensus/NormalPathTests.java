@@ -24,7 +24,7 @@ final class NormalPathTests {
   }
 
   @Test
-  void spacesBlocksAndCostsFollowerTwoMessagesAndOneSyncPerBlock() {
+  void spacesBlocksAndCostsFollowerEightMessagesAndOneSyncPerBlock() {
     TestGroup group = TestGroup.createWarm(Map.of(Setting.MAX_BLOCK_INTERVAL_US, 3_200L));
     TestReplica follower = group.getReplica(3);
     TestReplica leader = group.getReplica(0);
@@ -40,7 +40,8 @@ final class NormalPathTests {
     int blockCount = (int) (group.checker.getCommittedSequence() - firstSequence);
     int checkpointCount = blockCount / 8;
     assertThat(blockCount).isBetween(615, 630);
-    assertThat(follower.sentMessageCount).isBetween(2 * blockCount - 2, 2 * blockCount + 20);
+    // Two votes for the leader, and a confirmation for each peer.
+    assertThat(follower.sentMessageCount).isBetween(8 * blockCount - 8, 8 * blockCount + 20);
     assertThat(follower.disk.syncCount - checkpointCount).isBetween(blockCount - 2, blockCount + 5);
     assertThat(leader.disk.syncCount - checkpointCount).isBetween(blockCount - 2, blockCount + 5);
     assertThat(follower.keyring.verificationCount).isLessThanOrEqualTo(10 * blockCount);
@@ -99,7 +100,7 @@ final class NormalPathTests {
     int blockCount = (int) (group.checker.getCommittedSequence() - firstSequence);
     int checkpointCount = blockCount / 8;
     assertThat(blockCount).isGreaterThan(500);
-    assertThat(follower.sentMessageCount).isBetween(blockCount, blockCount + 20);
+    assertThat(follower.sentMessageCount).isBetween(8 * blockCount, 8 * blockCount + 20);
     assertThat(follower.disk.syncCount - checkpointCount).isBetween(blockCount, blockCount + 5);
     assertThat(leader.disk.syncCount - checkpointCount).isBetween(blockCount, blockCount + 5);
   }

@@ -37,7 +37,7 @@ public enum Setting {
   /** A leader whose blocks persistently take this much longer than expected is suspected. */
   SLOW_LEADER_MARGIN_MS(100, 10, 600_000),
   /** A busy leader's block interval, as a percentage of its time from a proposal to the proof. */
-  BLOCK_INTERVAL_PERCENT(400, 0, 1_000),
+  BLOCK_INTERVAL_PERCENT(320, 0, 1_000),
   /** The cap on the interval between a busy leader's blocks, which adapts to the hosts. */
   MAX_BLOCK_INTERVAL_US(16_000, 0, 100_000),
   /** How long a commit proof waits for a round that can carry it to the followers. */
