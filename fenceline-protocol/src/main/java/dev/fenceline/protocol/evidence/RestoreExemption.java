@@ -21,9 +21,14 @@ final class RestoreExemption {
 
   /**
    * Returns whether {@code restored} declares a restore that did not keep {@code sequence}, and
-   * {@code other} is outside the history which that restore began.
+   * {@code other} is outside the history which that restore began. A restore that it no longer
+   * declares may have kept nothing.
    */
   boolean isSeparated(Receipt restored, Receipt other, long sequence) {
+    if (Restores.mayOmitRestoreAfter(restored, other.getEpoch())
+        && restored.getRestoresList().stream().allMatch(restore -> isValid(restored, restore))) {
+      return true;
+    }
     for (Restore restore : restored.getRestoresList()) {
       if (sequence > restore.getKeptSequence()
           && (other.getEpoch() < restore.getRestartEpoch() || isDiscardedBy(other, restore))
