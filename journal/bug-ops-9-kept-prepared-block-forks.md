@@ -13,4 +13,6 @@ without the prepared blocks, and no option overrides it.
 
 **Test.** `RestoreAcceptanceTest.neverResumesWithABlockThatTheGroupHasReplaced`.
 
-**Cost.** One more page is read. A certificate above the cut cannot show the conflict by itself.
+**Cost.** One more page is read. A certificate above the cut cannot show the conflict by itself. The
+suspended group has already certified the kept block, so a process that holds the rival receipt can raise the fork
+alarm before the acceptance. The rerun of the script ended that way, with `GROUP_DISTRUSTED`.

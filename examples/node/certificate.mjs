@@ -225,7 +225,7 @@ function verifyKeySet(cluster, group, signed) {
   const hash = computeHash(TAG.RECEIPT, signed);
   if (pin === undefined || pin.getBytes(4).equals(hash)) return later;
   checkCondition(
-    BigInt.asUintN(64, receipt.getInt64(3)) < pin.getInt64(3),
+    BigInt.asUintN(64, receipt.getInt64(3)) < pin.getInt64(3) || epoch < pin.getInt64(5),
     `the keys of epoch=${epoch} end with another receipt, at sequence=${pin.getInt64(3)}`,
   );
   if (new Set(later.map(({ index }) => index)).size >= 3) {
@@ -251,18 +251,26 @@ function verifyKeySet(cluster, group, signed) {
 /** @type {(cluster: Cluster, group: number, receipt: Buffer) => boolean} */
 function linksToPin(cluster, group, receipt) {
   const replacements = listReplacements(cluster.changes ?? [], group);
-  // A damaged line can name the right parent, so the search keeps several candidates.
-  let linked = [computeHash(TAG.RECEIPT, receipt)];
-  const isPinned = () =>
-    replacements.some(({ pin }) => pin?.getBytes(4).equals(linked[linked.length - 1]));
-  for (const saved of listSavedReceipts(cluster, group)) {
-    if (isPinned()) break;
-    if (linked.some((each) => each.equals(saved.parentHash))) {
-      const hash = computeHash(TAG.RECEIPT, saved.bytes);
-      linked = [...linked.filter((each) => !each.equals(hash)).slice(-15), hash];
+  const pinned = new Set(replacements.map(({ pin }) => pin?.getBytes(4).toString("hex")));
+  /** @type {(bytes: Buffer) => string} */
+  const computeKey = (bytes) => computeHash(TAG.RECEIPT, bytes).toString("hex");
+  if (pinned.has(computeKey(receipt))) return true;
+  // Only a parent that does not directly precede its child can have several, as after a restore.
+  const branching = new Set();
+  let previous = "";
+  for (const { bytes, parentHash } of listSavedReceipts(cluster, group)) {
+    if (parentHash.toString("hex") !== previous) branching.add(parentHash.toString("hex"));
+    previous = computeKey(bytes);
+  }
+  const linked = new Set([computeKey(receipt)]);
+  for (const { bytes, parentHash } of listSavedReceipts(cluster, group)) {
+    const parent = parentHash.toString("hex");
+    if (branching.has(parent) ? linked.has(parent) : linked.delete(parent)) {
+      if (pinned.has(computeKey(bytes))) return true;
+      linked.add(computeKey(bytes));
     }
   }
-  return isPinned();
+  return false;
 }
 
 /**

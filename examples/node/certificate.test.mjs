@@ -145,10 +145,39 @@ test("rejects a block that the saved receipts show as dropped, and skips damaged
   );
 });
 
-test("applies the rules for replaced keys", () => {
-  const directory = fileURLToPath(
-    new URL("../../docs/certificate-vectors/replaced-keys", import.meta.url),
+const directory = fileURLToPath(
+  new URL("../../docs/certificate-vectors/replaced-keys", import.meta.url),
+);
+
+test("follows the saved receipts past a lost history", () => {
+  const changed = readVectorFile("replaced-keys/cluster.json");
+  const [certificate] = Object.values(
+    readVectorFile("replaced-keys/vectors.json").valid_with_receipts,
   );
+  const receipts = [...readReceipts(directory, certificate.group)];
+  const lost = [receipts[certificate.sequence - 1]];
+  for (let index = 0; index < 40; index++) {
+    lost.push(encodeField(8, createHash("sha256").update("\x02").update(lost[index]).digest()));
+  }
+  receipts.splice(certificate.sequence, 0, ...lost.slice(1));
+  verifyCertificate({ ...changed, readReceipts: () => receipts }, certificate);
+});
+
+test("applies a pin's sequence only from its restart epoch on", () => {
+  const changed = readVectorFile("replaced-keys/cluster.json");
+  const certificate = readVectorFile("replaced-keys/vectors.json").valid.one_retired_key;
+  /** @type {(...fields: number[]) => unknown} */
+  const verifyWithLastPin = (...fields) => {
+    const bytes = encodeField(1, encodeField(4, Buffer.of(...fields))).toString("base64");
+    return verifyCertificate({ ...changed, changes: [...changed.changes, { bytes }] }, certificate);
+  };
+  const sequence = [0x18, 1];
+  const restartEpoch = [0x28, 0xff, 0x7f];
+  assert.throws(() => verifyWithLastPin(...sequence), /end with another receipt/);
+  verifyWithLastPin(...sequence, ...restartEpoch);
+});
+
+test("applies the rules for replaced keys", () => {
   const changed = readVectorFile("replaced-keys/cluster.json");
   const withReceipts = { ...changed, readReceipts: readReceipts.bind(null, directory) };
   const { valid, valid_with_receipts, invalid } = readVectorFile("replaced-keys/vectors.json");

@@ -9,9 +9,15 @@ import dev.fenceline.client.stream.BoundedStream;
 import dev.fenceline.client.stream.VerifiedBlock;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Restore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Extends a {@link ReceiptFile} from the group's verified stream. */
 public final class ReceiptDownload {
@@ -35,10 +41,37 @@ public final class ReceiptDownload {
     var file = new ReceiptFile(directory, group);
     try (var _ = file.acquireLock(timeout);
         EffectConsumer consumer = NettyClients.openConsumer(directory, principal, _ -> {})) {
-      Position head = consumer.readHead(group, timeout).join();
+      Position head = consumer.readCertifiedHead(group, timeout).join();
       return new ReceiptDownload(file, consumer, timeout)
           .saveThrough(file.prepareAppending(), head);
     }
+  }
+
+  /**
+   * Returns the cut of the restore that has discarded {@code saved}. The new history's blocks from
+   * there to {@code resumed} belong to the chain too.
+   */
+  private Position findCut(Position saved, Position resumed, Position head) throws IOException {
+    AtomicReference<Receipt> last = new AtomicReference<>(Receipt.getDefaultInstance());
+    BoundedStream.deliverThrough(
+        consumer,
+        resumed,
+        head,
+        timeout,
+        delivery ->
+            delivery
+                .blocks()
+                .forEach(block -> last.set(((VerifiedBlock) block).block().receipt())));
+    Restore loss =
+        Restores.findLoss(
+            Objects.requireNonNull(last.get()), saved.getEpoch(), saved.getSequence());
+    return loss == null
+        ? resumed
+        : new Position(
+            saved.getGroup(),
+            loss.getKeptSequence(),
+            loss.getRestartEpoch(),
+            Digests.formatHex(loss.getKeptReceiptHash()));
   }
 
   private String saveThrough(Position start, Position head) throws IOException {
@@ -54,8 +87,7 @@ public final class ReceiptDownload {
       }
       Position resumed = failure.getResumePosition().orElseThrow();
       if (failure.getCode() == DeliveryException.Code.COMMITS_LOST) {
-        file.truncateAfter(resumed.getSequence());
-        return saveThrough(resumed, head);
+        return saveThrough(findCut(start, resumed, head), head);
       }
       return saveThrough(resumed, head)
           + " It has a gap of pruned blocks, through sequence=%d.".formatted(resumed.getSequence());

@@ -18,7 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Base64;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -26,16 +26,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A group's saved receipts: a version line, and then one receipt in Base64 on each line, in order.
- * Nothing in it is trusted, because only a hash chain that ends at a pin counts.
+ * After a restore, the new history follows the lost one, which may hold a pin. Nothing in it is
+ * trusted, because only a hash chain that ends at a pin counts.
  */
 final class ReceiptFile {
   private static final String HEADER = "fenceline-receipts 1";
 
   /** Holds two lines of the largest receipt. */
   private static final int TAIL_BYTES = 4096;
-
-  /** A damaged line can name the right parent, so a search keeps several candidates. */
-  private static final int LINKED_HASH_COUNT = 16;
 
   private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(50);
 
@@ -59,27 +57,56 @@ final class ReceiptFile {
 
   /** Returns whether the saved receipts lead from {@code receipt} to a pinned one. */
   boolean linksToPin(ByteString receipt) throws IOException {
+    return linksHashes(
+        Digests.computeDigest(Digests.Domain.RECEIPT, receipt),
+        directory.getConfig().log().collectPinnedHashes(group));
+  }
+
+  /**
+   * Returns whether the receipt {@code fromHash} is in {@code toHashes}, or has a saved descendant
+   * there.
+   */
+  boolean linksHashes(ByteString fromHash, Set<ByteString> toHashes) throws IOException {
+    if (toHashes.contains(fromHash)) {
+      return true;
+    }
     if (!Files.exists(getPath())) {
       return false;
     }
-    Set<ByteString> pinnedHashes = directory.getConfig().log().collectPinnedHashes(group);
-    ByteString hash = Digests.computeDigest(Digests.Domain.RECEIPT, receipt);
-    Set<ByteString> linkedHashes = new LinkedHashSet<>(List.of(hash));
+    Set<ByteString> branchingHashes = collectBranchingHashes();
+    Set<ByteString> linkedHashes = new HashSet<>(List.of(fromHash));
     try (BufferedReader reader = openReader()) {
-      for (String line = reader.readLine();
-          line != null && !pinnedHashes.contains(hash);
-          line = reader.readLine()) {
-        SavedReceipt next = parseLine(line);
-        if (next != null && linkedHashes.contains(next.receipt().getParentReceiptHash())) {
-          hash = next.computeHash();
-          linkedHashes.add(hash);
-          if (linkedHashes.size() > LINKED_HASH_COUNT) {
-            linkedHashes.remove(linkedHashes.iterator().next());
+      for (SavedReceipt next = readReceipt(reader); next != null; next = readReceipt(reader)) {
+        ByteString parentHash = next.receipt().getParentReceiptHash();
+        if (branchingHashes.contains(parentHash)
+            ? linkedHashes.contains(parentHash)
+            : linkedHashes.remove(parentHash)) {
+          if (toHashes.contains(next.computeHash())) {
+            return true;
           }
+          linkedHashes.add(next.computeHash());
         }
       }
     }
-    return pinnedHashes.contains(hash);
+    return false;
+  }
+
+  /**
+   * Returns the parents that do not directly precede their child, as after a restore or a damaged
+   * line. Only they can have several children, so a search may forget any other.
+   */
+  private Set<ByteString> collectBranchingHashes() throws IOException {
+    Set<ByteString> hashes = new HashSet<>();
+    ByteString previousHash = ByteString.EMPTY;
+    try (BufferedReader reader = openReader()) {
+      for (SavedReceipt next = readReceipt(reader); next != null; next = readReceipt(reader)) {
+        if (!next.receipt().getParentReceiptHash().equals(previousHash)) {
+          hashes.add(next.receipt().getParentReceiptHash());
+        }
+        previousHash = next.computeHash();
+      }
+    }
+    return hashes;
   }
 
   /**
@@ -92,10 +119,8 @@ final class ReceiptFile {
     }
     Receipt receipt = Receipt.parseFrom(signed);
     try (BufferedReader reader = openReader()) {
-      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-        SavedReceipt saved = parseLine(line);
-        if (saved != null
-            && saved.receipt().getSequence() == receipt.getSequence()
+      for (SavedReceipt saved = readReceipt(reader); saved != null; saved = readReceipt(reader)) {
+        if (saved.receipt().getSequence() == receipt.getSequence()
             && saved.receipt().getRestoresList().equals(receipt.getRestoresList())
             && !saved.bytes().equals(signed)
             && linksToPin(saved.bytes())) {
@@ -152,27 +177,15 @@ final class ReceiptFile {
     Files.write(getPath(), lines, StandardOpenOption.APPEND, StandardOpenOption.DSYNC);
   }
 
-  /**
-   * Removes the receipts after {@code sequence}, which a restore has discarded. It keeps those that
-   * link earlier certificates to a pin.
-   */
-  void truncateAfter(long sequence) throws IOException {
-    Set<ByteString> pinnedHashes = directory.getConfig().log().collectPinnedHashes(group);
-    long offset = HEADER.length() + 1L;
-    long keptLength = offset;
-    try (BufferedReader reader = openReader();
-        var file = new RandomAccessFile(getPath().toFile(), "rw")) {
-      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-        SavedReceipt saved = parseLine(line);
-        offset += line.length() + 1;
-        if (saved != null
-            && (saved.receipt().getSequence() <= sequence
-                || pinnedHashes.contains(saved.computeHash()))) {
-          keptLength = offset;
-        }
+  /** Returns the next intact receipt, or null at the end. */
+  private static @Nullable SavedReceipt readReceipt(BufferedReader reader) throws IOException {
+    for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+      SavedReceipt saved = parseLine(line);
+      if (saved != null) {
+        return saved;
       }
-      file.setLength(keptLength);
     }
+    return null;
   }
 
   /** Returns null for a damaged line, which breaks only the chains that need its receipt. */

@@ -10,9 +10,12 @@ import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.ReceiptPin;
 import dev.fenceline.testkit.fixture.SigningGroup;
+import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore has cut 40 blocks back to 2, and a key is replaced afterward. */
 class RestoredReceiptsIT extends ScriptedReplicasFixture {
@@ -33,6 +36,26 @@ class RestoredReceiptsIT extends ScriptedReplicasFixture {
         .hasMessageContaining("end with another receipt");
     pin.setRestartEpoch(restored.getBlock(3).receipt().getEpoch());
     assertThat(createVerifier(pin).verifyProof(lost).getSequence()).isEqualTo(30);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void linksAKeptReceiptToAPinInEitherHistory(boolean isLossImported) throws Exception {
+    ReceiptDownload.saveReceipts(directory, Principal.OPERATOR, 0, Duration.ofMinutes(1));
+    SigningGroup current = group.createRestoredGroup(2);
+    current.reinstateBlocks(group, isLossImported ? 40 : 2);
+    sources.forEach(source -> source.setGroup(current));
+    ReceiptDownload.saveReceipts(directory, Principal.OPERATOR, 0, Duration.ofMinutes(1));
+
+    ReceiptFile laterPin = openFile(createPin(current, current.getHeadSequence()));
+    assertThat(laterPin.linksToPin(group.getBlock(1).receiptBytes())).isTrue();
+    assertThat(laterPin.linksToPin(group.getBlock(3).receiptBytes())).isFalse();
+    assertThat(openFile(createPin(group, 40)).linksToPin(group.getBlock(1).receiptBytes()))
+        .isTrue();
+  }
+
+  private ReceiptFile openFile(ReceiptPin.Builder pin) {
+    return new ReceiptFile(directory.withConfig(replaceKey(directory.getConfig(), 6, pin)), 0);
   }
 
   private CertificateVerifier createVerifier(ReceiptPin.Builder pin) {
