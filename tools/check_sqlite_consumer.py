@@ -34,7 +34,7 @@ def run_fenceline(*arguments: str) -> str:
 
 
 def execute_sql(statement: str) -> list[Any]:
-    with closing(sqlite3.connect(DATABASE, timeout=TIMEOUT_SECONDS)) as connection:
+    with closing(sqlite3.connect(DATABASE, timeout=TIMEOUT_SECONDS)) as connection, connection:
         return connection.execute(statement).fetchall()
 
 
@@ -139,6 +139,19 @@ def check_non_ascii_command() -> None:
     assert any(effect.items() <= command.items() for command in commands), "the text was altered"
 
 
+def check_old_backup() -> None:
+    """The backup has a pending command, which then runs while the group is idle."""
+    last_command = "SELECT max(id) FROM effects WHERE command_state = 'EXECUTED'"
+    execute_sql(f"UPDATE effects SET command_state = 'PENDING' WHERE id = ({last_command})")
+    backup = DATABASE.read_bytes()
+    kill_during_commands()
+    executed_ids = read_executed_ids()
+    Path(f"{DATABASE}-journal").unlink(missing_ok=True)
+    DATABASE.write_bytes(backup)
+    assert_run_fails("POSITION_ACKNOWLEDGED")
+    assert read_executed_ids() == executed_ids, "an old backup repeated a command"
+
+
 def check_lost_database() -> None:
     executed_ids = read_executed_ids()
     with DATABASE.open("r+b") as file:
@@ -155,6 +168,7 @@ def main() -> None:
     subprocess.check_call([*CONSUMER, "init", "execute-commands"])
     check_crashes_under_load()
     check_non_ascii_command()
+    check_old_backup()
     check_lost_database()
     print(f"Saved {count_effects()} effects and ran {len(read_executed_ids())} commands.")
 

@@ -22,8 +22,17 @@ import java.util.TreeMap;
 
 /** Keeps effects, the state of commands and the positions in one SQLite database. Thread-safe. */
 final class EffectStore implements AutoCloseable {
-  /** {@code replayEnd} is the group's head at the time of init, or 0 once the position is there. */
-  record SavedPosition(Position position, long replayEnd) {}
+  /** Blocks through {@code replayEnd} may have been delivered before this database existed. */
+  record SavedPosition(Position position, Position replayEnd, boolean skipsCommands) {
+    boolean skipsCommandsAt(Position block) {
+      return skipsCommands && isReplayed(block);
+    }
+
+    boolean isReplayed(Position block) {
+      return block.getSequence() <= replayEnd.getSequence()
+          && block.getEpoch() <= replayEnd.getEpoch();
+    }
+  }
 
   record Command(long id, String resource, String text) {}
 
@@ -44,6 +53,17 @@ final class EffectStore implements AutoCloseable {
       CREATE INDEX pending_commands ON effects (id) WHERE command_state = 'PENDING';
       """;
 
+  /** From schema version 0 to 1. Older commands count as those of the first group. */
+  private static final String UPGRADE =
+      """
+      ALTER TABLE positions ADD replay_end_epoch INTEGER NOT NULL DEFAULT 0;
+      UPDATE positions SET replay_end_epoch = 9223372036854775807 WHERE replay_end > 0;
+      ALTER TABLE effects ADD group_id INTEGER;
+      UPDATE effects SET group_id = (SELECT min(group_id) FROM positions)
+        WHERE command_state IS NOT NULL;
+      PRAGMA user_version = 1;
+      """;
+
   private final Connection connection;
 
   private EffectStore(Path file) throws SQLException {
@@ -60,14 +80,15 @@ final class EffectStore implements AutoCloseable {
         Statement statement = store.connection.createStatement()) {
       store.runTransaction(
           () -> {
-            statement.executeUpdate(SCHEMA);
+            statement.executeUpdate(SCHEMA + UPGRADE);
             for (Position head : heads) {
               store.executeUpdate(
-                  "INSERT INTO positions VALUES (?, ?, ?, ?)",
+                  "INSERT INTO positions VALUES (?, ?, ?, ?, ?)",
                   head.getGroup(),
                   Position.createStart(head.getGroup()).toString(),
                   head.getSequence(),
-                  skipsCommands);
+                  skipsCommands,
+                  head.getEpoch());
             }
           });
     }
@@ -79,11 +100,14 @@ final class EffectStore implements AutoCloseable {
       throw new SQLException(file + " does not exist; check the mount, or create it with init");
     }
     EffectStore store = new EffectStore(file);
-    try (Statement statement = store.connection.createStatement();
-        ResultSet rows = statement.executeQuery("PRAGMA integrity_check(1)")) {
-      if (!rows.getString(1).equals("ok")) {
-        throw new SQLException(file + " is damaged: " + rows.getString(1));
+    try {
+      try (Statement statement = store.connection.createStatement();
+          ResultSet rows = statement.executeQuery("PRAGMA integrity_check(1)")) {
+        if (!rows.getString(1).equals("ok")) {
+          throw new SQLException(file + " is damaged: " + rows.getString(1));
+        }
       }
+      store.upgradeSchema();
     } catch (SQLException exception) {
       store.close();
       throw exception;
@@ -94,13 +118,41 @@ final class EffectStore implements AutoCloseable {
   synchronized SavedPosition loadPosition(int group) throws SQLException {
     try (PreparedStatement query =
             prepareStatement(
-                "SELECT position, replay_end FROM positions WHERE group_id = ?", group);
+                "SELECT position, replay_end, replay_end_epoch, skips_commands FROM positions WHERE group_id = ?",
+                group);
         ResultSet rows = query.executeQuery()) {
       if (!rows.next()) {
         throw new SQLException("the database has no position for group=" + group);
       }
-      return new SavedPosition(Position.parseText(rows.getString(1)), rows.getLong(2));
+      return new SavedPosition(
+          Position.parseText(rows.getString(1)),
+          new Position(group, rows.getLong(2), rows.getLong(3), ""),
+          rows.getBoolean(4));
     }
+  }
+
+  /** Waits for a saved position after {@code previous}, and returns it. */
+  synchronized Position awaitPositionAfter(Position previous)
+      throws SQLException, InterruptedException {
+    while (!loadPosition(previous.getGroup()).position().isAfter(previous)) {
+      wait();
+    }
+    return loadPosition(previous.getGroup()).position();
+  }
+
+  /** Marks the group's pending commands, and those through {@code head}, as {@code UNKNOWN}. */
+  synchronized void skipCommandsThrough(Position head) throws SQLException {
+    runTransaction(
+        () -> {
+          executeUpdate(
+              "UPDATE effects SET command_state = 'UNKNOWN' WHERE command_state = 'PENDING' AND group_id = ?",
+              head.getGroup());
+          executeUpdate(
+              "UPDATE positions SET replay_end = ?, replay_end_epoch = ?, skips_commands = 1 WHERE group_id = ?",
+              head.getSequence(),
+              head.getEpoch(),
+              head.getGroup());
+        });
   }
 
   /** Saves the effects and the position after them, or nothing. */
@@ -108,40 +160,46 @@ final class EffectStore implements AutoCloseable {
     Position position = delivery.position();
     runTransaction(
         () -> {
-          long skippedSequence = loadSkippedSequence(position.getGroup());
+          SavedPosition saved = loadPosition(position.getGroup());
           for (DeliveredBlock block : delivery.blocks()) {
             for (DeliveredBranch branch : block.listBranches()) {
               for (DeliveredEffect effect : branch.effects()) {
-                insertEffect(branch, effect, block.getSequence() <= skippedSequence);
+                insertEffect(
+                    position.getGroup(),
+                    branch,
+                    effect,
+                    saved.skipsCommandsAt(block.getPosition()));
               }
             }
           }
           executeUpdate(
-              "UPDATE positions SET position = ?, replay_end = iif(replay_end > ?, replay_end, 0) WHERE group_id = ?",
+              "UPDATE positions SET position = ? WHERE group_id = ?",
               position.toString(),
-              position.getSequence(),
               position.getGroup());
         });
     notifyAll();
   }
 
   /**
-   * Waits for the oldest pending command, and durably marks it {@code UNKNOWN}. If the process ends
-   * before {@link #finishCommand}, the command ran once or never, and it is not taken again.
+   * Waits for a group's oldest pending command, and durably marks it {@code UNKNOWN}. If the
+   * process ends before {@link #finishCommand}, the command ran once or never, and it is not taken
+   * again.
    */
-  synchronized Command takeCommand() throws SQLException, InterruptedException {
+  synchronized Command takeCommand(int group) throws SQLException, InterruptedException {
     while (true) {
       List<Command> taken = new ArrayList<>();
       runTransaction(
           () -> {
-            try (Statement statement = connection.createStatement();
-                ResultSet rows =
-                    statement.executeQuery(
+            try (PreparedStatement update =
+                    prepareStatement(
                         """
                         UPDATE effects SET command_state = 'UNKNOWN'
-                        WHERE id = (SELECT min(id) FROM effects WHERE command_state = 'PENDING')
+                        WHERE id = (
+                          SELECT min(id) FROM effects WHERE command_state = 'PENDING' AND group_id = ?)
                         RETURNING id, resource, text
-                        """)) {
+                        """,
+                        group);
+                ResultSet rows = update.executeQuery()) {
               while (rows.next()) {
                 taken.add(new Command(rows.getLong(1), rows.getString(2), rows.getString(3)));
               }
@@ -163,20 +221,23 @@ final class EffectStore implements AutoCloseable {
     connection.close();
   }
 
-  private long loadSkippedSequence(int group) throws SQLException {
-    try (PreparedStatement query =
-            prepareStatement(
-                "SELECT iif(skips_commands, replay_end, 0) FROM positions WHERE group_id = ?",
-                group);
-        ResultSet rows = query.executeQuery()) {
-      return rows.getLong(1);
-    }
+  private void upgradeSchema() throws SQLException {
+    runTransaction(
+        () -> {
+          try (Statement statement = connection.createStatement()) {
+            if (statement.executeQuery("PRAGMA user_version").getInt(1) == 0) {
+              statement.executeUpdate(UPGRADE);
+            }
+          }
+        });
   }
 
-  private void insertEffect(DeliveredBranch branch, DeliveredEffect delivered, boolean skipsCommand)
+  private void insertEffect(
+      int group, DeliveredBranch branch, DeliveredEffect delivered, boolean skipsCommand)
       throws SQLException {
     Effect effect = delivered.effect();
     Map<String, Object> columns = new TreeMap<>(getColumns(effect, skipsCommand));
+    columns.put("group_id", group);
     columns.put("resource", effect.resource());
     columns.put("version", delivered.version());
     columns.put("effect_index", delivered.index());

@@ -1,10 +1,7 @@
 package dev.fenceline.examples;
 
-import dev.fenceline.client.delivery.Delivery;
-import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.EffectConsumer;
 import dev.fenceline.client.delivery.Position;
-import dev.fenceline.client.delivery.Subscription;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.json.EffectJson;
 import java.io.FileDescriptor;
@@ -14,12 +11,9 @@ import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
@@ -35,9 +29,6 @@ public final class SqliteConsumer {
   /** {@code System.out} writes {@code ?} for each character that the locale's encoding lacks. */
   private static final PrintStream OUTPUT =
       new PrintStream(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8);
-
-  private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(30);
-  private static final long RETRY_INTERVAL_MS = 5_000;
 
   private final EffectConsumer consumer;
   private final EffectStore store;
@@ -64,7 +55,7 @@ public final class SqliteConsumer {
       } else {
         List<Position> heads =
             consumer.listGroups().stream()
-                .map(group -> consumer.readHead(group, HEAD_TIMEOUT).join())
+                .map(group -> consumer.readHead(group, GroupFollower.HEAD_TIMEOUT).join())
                 .toList();
         EffectStore.createDatabase(database, heads, action.equals("init skip-commands"));
       }
@@ -79,45 +70,22 @@ public final class SqliteConsumer {
     ExecutorService threads = Executors.newCachedThreadPool();
     try {
       CompletionService<Void> tasks = new ExecutorCompletionService<>(threads);
-      List<Callable<Void>> loops = new ArrayList<>(List.of(this::runCommands));
-      consumer.listGroups().forEach(group -> loops.add(() -> followGroup(group)));
-      loops.forEach(tasks::submit);
+      for (int group : consumer.listGroups()) {
+        var follower = new GroupFollower(consumer, store, group);
+        tasks.submit(follower::followGroup);
+        tasks.submit(() -> runCommands(follower));
+      }
       tasks.take().get();
     } finally {
       threads.shutdownNow();
     }
   }
 
-  /** Subscribes again after a retryable failure, such as a restore that awaits the operator. */
-  private Void followGroup(int group) throws SQLException, InterruptedException {
-    while (true) {
-      EffectStore.SavedPosition saved = store.loadPosition(group);
-      Subscription subscription =
-          consumer.subscribeForReplay(saved.position(), saved.replayEnd(), this::handleDelivery);
-      // The previous process may have ended before its acknowledgement was sent.
-      consumer.acknowledge(saved.position());
-      try {
-        subscription.getTermination().get();
-      } catch (ExecutionException wrapper) {
-        var failure = (DeliveryException) Objects.requireNonNull(wrapper.getCause());
-        if (!failure.isRetryable()) {
-          throw failure;
-        }
-        System.err.println("Waiting: " + failure.getMessage());
-      }
-      Thread.sleep(RETRY_INTERVAL_MS);
-    }
-  }
-
-  private void handleDelivery(Delivery delivery) throws SQLException {
-    store.saveDelivery(delivery);
-    consumer.acknowledge(delivery.position());
-  }
-
   /** Commands run outside the handler, because a rolled-back transaction cannot undo them. */
-  private Void runCommands() throws IOException, SQLException, InterruptedException {
+  private Void runCommands(GroupFollower follower)
+      throws IOException, SQLException, InterruptedException {
     while (true) {
-      EffectStore.Command command = store.takeCommand();
+      EffectStore.Command command = follower.takeCommand();
       executeCommand(command);
       store.finishCommand(command);
     }

@@ -1,0 +1,111 @@
+package dev.fenceline.examples;
+
+import dev.fenceline.client.delivery.Delivery;
+import dev.fenceline.client.delivery.DeliveryException;
+import dev.fenceline.client.delivery.EffectConsumer;
+import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.delivery.Subscription;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+
+/** Saves one group's effects, and releases a command once no backup can repeat it. */
+final class GroupFollower {
+  static final Duration HEAD_TIMEOUT = Duration.ofSeconds(30);
+  private static final long RETRY_INTERVAL_MS = 5_000;
+  private static final long CONFIRMATION_RETRY_INTERVAL_MS = 200;
+
+  private final EffectConsumer consumer;
+  private final EffectStore store;
+  private final int group;
+
+  /** Opens once this process has verified the database, which then stays current. */
+  private final CountDownLatch verification = new CountDownLatch(1);
+
+  GroupFollower(EffectConsumer consumer, EffectStore store, int group) {
+    this.consumer = consumer;
+    this.store = store;
+    this.group = group;
+  }
+
+  /** Subscribes again after a retryable failure, such as a restore that awaits the operator. */
+  Void followGroup() throws SQLException, InterruptedException {
+    while (true) {
+      try {
+        verifyDatabase();
+        EffectStore.SavedPosition saved = store.loadPosition(group);
+        Subscription subscription =
+            consumer.subscribeForReplay(saved.position(), saved.replayEnd(), this::handleDelivery);
+        // The previous process may have ended before its acknowledgement was sent.
+        consumer.acknowledge(saved.position());
+        subscription.getTermination().get();
+      } catch (ExecutionException wrapper) {
+        var failure = (DeliveryException) Objects.requireNonNull(wrapper.getCause());
+        if (!failure.isRetryable()) {
+          throw failure;
+        }
+        System.err.println("Waiting: " + failure.getMessage());
+      }
+      Thread.sleep(RETRY_INTERVAL_MS);
+    }
+  }
+
+  /**
+   * Marks the next command as started, and returns it once the group has certified a later position
+   * than that of any backup in which it is pending. Such a backup then fails to subscribe.
+   */
+  EffectStore.Command takeCommand() throws SQLException, InterruptedException {
+    verification.await();
+    EffectStore.Command command = store.takeCommand(group);
+    EffectStore.SavedPosition marked = store.loadPosition(group);
+    Position position = marked.position();
+    // Each confirmation is a block, so the position advances in an idle group too.
+    while (!position.isAfter(marked.position()) || marked.isReplayed(position)) {
+      position = store.awaitPositionAfter(confirmSavedPosition());
+    }
+    confirmSavedPosition();
+    return command;
+  }
+
+  private Position confirmSavedPosition() throws SQLException, InterruptedException {
+    while (true) {
+      Position position = store.loadPosition(group).position();
+      try {
+        consumer.confirmPosition(position).get();
+        return position;
+      } catch (ExecutionException subscriptionEnd) {
+        // followGroup subscribes again, or ends the process.
+        Thread.sleep(CONFIRMATION_RETRY_INTERVAL_MS);
+      }
+    }
+  }
+
+  /**
+   * Compares the database with the group's acknowledgements. A restore of the group discards some,
+   * so after one that this process has not followed, any earlier command may have run.
+   */
+  private void verifyDatabase() throws ExecutionException, InterruptedException, SQLException {
+    EffectStore.SavedPosition saved = store.loadPosition(group);
+    Subscription probe =
+        consumer.subscribeForReplay(saved.position(), saved.replayEnd(), delivery -> {});
+    long restartEpoch = probe.getVerifiedRestartEpoch().get();
+    probe.cancel();
+    probe.getTermination().get();
+    boolean isReplayCurrent =
+        saved.isReplayed(saved.position()) && saved.replayEnd().getEpoch() >= restartEpoch;
+    boolean isRestored = restartEpoch > saved.position().getEpoch() && !isReplayCurrent;
+    if (isRestored && (verification.getCount() > 0 || saved.skipsCommandsAt(saved.position()))) {
+      store.skipCommandsThrough(consumer.readHead(group, HEAD_TIMEOUT).get());
+      System.err.println(
+          "group=" + group + " was restored, so its unfinished commands are now UNKNOWN");
+    }
+    verification.countDown();
+  }
+
+  private void handleDelivery(Delivery delivery) throws SQLException {
+    store.saveDelivery(delivery);
+    consumer.acknowledge(delivery.position());
+  }
+}
