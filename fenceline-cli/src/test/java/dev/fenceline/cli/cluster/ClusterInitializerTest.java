@@ -21,12 +21,13 @@ class ClusterInitializerTest {
   @Test
   void keepsANewDataDirectoryThroughAFailedMove(@TempDir Path root, @TempDir Path disk)
       throws IOException {
-    Path dataRoot = Files.createFile(disk.resolve("data"));
+    Path dataRoot = disk.resolve("data");
     var generator = new ClusterGenerator(ClusterLayout.createLocal(1, 1, 1, 1, 7000), Map.of());
     ClusterDirectory directory =
         ClusterInitializer.writeLocalCluster(root, generator).withDataRoot(dataRoot);
     Principal replica = Principal.ofReplica(0, 0);
     List<Principal> members = List.of(replica, Principal.ofConsumer(0));
+    Files.createFile(dataRoot);
     assertThatIOException().isThrownBy(() -> ClusterInitializer.moveUnusedData(directory, members));
 
     Files.delete(dataRoot);
