@@ -1,7 +1,7 @@
 package dev.fenceline.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.ledger.LedgerDirectory;
 import dev.fenceline.protocol.Principal;
@@ -28,7 +28,8 @@ class ClusterInitializerTest {
     Principal replica = Principal.ofReplica(0, 0);
     List<Principal> members = List.of(replica, Principal.ofConsumer(0));
     Files.createFile(dataRoot);
-    assertThatIOException().isThrownBy(() -> ClusterInitializer.moveUnusedData(directory, members));
+    assertThatThrownBy(() -> ClusterInitializer.moveUnusedData(directory, members))
+        .hasMessageContaining(dataRoot.toString());
 
     Files.delete(dataRoot);
     ClusterInitializer.moveUnusedData(directory, members);
