@@ -1,6 +1,7 @@
 package dev.fenceline.cli.membership;
 
 import dev.fenceline.cli.cluster.LocalCluster;
+import dev.fenceline.cli.verify.ExpiringReceipts;
 import dev.fenceline.cli.verify.ReceiptDownload;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
@@ -35,6 +36,12 @@ final class RotateCommand extends MemberChangeCommand {
           "Move a replica that still answers without its data, because its host is compromised.")
   boolean discardsData;
 
+  @Option(
+      names = "--accept-receipt-gap",
+      description =
+          "Expire a key set although some of its receipts are not saved. Certificates before the gap stop verifying.")
+  boolean acceptsReceiptGap;
+
   private boolean wasRunning;
 
   @Override
@@ -50,6 +57,9 @@ final class RotateCommand extends MemberChangeCommand {
       session.ignoreReplica(principal);
       checkNotForked(session, principal.group());
       if (last == null || last.pin() != null || !last.replica().equals(principal)) {
+        if (!acceptsReceiptGap) {
+          ExpiringReceipts.saveRequiredReceipts(session.getDirectory(), principal, getTimeout());
+        }
         replaceKey(session, principal);
       } else {
         printLine(

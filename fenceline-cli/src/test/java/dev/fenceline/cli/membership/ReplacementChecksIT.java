@@ -2,15 +2,19 @@ package dev.fenceline.cli.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.cli.CommandResult;
 import dev.fenceline.cli.ScriptedReplicasFixture;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.Evidence;
+import dev.fenceline.protocol.wire.ReceiptPin;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.testkit.fixture.StreamSource;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.Base64;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,6 +48,23 @@ class ReplacementChecksIT extends ScriptedReplicasFixture {
     setStatuses(sources.subList(6, 7), status -> status.addEvidence(evidence));
 
     assertRefused("has forked", "member", "rotate", "replica-0-0");
+  }
+
+  @Test
+  void refusesToExpireAKeySetWhoseFirstReceiptIsNotSaved() throws IOException {
+    group.appendBlock();
+    ByteString pinned = group.getBlock(group.appendBlock()).receiptBytes();
+    ReceiptPin.Builder pin =
+        ReceiptPin.newBuilder()
+            .setSequence(2)
+            .setReceiptHash(Digests.computeDigest(Digests.Domain.RECEIPT, pinned));
+    directory = directory.withConfig(replaceKey(replaceKey(directory.getConfig(), 5, pin), 6, pin));
+    directory.saveClusterFile();
+    Files.write(
+        Files.createDirectory(root.resolve("receipts")).resolve("group-0.txt"),
+        List.of("fenceline-receipts 1", Base64.getEncoder().encodeToString(pinned.toByteArray())));
+
+    assertRefused("has a gap after sequence=0", "member", "rotate", "replica-0-0");
   }
 
   private void assertRefused(String expectedError, Object... arguments) {

@@ -144,11 +144,24 @@ public final class MembershipLog {
    * Returns whether so many keys of {@code epoch} are retired that their signatures prove nothing.
    */
   public boolean isKeySetExpired(int group, long epoch) {
+    return Integer.bitCount(computeRetiredMask(group, epoch)) >= EXPIRY_KEY_COUNT;
+  }
+
+  /**
+   * Returns whether replacing the key of {@code replica} would expire the keys of {@code epoch}.
+   */
+  public boolean wouldExpireKeySet(Principal replica, long epoch) {
+    int retiredMask = computeRetiredMask(replica.group(), epoch) | 1 << replica.index();
+    return !isKeySetExpired(replica.group(), epoch)
+        && Integer.bitCount(retiredMask) >= EXPIRY_KEY_COUNT;
+  }
+
+  private int computeRetiredMask(int group, long epoch) {
     int retiredMask = 0;
     for (KeyReplacement replacement : listReplacementsAfter(group, epoch)) {
       retiredMask |= 1 << replacement.replica().index();
     }
-    return Integer.bitCount(retiredMask) >= EXPIRY_KEY_COUNT;
+    return retiredMask;
   }
 
   MembershipLog truncateTo(int generation) {

@@ -1,0 +1,47 @@
+package dev.fenceline.cli.verify;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.KeyReplacement;
+import dev.fenceline.protocol.config.MembershipLog;
+import dev.fenceline.protocol.wire.ReceiptPin;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Set;
+
+/** Checks that the certificates of the key sets that a replacement expires stay verifiable. */
+public final class ExpiringReceipts {
+  private ExpiringReceipts() {}
+
+  /**
+   * Saves the receipts that replacing the key of {@code replica} makes necessary.
+   *
+   * @throws IOException if some were pruned before they were saved
+   */
+  public static void saveRequiredReceipts(
+      ClusterDirectory directory, Principal replica, Duration timeout)
+      throws IOException, InterruptedException {
+    MembershipLog log = directory.getConfig().log();
+    var file = new ReceiptFile(directory, replica.group());
+    ReceiptPin previous = ReceiptPin.getDefaultInstance();
+    for (KeyReplacement replacement : log.listReplacements(replica.group())) {
+      ReceiptPin pin = replacement.pin();
+      if (pin == null) {
+        return;
+      }
+      Set<ByteString> pinnedHash = Set.of(pin.getReceiptHash());
+      if (log.wouldExpireKeySet(replica, previous.getStartEpoch())
+          && !file.linksHashes(previous.getReceiptHash(), pinnedHash)) {
+        ReceiptDownload.saveReceipts(directory, Principal.OPERATOR, replica.group(), timeout);
+        if (!file.linksHashes(previous.getReceiptHash(), pinnedHash)) {
+          throw new IOException(
+              ("replacing the key of %s would expire the keys that signed up to sequence=%d, but %s has a gap after sequence=%d, "
+                      + "so older certificates would never verify again. Supply a complete copy of that file, or pass --accept-receipt-gap")
+                  .formatted(replica, pin.getSequence(), file.getPath(), previous.getSequence()));
+        }
+      }
+      previous = pin;
+    }
+  }
+}
