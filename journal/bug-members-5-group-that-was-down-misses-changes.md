@@ -13,5 +13,5 @@ exits.
 **Test.** `ChangeExchangeTest.serverLearnsOfANewMemberFromThatMember`, `replicaLearnsAChangeFromAGroupThatSharesNoTerminal` and
 `memberThatWasOffLearnsOfItsRetirementAndOfNoLaterChange`.
 
-**Cost.** 7 more TLS handshakes at a start, a wait of up to 3 s if fewer than 3 replicas answer, and one handshake for each
+**Cost.** 7 more TLS handshakes at a start, a wait of up to 10 s if fewer than 3 replicas answer, and one handshake for each
 replica every 10 s.

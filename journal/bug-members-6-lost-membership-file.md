@@ -10,4 +10,4 @@ stream still checks that the next block extends its receipt.
 
 **Test.** `MembershipIT.replacesAKeyWhoseSuccessorTheQuorumNeeds`, in `restartWithoutChanges`, and `StreamConsumerTest`.
 
-**Cost.** Such a replica still exits, with an error that says so, if no current replica answers within 3 s of its start.
+**Cost.** Such a replica still exits, with an error that says so, if no current replica answers within 10 s of its start.

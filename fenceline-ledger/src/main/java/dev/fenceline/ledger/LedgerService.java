@@ -48,6 +48,7 @@ public final class LedgerService implements Closeable {
       service.openGroups(dataDirectory, groups, options);
       Path evidenceDirectory =
           directory.getDataDirectory(principal).resolve(EvidenceFiles.DIRECTORY_NAME);
+      service.node.fetchChanges();
       service.node.start(
           environment ->
               new LedgerEndpoint(

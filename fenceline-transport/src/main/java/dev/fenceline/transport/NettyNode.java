@@ -48,6 +48,9 @@ import java.util.function.Function;
 public final class NettyNode implements Scheduler, Network, AutoCloseable {
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(3);
 
+  /** A replica whose state needs a lost change cannot start without it. */
+  private static final Duration REPLICA_FETCH_TIMEOUT = Duration.ofSeconds(10);
+
   private final Environment environment;
   private final EventLoopGroup eventLoopGroup;
   private final EventLoop eventLoop;
@@ -90,12 +93,14 @@ public final class NettyNode implements Scheduler, Network, AutoCloseable {
 
   /**
    * Adopts the membership changes that some replicas know, and from then on polls for those that no
-   * connection carries. Waits for at most 3 s. Call it once, off the loop and before {@link
-   * #start}.
+   * connection carries. Waits for at most 3 s, or 10 s in a replica. Call it once, off the loop and
+   * before {@link #start}.
    */
   public void fetchChanges() {
+    Duration timeout =
+        context.principal.role() == Principal.Role.REPLICA ? REPLICA_FETCH_TIMEOUT : FETCH_TIMEOUT;
     call(() -> new ChangePoller(context, environment.membership()).start())
-        .completeOnTimeout(null, FETCH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS)
         .join();
   }
 

@@ -89,13 +89,15 @@ final class StatusPoller implements AutoCloseable {
             : REPLY_TIMEOUT;
     if (clients == null) {
       ClusterDirectory currentDirectory = directory.withConfig(membership.getConfig());
+      FencelineClient client =
+          NettyClients.startClient(
+              new NettyNode(currentDirectory, principal),
+              directory.getRoot(),
+              ClientOptions.DEFAULTS);
       clients =
           new Clients(
-              NettyClients.startClient(
-                  new NettyNode(currentDirectory, principal),
-                  directory.getRoot(),
-                  ClientOptions.DEFAULTS),
-              new LedgerClient(currentDirectory, principal, REPLY_TIMEOUT));
+              client,
+              new LedgerClient(currentDirectory, principal, REPLY_TIMEOUT, client.getOperations()));
     }
     Clients current = clients;
     List<GroupReport> previous = reports;
