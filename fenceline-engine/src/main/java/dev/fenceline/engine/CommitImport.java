@@ -7,11 +7,13 @@ import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.RestoreProgress;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -194,11 +196,27 @@ final class CommitImport {
   private void addCommit(Commit commit, List<ResolvedEffect> writes, ResolvedPart remainder) {
     state.clock.observeTimestamp(commit.timestamp);
     state.claims.removeClaim(commit.decisionId);
+    if (state.rules.isAtLeast(RulesVersion.V3)) {
+      rememberBoundAttempt(commit);
+    }
     state.reservations.removeDecision(commit.decisionId).forEach(Resource::dropContentionIfEmpty);
     // This adds its locations to the decision's row, which may have an outcome or earlier ones.
     commit.isHome = true;
     commit.admittedTimestamp = state.clock.issueTimestamp();
     state.commitOrder.addCommit(commit, commit.withPart(new ResolvedPart(remainder.bytes, writes)));
+  }
+
+  /** A repeated acceptance must still take the decision's outcome for lost. */
+  private void rememberBoundAttempt(Commit commit) {
+    ReservedAttempt bound = state.reservations.findBoundAttempt(commit.parseDecision());
+    if (bound != null && bound.decisionId().equals(commit.decisionId)) {
+      RestoreProgress.Builder progress = state.restores.updateProgress();
+      if (progress.getUnboundDecisionsCount() == 0
+          || bound.proposedTimestamp() < progress.getLowestUnboundTimestamp()) {
+        progress.setLowestUnboundTimestamp(bound.proposedTimestamp());
+      }
+      progress.addUnboundDecisions(Restores.computeFingerprint(commit.parseDecision()));
+    }
   }
 
   /** Returns {@code writes} as a part of their own, or the commit's part if it has no write. */

@@ -15,6 +15,7 @@ import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.protocol.wire.RestoreInspection;
+import dev.fenceline.protocol.wire.RestoreProgress;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.protocol.wire.WinnerPart;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Asks every holder what it has of the blocks that a suspended group has lost. */
@@ -54,10 +56,13 @@ public final class LossSurvey {
     this.restored = restored;
     this.report = report;
     group = restored.getGroup();
-    long keptTimestamp = restored.answer().getProgress().getKeptTimestamp();
-    long boundTimestamp = restored.answer().getLowestBoundTimestamp();
+    RestoreProgress progress = restored.answer().getProgress();
     lossTimestamp =
-        boundTimestamp == 0 ? keptTimestamp : Math.min(keptTimestamp, boundTimestamp - 1);
+        LongStream.of(
+                restored.answer().getLowestBoundTimestamp(), progress.getLowestUnboundTimestamp())
+            .filter(proposal -> proposal != 0)
+            .map(proposal -> proposal - 1)
+            .reduce(progress.getKeptTimestamp(), Math::min);
     lost = new LostDecisions(session.config, restored.receipt(), restored.answer(), report);
   }
 
@@ -196,8 +201,10 @@ public final class LossSurvey {
     try {
       session.ledgerHistory.visitBlocks(
           head,
-          block ->
-              block.results().forEach(result -> addRemoteResult(holder, head.getGroup(), result)));
+          block -> {
+            block.results().forEach(result -> addRemoteResult(holder, head.getGroup(), result));
+            completeRecordedAttempts(holder, head.getGroup(), block);
+          });
     } catch (IOException exception) {
       // A conflict concerns the other group's restore.
       report.addUnreachable(holder, String.valueOf(exception.getMessage()));
@@ -219,9 +226,14 @@ public final class LossSurvey {
 
   private void addRecordedBlock(LedgerHistory.RecordedBlock block) {
     lost.addRecordedBlock(LEDGER, block);
+    completeRecordedAttempts(LEDGER, group, block);
+  }
+
+  private void completeRecordedAttempts(
+      String holder, int recordedGroup, LedgerHistory.RecordedBlock block) {
     for (Result result : block.results()) {
       if (result.hasApplied()) {
-        completeAttempt(LEDGER, LostDecisions.describePart(group, result.getApplied()));
+        completeAttempt(holder, LostDecisions.describePart(recordedGroup, result.getApplied()));
       }
     }
   }

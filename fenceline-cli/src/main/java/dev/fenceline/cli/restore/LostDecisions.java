@@ -83,6 +83,7 @@ final class LostDecisions {
   /** {@code head} and {@code inspection} are from the suspended group. */
   LostDecisions(ClusterConfig config, Receipt head, RestoreAnswer inspection, LossReport report) {
     this.boundDecisions = new LongOpenHashSet(inspection.getBoundDecisionsList());
+    boundDecisions.addAll(inspection.getProgress().getUnboundDecisionsList());
     this.config = config;
     this.group = head.getGroup();
     this.head = head;

@@ -209,6 +209,39 @@ class RestoreAcceptanceTest {
   }
 
   @Test
+  void importsTheOutcomeOfABoundAttemptThatAnInterruptedRunHasEnded() throws IOException {
+    Planner.Run run =
+        planner.startDecision(
+            0, true, List.of(List.of(Planner.createLine(0), Planner.createLine(1))));
+    planner.deliverMessages(message -> !message.request().hasCertifiedResults());
+    cluster.appendBlock(0);
+    int keptSequence = cluster.groups.get(0).blocks.size();
+    planner.deliverMessages(_ -> true);
+    cluster.recordBlocks(0);
+    restoreGroup(0, keptSequence);
+    cluster.isStepLost = (_, step) -> step.hasImportOutcome();
+    assertThatThrownBy(() -> acceptRestore(0, List.of())).hasMessageContaining("timeout");
+    cluster.isStepLost = (_, _) -> false;
+    acceptRestore(0, List.of());
+    assertKeepsWinner(run);
+  }
+
+  @Test
+  void reportsThePartOfACommitThatOnlyAnotherRestoredParticipantHasRecorded() throws IOException {
+    Planner.Run run =
+        planner.startDecision(
+            2, true, List.of(List.of(Planner.createLine(0), Planner.createLine(1))));
+    planner.deliverMessages(message -> message.group() != 2 || message.request().hasCommit());
+    cluster.recordBlocks(1);
+    restoreGroup(0, 0);
+    restoreGroup(1, 0);
+    assertThat(acceptRestore(0, List.of()).missingNames())
+        .containsExactly(run.getDecision().getName());
+    assertThat(acceptRestore(1, List.of()).missingNames()).isEmpty();
+    assertKeepsWinner(run);
+  }
+
+  @Test
   void remembersAMissingPartAcrossASecondRestore() throws IOException {
     Planner.Run run = planner.commitEffects(0, false, Planner.createLine(0), Planner.createLine(1));
     for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
