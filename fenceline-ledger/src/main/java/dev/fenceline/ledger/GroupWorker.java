@@ -132,6 +132,7 @@ final class GroupWorker {
       return;
     }
     Position position = state.getPosition(group);
+    boolean isReplayable = state.getRecoveries().mayReplay(position.getSequence());
     CompletableFuture<Void> confirmed = Objects.requireNonNull(consumer).confirmPosition(position);
     // A confirmation that follows the timeout counts at the next call.
     var _ =
@@ -141,7 +142,7 @@ final class GroupWorker {
                 (_, failure) ->
                     submitTask(
                         _ -> {
-                          if (failure == null) {
+                          if (failure == null && !isReplayable) {
                             ledger.onPositionConfirmed(position.getSequence());
                           }
                           long sequence = ledger.getDurableState().getFirstUnconfirmedSequence();

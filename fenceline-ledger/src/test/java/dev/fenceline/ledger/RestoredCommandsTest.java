@@ -112,6 +112,16 @@ final class RestoredCommandsTest {
     assertThat(readStates()).containsOnly(COMMAND_EXECUTED);
   }
 
+  @Test
+  void mayReplayEachAcknowledgementThroughTheLastBlockOfARecovery() throws IOException {
+    addRecovery(2, RESTART_EPOCH, false);
+    for (DeliveredBlock block : BLOCKS.subList(0, 3)) {
+      applyBlocks(List.of(block));
+      assertThat(ledger.getDurableState().getRecoveries().mayReplay(block.getSequence()))
+          .isEqualTo(block.getSequence() <= 2);
+    }
+  }
+
   private GroupLedger createLedger() throws IOException {
     return new GroupLedger(
         directory, 0, new GroupLedger.Options(Duration.ofDays(1)), Runnable::run);

@@ -266,6 +266,10 @@ final class ExternalServiceIT extends ScriptedGroupFixture {
     recovery.join().getOutput();
     cluster.start(List.of(SHARD));
     awaitDelivery();
+    // A copy from just after the recovery would accept every acknowledgement so far.
+    assertThat(readRecord()).map(line -> line.get("type").asText()).contains("unconfirmed_command");
+    group.appendBlock();
+    awaitDelivery();
     assertThat(operator.readCommandState(ACCOUNT, decision, 2).join().getState())
         .isEqualTo(CommandState.COMMAND_EXECUTED);
   }

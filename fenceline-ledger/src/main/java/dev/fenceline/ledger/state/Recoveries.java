@@ -35,6 +35,17 @@ public final class Recoveries {
     return new Position(group, recoveries.getLast().getThroughSequence(), getLastEpoch(), "");
   }
 
+  /**
+   * Returns whether a copy of the journal from during the last recovery would take an
+   * acknowledgement of the current {@code sequence} for one from before that recovery.
+   */
+  public boolean mayReplay(long sequence) {
+    return !recoveries.isEmpty()
+        && (isInProgress()
+            ? sequence <= recoveries.getLast().getThroughSequence()
+            : sequence == recoveries.getLast().getThroughSequence());
+  }
+
   /** Returns whether the recovery in progress skips every command of this block. */
   public boolean skipsCommandsAt(Receipt receipt) {
     return skipsSequence(receipt) && Restores.getRestartEpoch(receipt) <= getLastEpoch();
