@@ -14,3 +14,5 @@ with records in the format of 0.1.0.
 
 **Cost.** The time of `accept-restore`, and of `audit` on a suspended group, grows with the other groups' retained
 history, and the group is suspended meanwhile.
+Beside one group with 2,812 blocks and 414,411 effects, the whole command took 3.3 s in one run, on 10 shared cores. A
+week of history under load was not measured.
