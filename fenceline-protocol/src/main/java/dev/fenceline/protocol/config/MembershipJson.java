@@ -53,14 +53,14 @@ final class MembershipJson {
   }
 
   static String formatLearnedFile(ByteString clusterId, LearnedChanges learned) {
-    ObjectNode addresses = JsonNodeFactory.instance.objectNode();
-    learned.fileAddresses().forEach(addresses::put);
-    return "{\n  \"version\": %d,\n  \"cluster_id\": \"%s\",\n  %s,\n  \"file_addresses\": %s\n}\n"
+    ObjectNode entries = JsonNodeFactory.instance.objectNode();
+    learned.fileEntries().forEach(entries::put);
+    return "{\n  \"version\": %d,\n  \"cluster_id\": \"%s\",\n  %s,\n  \"file_entries\": %s\n}\n"
         .formatted(
             LEARNED_FILE_VERSION,
             Digests.formatHex(clusterId),
             formatChanges(learned.changes()),
-            addresses);
+            entries);
   }
 
   /** Returns no change if {@code file} does not exist. */
@@ -68,18 +68,18 @@ final class MembershipJson {
     try {
       ConfigNode root = ConfigNode.parseFile(file);
       ClusterFileReader.checkVersion(root, LEARNED_FILE_VERSION);
-      root.checkKeys("version", "cluster_id", "changes", "file_addresses");
+      root.checkKeys("version", "cluster_id", "changes", "file_entries");
       if (!root.getField("cluster_id")
           .getHex(ClusterFileReader.CLUSTER_ID_BYTES)
           .equals(clusterId)) {
         throw root.createError("cluster_id is not that of the cluster file");
       }
-      Map<String, String> addresses = new TreeMap<>();
-      root.findField("file_addresses")
+      Map<String, String> entries = new TreeMap<>();
+      root.findField("file_entries")
           .map(ConfigNode::getFields)
           .orElse(List.of())
-          .forEach(field -> addresses.put(field.getKey(), field.getString()));
-      return new LearnedChanges(readChanges(root.getField("changes")), addresses);
+          .forEach(field -> entries.put(field.getKey(), field.getString()));
+      return new LearnedChanges(readChanges(root.getField("changes")), entries);
     } catch (NoSuchFileException exception) {
       return LearnedChanges.EMPTY;
     } catch (IOException exception) {
