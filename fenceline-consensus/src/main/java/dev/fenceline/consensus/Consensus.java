@@ -80,8 +80,8 @@ public interface Consensus {
   String getRecoveryCause();
 
   /**
-   * Returns why this replica, although active, cannot take part in a commit, as text for an
-   * operator. It is empty if the replica is not active, or works with a quorum.
+   * Returns why this replica cannot take part in a commit, as text for an operator: an overdue sync
+   * of its log or, if it is active, the lack of a working quorum. Otherwise it is empty.
    */
   String getStallCause();
 

@@ -85,6 +85,10 @@ final class ConsensusLog {
     log.sync(hasRecords ? syncLatency.measureSync(onDurable) : onDurable);
   }
 
+  boolean hasOverdueSync() {
+    return syncLatency.hasOverdueSync();
+  }
+
   /** Bounds the write buffer of a replica that follows the chain without voting. */
   void syncIfLarge() {
     if (unsyncedByteCount > MAX_UNSYNCED_BYTES) {

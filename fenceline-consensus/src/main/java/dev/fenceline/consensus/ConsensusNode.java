@@ -240,6 +240,9 @@ public final class ConsensusNode implements Consensus {
 
   @Override
   public String getStallCause() {
+    if (context.log.hasOverdueSync()) {
+      return "a sync of its log has not finished, so its disk may have stopped";
+    }
     // Peers that have become active with this replica say so in their next status.
     long ageNanos = context.timeouts.getActiveNanos() - activityChangeNanos;
     if (!context.isActive || ageNanos < StatusExchange.INTERVAL_NANOS) {

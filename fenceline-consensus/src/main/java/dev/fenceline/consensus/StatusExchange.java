@@ -157,7 +157,7 @@ final class StatusExchange {
             .setRequestsHandover(recovery.needsHandover())
             .setOffersToLead(context.ranking.isAvailable(context.ownIndex))
             .setQuorumRoundTripNanos(context.timeouts.getQuorumRoundTripNanos())
-            .setIsActive(context.isActive)
+            .setIsActive(context.isActive && !context.log.hasOverdueSync())
             .setHearsRecipient(context.isHeard(peer))
             .setHistoryBoundary(context.application.getHistoryBoundary())
             .setLastVote(lastOwnVote)

@@ -1,13 +1,18 @@
 package dev.fenceline.consensus;
 
 import dev.fenceline.protocol.runtime.Scheduler;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 
 /**
  * The median duration of the log's last 3 syncs that did not overlap. One stall does not raise it,
  * and time does not lower it, so it still holds when a slow disk ends its next sync.
  */
 final class SyncLatency {
+  private static final long OVERDUE_NANOS = 5_000_000_000L;
+
+  private final Deque<Long> pendingStartNanos = new ArrayDeque<>();
   private final Scheduler scheduler;
   private final long[] sampleNanos = new long[3];
   private int nextSampleIndex;
@@ -22,16 +27,26 @@ final class SyncLatency {
     return medianNanos;
   }
 
-  /** Returns the callback for a sync that starts now. */
+  /** Returns whether a sync has been pending for so long that the disk counts as stopped. */
+  boolean hasOverdueSync() {
+    return !pendingStartNanos.isEmpty()
+        && scheduler.getMonotonicNanos() - pendingStartNanos.getFirst() > OVERDUE_NANOS;
+  }
+
+  /** Returns the callback for a sync that starts now. The log runs the callbacks in order. */
   Runnable measureSync(Runnable onDurable) {
+    pendingStartNanos.add(scheduler.getMonotonicNanos());
     if (isMeasuring) {
-      return onDurable;
+      return () -> {
+        pendingStartNanos.removeFirst();
+        onDurable.run();
+      };
     }
     isMeasuring = true;
-    long startNanos = scheduler.getMonotonicNanos();
     return () -> {
       isMeasuring = false;
-      sampleNanos[nextSampleIndex] = scheduler.getMonotonicNanos() - startNanos;
+      sampleNanos[nextSampleIndex] =
+          scheduler.getMonotonicNanos() - pendingStartNanos.removeFirst();
       nextSampleIndex = (nextSampleIndex + 1) % sampleNanos.length;
       long[] sorted = sampleNanos.clone();
       Arrays.sort(sorted);

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A replica reports that it is ready only while it can take part in a commit. */
 final class ReadinessScenarioTest {
@@ -85,6 +87,31 @@ final class ReadinessScenarioTest {
     assertThat(Readiness.isReady(leader.getStatus())).isFalse();
     assertThat(leader.getStatus().getRecoveryCause()).contains("min_free_disk_bytes");
     assertThat(leader.getStatus().getIsLeader()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1, 6", "0, 3, 0", "2, 1, 0"})
+  void reportsHungSyncsUntilTheyEnd(int stoppedCount, int hungCount, int expectedReadyCount) {
+    List<ReplicaNode> replicas = scenario.cluster.listReplicas(0);
+    replicas.subList(1, 1 + stoppedCount).forEach(Node::kill);
+    List<ReplicaNode> running = replicas.stream().filter(Node::isRunning).toList();
+    List<Runnable> repairs =
+        replicas.reversed().stream()
+            .limit(hungCount)
+            .map(node -> node.getLog().stallSyncs())
+            .toList();
+    var _ = scenario.startCommit(0, "second", Scenario.createLease("a", 0));
+    scenario.cluster.runFor(DETECTION_TIME.plusSeconds(2));
+
+    assertThat(running)
+        .filteredOn(node -> Readiness.isReady(node.getStatus()))
+        .hasSize(expectedReadyCount);
+    assertThat(replicas.getLast().getStatus().getRecoveryCause()).contains("sync of its log");
+    repairs.forEach(Runnable::run);
+    scenario.cluster.runUntil(
+        Scenario.TIMEOUT,
+        "the running replicas are ready",
+        () -> running.stream().map(ReplicaNode::getStatus).allMatch(Readiness::isReady));
   }
 
   private List<ReplicaStatus> listStatuses() {
