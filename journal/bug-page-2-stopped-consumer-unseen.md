@@ -5,9 +5,9 @@ Found by a model-run tester of the status page, in a browser. The page showed no
 **Cause.** The gateway saw unacknowledged commits only as the difference of two polls. The lag was only ever the ledger's.
 
 **Fix.** A replica reports the last block that made an effect visible, and the alarm compares the acknowledgement with it. The
-page calls the figure the ledger's lag. A replica knows that block only from the blocks that it has executed since its start, so
-after a restart of a whole idle group the alarm can wait for the next commit.
+page calls the figure the ledger's lag. The first fix knew only the blocks executed since the start, so it reported 0
+after a restart of a whole idle group. `LastAppliedBlock` now also searches the stored blocks backward, after a start or a snapshot.
 
-**Test.** `ConsumerAlarmsTest.reportsCommitsThatWereUnacknowledgedBeforeTheFirstPoll`.
+**Test.** `ConsumerAlarmsTest.reportsCommitsThatWereUnacknowledgedBeforeTheFirstPoll` and `LastAppliedScenarioTest`.
 
-**Cost.** One field of `ReplicaStatus`.
+**Cost.** One field of `ReplicaStatus`. Until the search ends, each status reads up to 256 stored blocks, and stops after 1 MiB.

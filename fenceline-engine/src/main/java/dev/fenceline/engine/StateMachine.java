@@ -16,7 +16,6 @@ import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Receipt;
-import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.SettlementProgress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -71,12 +70,7 @@ public interface StateMachine {
       int committedDecisionCount,
       int staleEpochCount,
       List<OutboundResult> outboundResults,
-      @Nullable Checkpoint checkpoint) {
-    public boolean hasAppliedResult() {
-      return results.getResultsList().stream()
-          .anyMatch(result -> Results.getKind(result) == Result.KindCase.APPLIED);
-    }
-  }
+      @Nullable Checkpoint checkpoint) {}
 
   /** A vote or a verdict that the other groups of {@code attempt} need. */
   record OutboundResult(

@@ -3,6 +3,7 @@ package dev.fenceline.server.replica;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.engine.Engine;
+import dev.fenceline.engine.LastAppliedBlock;
 import dev.fenceline.engine.StateMachine;
 import dev.fenceline.engine.StoredHistory;
 import dev.fenceline.engine.state.Checkpoint;
@@ -87,7 +88,7 @@ final class ExecutionChain {
   private long authenticSequence;
   private long storedSequence;
   private long committedDecisionCount;
-  private long lastAppliedSequence;
+  private LastAppliedBlock lastAppliedBlock;
   private long staleEpochCount;
   private boolean isHistoryComplete;
 
@@ -108,6 +109,7 @@ final class ExecutionChain {
     this.engine = createEngine();
     this.committedSequence = engine.getLastReceipt().getSequence();
     this.storedSequence = committedSequence;
+    this.lastAppliedBlock = new LastAppliedBlock(store, storedSequence);
   }
 
   /**
@@ -178,8 +180,8 @@ final class ExecutionChain {
     return committedDecisionCount;
   }
 
-  long getLastAppliedSequence() {
-    return lastAppliedSequence;
+  long findLastAppliedSequence() {
+    return lastAppliedBlock.findSequence();
   }
 
   long getStaleEpochCount() {
@@ -316,9 +318,7 @@ final class ExecutionChain {
           .batches()
           .forEach(range -> recentBatches.put(range.digest(), new CommittedBatch(block, range)));
       committedDecisionCount += output.committedDecisionCount();
-      if (output.hasAppliedResult()) {
-        lastAppliedSequence = committedSequence;
-      }
+      lastAppliedBlock.recordBlock(committedSequence, output.results());
       staleEpochCount += output.staleEpochCount();
       committedSinceCheckpoint.add(tentative.source());
       Checkpoint checkpoint = output.checkpoint();
@@ -363,6 +363,7 @@ final class ExecutionChain {
     engine = createEngine();
     committedSequence = engine.getLastReceipt().getSequence();
     storedSequence = committedSequence;
+    lastAppliedBlock = new LastAppliedBlock(store, storedSequence);
   }
 
   @Nullable CommittedBatch findRecentBatch(ByteString digest) {

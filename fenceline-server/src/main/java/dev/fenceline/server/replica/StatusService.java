@@ -94,7 +94,7 @@ final class StatusService {
             .addAllConsumers(engine.listConsumerPositions())
             .setPruningPausedAtSequence(engine.getPruningPausedAtSequence())
             .setCommittedDecisionCount(chain.getCommittedDecisionCount())
-            .setLastAppliedSequence(chain.getLastAppliedSequence())
+            .setLastAppliedSequence(chain.findLastAppliedSequence())
             .setStaleEpochCount(chain.getStaleEpochCount())
             .setConfigGeneration(configService.getGeneration())
             .setConfigDigest(configService.computeAppliedDigest())
