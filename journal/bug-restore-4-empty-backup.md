@@ -12,6 +12,6 @@
 - `BackupVerifier` matched blocks by sequence, so a replaced block could stand for a missing certified one. It follows the parent hashes from the highest certificate.
 - Each attempt of `StateFiles.linkState` linked every file again, so a large database could change during all 20. An attempt keeps the links of the previous one.
 
-**Test.** `BackupsTest.refusesAReplicaThatIsDownloadingItsState`, `backsUpAReplicaWithLostVotesOnlyOnRequest`, `refusesAReplacedBlockInPlaceOfTheCertifiedOne` and `linksOnlyTheChangedFilesInALaterAttempt`.
+**Test.** `BackupsTest.refusesAReplicaThatIsDownloadingItsState`, `backsUpAReplicaWithLostVotesOnlyOnRequest`, `refusesAReplacedBlockInPlaceOfTheCertifiedOne` and `linksOnlyTheChangedFilesInALaterAttempt`; `BackupCommandTest`.
 
 **Cost.** A backup of a replica that has not rejoined needs the option. The format is unchanged.

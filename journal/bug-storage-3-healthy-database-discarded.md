@@ -13,6 +13,6 @@ With slow file lookups all 7 did, and the group stayed down.
 - A kill during the first start left a directory without `current`, which the next start set aside over the previous `state.damaged`. The initial state is now created under another name and renamed.
 - `state.damaged` kept its space, so a rebuild could not fit on a disk that was over half full. It is deleted if the rebuild needs the space, but only once 3 peers have vouched for a snapshot.
 
-**Test.** `StateDirectoryTest.findsNoDamageWhileCompactionsDeleteFiles`; `RocksStateStoreTest.keepsAStateWhoseFileLookupFails` and `deletesTheDamagedStateOnlyIfADownloadNeedsItsSpace`. The kill during the first start has no test.
+**Test.** `StateDirectoryTest.findsNoDamageWhileCompactionsDeleteFiles`; `RocksStateStoreTest.keepsAStateWhoseFileLookupFails` and `deletesTheDamagedStateOnlyIfADownloadNeedsItsSpace`. `StateDirectoryTest.keepsTheDamagedStateAfterAnInterruptedCreation` ends the first start with a path that is too long for the database's files.
 
 **Cost.** The first start opens the empty database twice. No format changes.

@@ -1,6 +1,8 @@
 package dev.fenceline.server.storage.rocks;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.engine.state.StateReader;
 import java.io.IOException;
@@ -32,6 +34,23 @@ class StateDirectoryTest {
         database.releaseReference();
       }
     }
+  }
+
+  @Test
+  void keepsTheDamagedStateAfterAnInterruptedCreation() throws IOException, RocksDBException {
+    RocksOptions.loadLibrary(path);
+    Path onlyCopy = Files.createDirectories(path.resolve("state.damaged/generation-7"));
+    // The state's directory fits in PATH_MAX, and the database's files do not.
+    Path longAlias = path.resolve("./".repeat((4078 - path.toString().length()) / 2));
+    try (RocksOptions options = new RocksOptions(1 << 20)) {
+      assertThatThrownBy(new StateDirectory(longAlias.resolve("state"), options)::openDatabase)
+          .isInstanceOf(RocksDBException.class);
+
+      new StateDirectory(path.resolve("state"), options).openDatabase().releaseReference();
+    }
+
+    assertThat(onlyCopy).exists();
+    assertThat(path.resolve("state.tmp")).doesNotExist();
   }
 
   /** Returns an alias of {@code path} whose lookup takes about as long as an uncached inode's. */

@@ -1,0 +1,87 @@
+package dev.fenceline.cli.replica;
+
+import static dev.fenceline.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.cli.CommandResult;
+import dev.fenceline.engine.StoredHistory;
+import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.server.storage.DataDirectory;
+import dev.fenceline.server.storage.StateStore;
+import dev.fenceline.server.storage.log.FileLog;
+import dev.fenceline.server.storage.rocks.RocksStateStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupCommandTest {
+  @TempDir Path root;
+
+  @BeforeEach
+  void initializeCluster() {
+    runCommand(
+            "cluster",
+            "init",
+            "--directory",
+            root.resolve("cluster"),
+            "--groups=1",
+            "--terminals=1",
+            "--coordinators=1")
+        .getOutput();
+  }
+
+  @Test
+  void skipsAReplicaThatLacksHistory() throws IOException {
+    writeState(0, 5);
+    writeState(1, StoredHistory.COMPLETE);
+
+    CommandResult result = runBackup();
+
+    assertThat(result.getOutput()).contains("Backed up replica-0-1");
+    assertThat(result.errors()).contains("Skipped replica-0-0", "lacks history");
+  }
+
+  @Test
+  void failsIfEverySelectedReplicaLacksHistory() throws IOException {
+    writeState(0, 5);
+    writeState(1, 5);
+
+    assertThat(runBackup().exitCode()).isOne();
+    assertThat(root.resolve("backup")).isEmptyDirectory();
+  }
+
+  private CommandResult runBackup() {
+    return runCommand(
+        "backup",
+        "--directory",
+        root.resolve("cluster"),
+        "--group=0",
+        "--index=0,1",
+        "--output",
+        root.resolve("backup"));
+  }
+
+  private void writeState(int index, long backfillBoundary) throws IOException {
+    ClusterDirectory directory = ClusterDirectory.open(root.resolve("cluster"));
+    Principal replica = Principal.ofReplica(0, index);
+    try (DataDirectory data =
+            DataDirectory.open(
+                directory.getDataDirectory(replica), directory.getConfig().clusterId(), replica);
+        FileLog _ = FileLog.open(data, new FileLog.Options(4096, 0), _ -> {}, _ -> {});
+        RocksStateStore store =
+            RocksStateStore.open(
+                data,
+                new RocksStateStore.Options(1 << 20, 0, 0, 1, 0, 1 << 30),
+                Runnable::run,
+                _ -> {})) {
+      Checkpoint checkpoint = new Checkpoint(5);
+      checkpoint.addChange(writer -> StoredHistory.writeBoundary(writer, backfillBoundary));
+      store.storeCheckpoint(checkpoint, StateStore.View::close);
+      store.awaitCheckpoints();
+    }
+  }
+}
