@@ -8,6 +8,6 @@
 
 **Fix.** `SyncLatency` keeps the median of the last 3 log syncs that did not overlap, and a round is estimated at no less. Time does not lower it, and a single stall does not raise it.
 
-**Test.** `LeaderChangeTests.keepsALeaderWhileEverySyncTakesOverASecond`.
+**Test.** `LeaderChangeTests.keepsALeaderWhileEverySyncTakesOverASecond`. `commitsWhileEverySyncOutlastsTheLongestTimeout`, with syncs of 10 s, is expected to fail.
 
 **Cost.** On slow disks a faulty leader is detected later, within `max_leader_timeout_ms`. A commit whose syncs take longer than that setting still needs a higher one.

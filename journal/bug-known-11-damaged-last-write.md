@@ -11,5 +11,6 @@ What remains needs both a power loss within 50 ms and one sync of the write, and
 and treating every invalid tail as damage would stop a group after a power loss of all 7.
 
 **Test.** `IdleMarkSyncTest`, which observes the syncs with the flight recorder.
+`LogRecoveryTest.detectsDamageToTheLastSyncedRecordAfterAPowerLossBeforeTheMarkIsSynced` shows what remains, and is expected to fail.
 
 **Cost.** At most 20 more syncs a second, none while writes are less than 50 ms apart, and no vote waits for one.

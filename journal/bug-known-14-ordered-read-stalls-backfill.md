@@ -8,8 +8,12 @@
 
 **Fix.** Peers report their backfill boundary in their status. A replica refuses a batch with `UNAVAILABLE` unless it and 4 voting peers have the results that the batch reads; reads of newer results still commit.
 The simulator no longer exempts a backfill from its fault budget: it injects 2 other faults while one runs, as it did before the backfill existed.
-A lying leader can still propose such a read. The group then waits for the backfill, which needs no commit, so the fault model still counts that replica.
 
-**Test.** `CatchUpScenarioTest.keepsItsLeaderDuringRepeatedReadsThatNoQuorumCanExecute`.
+**Still open.** A read that 5 replicas could execute may be certified, after which one of them stops or, as a liar, withholds its commit vote. If the quorum then needs the backfilling replica,
+the group waits for the backfill, which needs no commit. So the fault model still counts that replica. Refusing the read whenever any peer claims to lack history was rejected:
+one liar could then block every ordered read of history, and a restore's import.
+
+**Test.** `CatchUpScenarioTest.keepsItsLeaderDuringRepeatedReadsThatNoQuorumCanExecute`. `commitsDuringABackfillBehindACertifiedReadOfMissingHistory` is expected to fail,
+and `commitsAfterTheBackfillBehindACertifiedReadOfMissingHistory` shows that the stall ends.
 
 **Cost.** A field in `PeerStatus`. Such a read fails at once with a retryable error.

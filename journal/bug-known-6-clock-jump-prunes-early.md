@@ -19,7 +19,11 @@ never by more than the threshold. Monotonic clocks that run fast on 5 replicas, 
 clocks, also prune early.
 
 **Test.** `RetentionTest.losesNothingToAJumpBelowTheThreshold`, `confirmsOnlyTheTimeThatAQuorumReports` and
-`keepsTheDateFloorOfVersion2AtTheUpgrade`, and `RetentionScenarioTest` with whole replicas.
+`keepsTheDateFloorOfVersion2AtTheUpgrade`, and `RetentionScenarioTest` with whole replicas. Its
+`keepsTheWholeRetentionWhileAllClocksStayAhead` shows the lost eighth, and is expected to fail.
+
+The original reproduction ages its outcome by steps of the wall clocks. Those steps now pause retention, so it passes
+without reaching the case. A stricter copy, which runs `group resume-pruning` after each ageing step, passes too.
 
 **Cost.** Each replica of an active group orders one request every 22.5 minutes by default. Pruning is later by that
 interval, and after an outage of the group by its length, until the replicas have caught up. Outages that add up to the

@@ -13,7 +13,9 @@ parts are readable. An ordered read of rules version 2 keeps the bytes that it w
 a line pair outside a compensation, because its reversal takes two records and may not fit in a part.
 
 **Test.** `WirePartTest` writes parts byte by byte, and passes each accepted one through both kinds of read, the stream's
-decoder, restarts, a compensation and an import.
+decoder, restarts, a compensation and an import. `compensatesLinePairsOfVersion2` is expected to fail, for the cost below.
+On real processes, a group of `834f8e4` that this bug had halted twice started after the upgrade without a repair. It
+committed, answered both kinds of read with the balance of 240, and refused the compensation with `INVALID_ARGUMENT`.
 
 **Cost.** A program with its own encoder can no longer use line pairs in ordinary branches. A part of rules version 2 whose
 reversal exceeds the limits of a part still cannot be compensated in one decision; the call fails and changes nothing.

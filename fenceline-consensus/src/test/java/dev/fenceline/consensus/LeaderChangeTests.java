@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class LeaderChangeTests {
   private final TestGroup group = TestGroup.createWarm(Map.of());
@@ -35,6 +36,18 @@ final class LeaderChangeTests {
 
     // The return to the preferred leader is the only change.
     assertThat(causes).isSubsetOf("the leader hands over").hasSizeLessThanOrEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Every leader is deposed before a sync that outlasts max_leader_timeout_ms ends",
+      withExceptions = AssertionError.class)
+  void commitsWhileEverySyncOutlastsTheLongestTimeout() {
+    TestGroup slow = TestGroup.createWarm(Map.of());
+    slow.syncNanos = 10 * SECOND;
+    for (int count = 0; count < 3; count++) {
+      slow.commitRequest(300 * SECOND);
+    }
   }
 
   @Test

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Passes each accepted part through every later path. {@link TestGroup} adds the restarts: its
@@ -67,6 +68,18 @@ class WirePartTest {
 
     assertThat(readOrderedRecord(ACCOUNT).getEffects().toByteArray())
         .isEqualTo(PartCodec.encodePart(PartCodec.decodePart(part)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The reversal of 129 line pairs has more records than a part may have",
+      withExceptions = AssertionError.class)
+  void compensatesLinePairsOfVersion2() {
+    cluster.getGroup(0).rules = RulesVersion.V2;
+    commitPart(cluster.createDecision(), createLinePairs(129, 0), List.of());
+
+    cluster.getGroup(0).rules = RulesVersion.CURRENT;
+    checkCompensation(cluster.getGroup(0).appliedResults.getLast());
   }
 
   @Test

@@ -39,6 +39,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Catch-up by changes, and the backfill of history. The monitor compares every stored row. */
 final class CatchUpScenarioTest {
@@ -303,6 +304,29 @@ final class CatchUpScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A certified read of missing history waits for the backfill",
+      withExceptions = AssertionError.class)
+  void commitsDuringABackfillBehindACertifiedReadOfMissingHistory() {
+    var _ = certifyHistoryReadAndStopLeader();
+
+    var call = scenario.startCommit(0, "later", Scenario.createLease("b", 1));
+    scenario.cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(call).isCompletedWithValueMatching(Outcome.Committed.class::isInstance);
+  }
+
+  @Test
+  void commitsAfterTheBackfillBehindACertifiedReadOfMissingHistory() {
+    Runnable stopDropping = certifyHistoryReadAndStopLeader();
+    scenario.cluster.runFor(Duration.ofSeconds(30));
+
+    stopDropping.run();
+
+    scenario.awaitCommit(scenario.startCommit(0, "later", Scenario.createLease("b", 1)));
+  }
+
+  @Test
   void keepsItsStateAfterAPowerLossDuringTheDownloadOfChanges() {
     startGroup(PLAN.withSetting(Setting.RETENTION_SECONDS, 30), 160);
     recipient.kill();
@@ -413,6 +437,29 @@ final class CatchUpScenarioTest {
     replicas.get(6).start();
 
     waitUntilActive(replicas.get(6));
+  }
+
+  /** Leaves 5 replicas with the recipient. Returns the action that lets the backfill proceed. */
+  private Runnable certifyHistoryReadAndStopLeader() {
+    startGroup(PLAN, 20);
+    Runnable stopDropping = rejoinWithoutHistory();
+    Principal isolated = Principal.ofReplica(0, 6);
+    scenario.dropFrames(
+        (sender, receiver, _) -> sender.equals(isolated) || receiver.equals(isolated));
+    scenario.cluster.runFor(Duration.ofSeconds(10));
+    boolean[] isCertified = {false};
+    Runnable resumeVotes =
+        scenario.dropFrames(
+            (_, _, frame) -> {
+              boolean hasCommitVote = frame.getConsensus().getCommitVotesCount() > 0;
+              isCertified[0] |= hasCommitVote;
+              return hasCommitVote;
+            });
+    submitHistoryRead();
+    scenario.cluster.runUntil(Scenario.TIMEOUT, "the read is certified", () -> isCertified[0]);
+    scenario.cluster.getLeader(0).kill();
+    resumeVotes.run();
+    return stopDropping;
   }
 
   private void submitHistoryRead() {

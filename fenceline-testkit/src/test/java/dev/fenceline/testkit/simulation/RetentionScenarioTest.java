@@ -4,19 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.protocol.config.Setting;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class RetentionScenarioTest {
   private static final long HOUR_MS = 3_600_000;
 
-  private final Scenario scenario =
+  private Scenario scenario =
       new Scenario(ClusterPlan.createDefault(1).withSetting(Setting.RETENTION_SECONDS, 20));
-  private final SimulatedCluster cluster = scenario.cluster;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void prunesByElapsedTimeWhileAllClocksAreAhead(boolean isRestarted) {
+    SimulatedCluster cluster = scenario.cluster;
     scenario.commitCommands(0, 2, Duration.ofSeconds(1));
     if (isRestarted) {
       cluster.listReplicas(0).forEach(Node::kill);
@@ -33,10 +35,25 @@ final class RetentionScenarioTest {
     assertThat(isFirstVersionPruned()).isTrue();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A replica's time catches up with its wall clock by 1 s in 8",
+      withExceptions = AssertionError.class)
+  void keepsTheWholeRetentionWhileAllClocksStayAhead() {
+    scenario =
+        new Scenario(ClusterPlan.createDefault(1).withSetting(Setting.RETENTION_SECONDS, 320));
+    scenario.commitCommands(0, 2, Duration.ofSeconds(1));
+    scenario.cluster.listReplicas(0).forEach(node -> node.getHost().moveClock(HOUR_MS));
+
+    scenario.commitCommands(0, 62, Duration.ofSeconds(5));
+
+    assertThat(isFirstVersionPruned()).isFalse();
+  }
+
   private boolean isFirstVersionPruned() {
     String resource = ClusterPlan.getZone(0) + "/crane";
     return scenario
-        .awaitResult(cluster.getCoordinator(0).getClient().readHistory(resource, 1, 1))
+        .awaitResult(scenario.cluster.getCoordinator(0).getClient().readHistory(resource, 1, 1))
         .isPruned();
   }
 }

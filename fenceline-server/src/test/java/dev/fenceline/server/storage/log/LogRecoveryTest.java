@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seeded crash images and damage. Set the property fenceline.seedCount for a longer search. */
 class LogRecoveryTest {
@@ -114,6 +115,22 @@ class LogRecoveryTest {
       assertThat(replayLog(log)).hasSize(records.size() - 1);
     }
     assertThat(data.getPath().resolve("log.damaged")).isNotEmptyDirectory();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Until the sync mark is synced, damage to the last write looks like a torn write",
+      withExceptions = AssertionError.class)
+  void detectsDamageToTheLastSyncedRecordAfterAPowerLossBeforeTheMarkIsSynced() throws IOException {
+    Path mark = data.getLogPath().resolve(SyncMark.FILE_NAME);
+    appendBatches(new Random(0), 1, 100);
+    byte[] previousMark = Files.readAllBytes(mark);
+    long position = appendBatches(new Random(1), 1, 100);
+    Files.write(mark, previousMark);
+    flipBit(Segments.getPath(data.getLogPath(), 0), (int) position + 50);
+    try (FileLog log = fixture.openLog(data)) {
+      assertThat(log.mayHaveLostRecords()).isTrue();
+    }
   }
 
   @Test
