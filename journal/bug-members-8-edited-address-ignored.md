@@ -10,4 +10,4 @@ wins until the next change of that member. Values alone cannot tell an edit from
 
 **Test.** `MembershipTest.keepsAnAddressThatIsEditedAfterAChangeUntilTheNextChange`.
 
-**Cost.** The optional field `file_addresses`. An edit that was ignored before the upgrade must be replaced by `member edit`.
+**Cost.** The optional field `file_entries`. An edit that was ignored before the upgrade must be replaced by `member edit`.

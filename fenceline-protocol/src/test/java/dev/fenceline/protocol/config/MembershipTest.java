@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -191,6 +192,20 @@ class MembershipTest {
     changeMember(COORDINATOR, original.getMember(COORDINATOR).withAddress("later", 1, 0));
     edited.withConfig(membership.getConfig()).saveLearnedChanges();
     assertThat(edited.reloadFiles().getConfig().getMember(COORDINATOR).host()).isEqualTo("later");
+  }
+
+  @Test
+  void keepsAGrantWithdrawnThatIsEditedAfterAChange() throws IOException {
+    ClusterConfig.Member rotated = createRotatedMember(COORDINATOR);
+    changeMember(COORDINATOR, rotated);
+    directory.withConfig(membership.getConfig()).saveLearnedChanges();
+    Map<Principal, ClusterConfig.Member> members = new HashMap<>(original.members());
+    members.put(COORDINATOR, original.getMember(COORDINATOR).withAccess(Set.of(), List.of()));
+
+    directory.withConfig(original.withMembers(members)).saveClusterFile();
+
+    assertThat(directory.reloadFiles().getConfig().getMember(COORDINATOR))
+        .isEqualTo(rotated.withAccess(Set.of(), List.of()));
   }
 
   @Test
