@@ -256,6 +256,11 @@ class GatewayIT {
 
     assertThat(remaining.get("branches").findValues("branch_id")).containsExactly(secondId);
     gateway.postJson("/v1/decisions/add-branch", addition, 200);
+    // A restarted planner repeats its requests.
+    gateway.postJson("/v1/decisions/launch", launch, 200);
+    gateway.postJson("/v1/decisions/add-branch", addition, 200);
+    gateway.postJson(
+        "/v1/decisions/withdraw-branch", createDecision("revised").set("branch_id", firstId), 200);
     JsonNode repeated =
         gateway.postJson(
             "/v1/decisions/withdraw-branch",
@@ -287,8 +292,17 @@ class GatewayIT {
     gateway.postJson("/v1/decisions/add-branch", addition, 409);
     gateway.postJson("/v1/decisions/withdraw-branch", withdrawal, 409);
 
+    JsonNode launchId = launched.getFirst().get("launch_id");
+    gateway.postJson("/v1/decisions/add-branch", addition.set("launch_id", launchId), 200);
+    JsonNode remaining =
+        gateway.postJson(
+            "/v1/decisions/withdraw-branch", withdrawal.set("launch_id", launchId), 200);
+    String standbyQuery =
+        formatQuery("standby") + "&launch_id=" + launched.getLast().get("launch_id").asText();
+    assertThat(gateway.getJson("/v1/decisions/branches" + standbyQuery).findValues("branch_id"))
+        .isEqualTo(launched.getLast().findValues("branch_id"));
     ObjectNode commit = createDecision("standby");
-    commit.putArray("branch_ids").addAll(launched.getFirst().findValues("branch_id"));
+    commit.putArray("branch_ids").addAll(remaining.findValues("branch_id"));
     assertThat(gateway.postJson("/v1/decisions/commit", commit, 200).get("branch_id"))
         .isEqualTo(launched.getFirst().at("/branches/0/branch_id"));
   }

@@ -30,6 +30,8 @@ import java.util.concurrent.TimeUnit;
 /** The routes under {@code /v1/decisions}. */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class DecisionRoutes {
+  private static final String LAUNCH_ID_FIELD = "launch_id";
+
   private final FencelineClient client;
   private final LedgerClient ledger;
   private final LaunchRegistry launches;
@@ -52,10 +54,7 @@ public final class DecisionRoutes {
     router.addRoute("POST", "/v1/decisions/withdraw-branch", this::withdrawBranch);
     router.addRoute("POST", "/v1/decisions/compensate", this::compensateDecision);
     router.addRoute("GET", "/v1/decisions", this::readOutcome);
-    router.addRoute(
-        "GET",
-        "/v1/decisions/branches",
-        request -> awaitSpeculations(getLaunch(parseQueryId(request))));
+    router.addRoute("GET", "/v1/decisions/branches", this::readBranches);
     router.addRoute("GET", "/v1/decisions/explanation", this::explainDecision);
     router.addRoute("GET", "/v1/decisions/commands", this::readCommands);
   }
@@ -86,21 +85,19 @@ public final class DecisionRoutes {
 
   private CompletableFuture<Response> addBranch(Request request) {
     JsonFields body = request.parseBody();
-    DecisionId id = parseDecisionId(client, body, "branch");
+    DecisionId id = parseDecisionId(client, body, "branch", LAUNCH_ID_FIELD);
     Branch branch = RequestJson.parseBranch(body.getValue("branch"));
-    Decision launch = getLaunch(id);
-    List<Decision> copies = launches.listEqualLaunches(id, List.of());
+    Decision launch = getLaunch(id, body);
     List<BranchId> earlierIds = launch.getBranchIds();
     BranchId branchId = launches.addBranch(launch, branch, request.getBodyByteCount());
-    // The copies of a repeated launch would now differ, and make the next request ambiguous.
-    copies.stream().skip(1).forEach(launches::closeLaunch);
+    String launchId = launches.getLaunchId(launch);
     return CompletableFuture.completedFuture(launch)
         .thenCompose(
             _ -> {
               branchLog.addBranch(launch, branchId);
               return launch.awaitSpeculations();
             })
-        .thenApply(speculations -> formatAddition(id, branchId, speculations))
+        .thenApply(speculations -> formatAddition(id, launchId, branchId, speculations))
         .whenComplete(
             (_, failure) -> {
               if (failure != null
@@ -112,32 +109,46 @@ public final class DecisionRoutes {
   }
 
   private static Response formatAddition(
-      DecisionId id, BranchId branchId, List<Speculation> speculations) {
+      DecisionId id, String launchId, BranchId branchId, List<Speculation> speculations) {
     if (speculations.stream().noneMatch(speculation -> speculation.branchId().equals(branchId))) {
       throw Problem.fromCode(
           "UNAVAILABLE",
           "a concurrent request has removed branch " + branchId + " from the launch");
     }
     return Response.ofJson(
-        200, ResultJson.formatSpeculations(id, speculations).put("branch_id", branchId.toString()));
+        200,
+        ResultJson.formatSpeculations(id, speculations)
+            .put(LAUNCH_ID_FIELD, launchId)
+            .put("branch_id", branchId.toString()));
   }
 
-  /** Removes the branch from every launch of the decision. A repeated request changes nothing. */
+  /** Without a launch id, it removes the branch from every launch. A repetition changes nothing. */
   private CompletableFuture<Response> withdrawBranch(Request request) {
     JsonFields body = request.parseBody();
-    DecisionId id = parseDecisionId(client, body, "branch_id");
+    DecisionId id = parseDecisionId(client, body, "branch_id", LAUNCH_ID_FIELD);
     BranchId branchId = RequestJson.parseBranchId(body.getValue("branch_id"));
+    boolean isNamed = body.hasField(LAUNCH_ID_FIELD);
     Decision launch =
-        launches.listEqualLaunches(id, List.of(branchId)).stream().findFirst().orElse(null);
-    if (launch == null) {
-      return awaitSpeculations(getLaunch(id));
+        isNamed
+            ? getLaunch(id, body)
+            : launches
+                .findUnambiguousLaunch(id, List.of(branchId))
+                .orElseGet(() -> getLaunch(id, body));
+    if (launch.getBranchIds().contains(branchId)) {
+      launches.withdrawBranch(launch, branchId);
+      branchLog.addWithdrawal(launch.getId(), branchId);
     }
-    launches.withdrawBranch(launch, branchId);
-    launches.listLaunches(id).stream()
-        .filter(other -> other.getBranchIds().contains(branchId))
-        .forEach(other -> launches.discardBranch(other, branchId));
-    branchLog.addWithdrawal(launch.getId(), branchId);
+    if (!isNamed) {
+      launches.listLaunches(id).stream()
+          .filter(other -> other.getBranchIds().contains(branchId))
+          .forEach(other -> launches.discardBranch(other, branchId));
+    }
     return awaitSpeculations(launch);
+  }
+
+  private CompletableFuture<Response> readBranches(Request request) {
+    JsonFields query = request.parseQuery();
+    return awaitSpeculations(getLaunch(parseDecisionId(client, query, LAUNCH_ID_FIELD), query));
   }
 
   private CompletableFuture<Response> commitDecision(Request request) {
@@ -285,9 +296,10 @@ public final class DecisionRoutes {
             });
   }
 
-  private Decision getLaunch(DecisionId id) {
-    return launches.listEqualLaunches(id, List.of()).stream()
-        .findFirst()
+  private Decision getLaunch(DecisionId id, JsonFields fields) {
+    return (fields.hasField(LAUNCH_ID_FIELD)
+            ? launches.findNamedLaunch(id, fields.getText(LAUNCH_ID_FIELD))
+            : launches.findUnambiguousLaunch(id, List.of()))
         .orElseThrow(DecisionRoutes::createMissingLaunchProblem);
   }
 
@@ -299,12 +311,16 @@ public final class DecisionRoutes {
             .formatted(LaunchRegistry.IDLE_TIMEOUT.toSeconds()));
   }
 
-  private static CompletableFuture<Response> awaitSpeculations(Decision launch) {
+  private CompletableFuture<Response> awaitSpeculations(Decision launch) {
+    String launchId = launches.getLaunchId(launch);
     return launch
         .awaitSpeculations()
         .thenApply(
             speculations ->
-                Response.ofJson(200, ResultJson.formatSpeculations(launch.getId(), speculations)));
+                Response.ofJson(
+                    200,
+                    ResultJson.formatSpeculations(launch.getId(), speculations)
+                        .put(LAUNCH_ID_FIELD, launchId)));
   }
 
   private DecisionId parseQueryId(Request request) {

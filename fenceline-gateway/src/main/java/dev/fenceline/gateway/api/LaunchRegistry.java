@@ -12,12 +12,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -43,8 +45,12 @@ final class LaunchRegistry {
     long lastUseNanos;
   }
 
-  /** What one launch counts against the budget. */
-  private record Usage(long launchBytes, Map<BranchId, Integer> addedBranchBytes) {}
+  /** A launch's name and first branches, and what it counts against the budget. */
+  private record Usage(
+      String launchId,
+      List<BranchId> initialIds,
+      long launchBytes,
+      Map<BranchId, Integer> addedBranchBytes) {}
 
   private final Scheduler scheduler;
   private final long maxBytes;
@@ -67,11 +73,12 @@ final class LaunchRegistry {
 
   /** Starts and keeps a launch. Throws {@link Problem} if the budget has no room for it. */
   Decision addLaunch(int requestBytes, Supplier<Decision> launcher) {
-    var usage = new Usage((long) requestBytes + LAUNCH_OVERHEAD_BYTES, new HashMap<>());
-    ensureCapacity(usage.launchBytes());
+    long launchBytes = (long) requestBytes + LAUNCH_OVERHEAD_BYTES;
+    ensureCapacity(launchBytes);
     Decision launch = launcher.get();
-    usages.put(launch, usage);
-    usedBytes += usage.launchBytes();
+    String launchId = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+    usages.put(launch, new Usage(launchId, launch.getBranchIds(), launchBytes, new HashMap<>()));
+    usedBytes += launchBytes;
     Entry entry = entries.computeIfAbsent(getKey(launch), id -> new Entry());
     markUsed(getKey(launch), entry);
     entry.launches.addFirst(launch);
@@ -125,24 +132,34 @@ final class LaunchRegistry {
             Comparator.comparing(launch -> launch.getId().isDateImplicit() != id.isDateImplicit()));
   }
 
+  String getLaunchId(Decision launch) {
+    return getUsage(launch).launchId();
+  }
+
+  Optional<Decision> findNamedLaunch(DecisionId id, String launchId) {
+    return listLaunches(id).stream()
+        .filter(launch -> getLaunchId(launch).equals(launchId))
+        .findAny();
+  }
+
   /**
-   * Returns the launches with all of {@code branchIds} that a request without a ranking can mean,
-   * newest first. Throws {@link Problem} if their branches differ, since they can be those of two
-   * planners. A launch whose commit has ended counts only if there is no other.
+   * Returns the launch with all of {@code branchIds} that a request without a launch id means: the
+   * newest, if the others are repetitions of it. Otherwise they can be those of two planners, and
+   * it throws {@link Problem}. A launch whose commit has ended counts only if there is no other.
    */
-  List<Decision> listEqualLaunches(DecisionId id, List<BranchId> branchIds) {
+  Optional<Decision> findUnambiguousLaunch(DecisionId id, List<BranchId> branchIds) {
     List<Decision> launches = listLaunches(id);
     launches.removeIf(launch -> !launch.getBranchIds().containsAll(branchIds));
     if (!evictableLaunches.containsAll(launches)) {
       launches.removeIf(evictableLaunches::contains);
     }
-    if (launches.stream().map(Decision::getBranchIds).distinct().count() > 1) {
+    if (launches.stream().map(launch -> getUsage(launch).initialIds()).distinct().count() > 1) {
       throw new Problem(
           409,
           "NOT_LAUNCHED",
-          "the decision has live launches with different branches, and this request names none of them; launch the complete list of branches instead");
+          "the decision was launched more than once with different branches; pass the launch_id of your launch");
     }
-    return launches;
+    return launches.stream().findFirst();
   }
 
   /** Returns the branches of all launches of {@code id}, without delaying their expiry. */
