@@ -25,6 +25,10 @@ clocks, also prune early.
 The original reproduction ages its outcome by steps of the wall clocks. Those steps now pause retention, so it passes
 without reaching the case. A stricter copy, which runs `group resume-pruning` after each ageing step, passes too.
 
+A tester suspected that restarts of 3 replicas after each idle period add up to a pause. They do not: a replica that is
+behind keeps reporting, so its group makes blocks until it has caught up
+(`keepsPruningWhenThreeReplicasRestartAfterEachIdlePeriod`).
+
 **Cost.** Each replica of an active group orders one request every 22.5 minutes by default. Pruning is later by that
 interval, and after an outage of the group by its length, until the replicas have caught up. Outages that add up to the
 threshold before then pause pruning.

@@ -10,6 +10,7 @@ sets share an honest replica, so the second command waits, and then signs the ne
 applied change, and the wait compares it. A command that learns a rival change before it sends its own restores its file.
 
 **Test.** `MembershipIT.changesMembersWithoutAFailedDecision`, in `refuseChangesOfTwoDirectories`.
+`ClusterFileScenarioTest.rejoinsWithAChangeOfAnotherDirectoryThatOnlyItHasLearned` shows what remains, and is expected to fail.
 
 **Cost.** Two status fields and one request field. A command asks every group before it signs. The lock cannot help if a command
 dies with a change that only some replicas have, or if two commands reach disjoint groups; docs/membership.md gives the repair.

@@ -24,6 +24,7 @@ import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.SignedChange;
 import dev.fenceline.protocol.wire.Submit;
 import dev.fenceline.protocol.wire.TerminalAddition;
+import dev.fenceline.testkit.simulation.invariant.ViolationException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Changes of coordinators, consumers and terminals, and cluster files that contradict the state.
@@ -240,6 +242,44 @@ class ClusterFileScenarioTest {
     replicas.get(3).wipeDisk();
     replicas.forEach(Node::start);
     scenario.awaitSettlement();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A replica stops at a change that contradicts one that it has learned",
+      withExceptions = ViolationException.class)
+  void rejoinsWithAChangeOfAnotherDirectoryThatOnlyItHasLearned() {
+    ReplicaNode isolated = replicas.getLast();
+    Runnable reconnect =
+        cluster
+            .getNetwork()
+            .partitionHosts(
+                List.of(isolated.getPrincipal()),
+                cluster.listNodes().stream()
+                    .filter(node -> !node.equals(isolated))
+                    .map(Node::getPrincipal)
+                    .toList());
+    isolated
+        .getProcess()
+        .receiveChanges(
+            List.of(
+                MembershipChanges.signChange(
+                    original,
+                    cluster.createKeyring(Principal.OPERATOR),
+                    MembershipChanges.createMemberChange(original, SECOND, null))));
+    cluster.runFor(Duration.ofMillis(100));
+    isolated.kill();
+    assertThat(replicas)
+        .filteredOn(node -> node.getLearnedGeneration() == 1)
+        .containsExactly(isolated);
+    setGrants();
+    scenario.commitCommands(0, 2, Duration.ofSeconds(1));
+    assertThat(cluster.getLeader(0).getStatus().getConfigGeneration()).isOne();
+
+    reconnect.run();
+    isolated.start();
+
+    awaitGeneration(1);
   }
 
   @Test

@@ -50,6 +50,27 @@ final class RetentionScenarioTest {
     assertThat(isFirstVersionPruned()).isFalse();
   }
 
+  /**
+   * The idle periods add up to more than the threshold, and each restart starts from a past time.
+   */
+  @Test
+  void keepsPruningWhenThreeReplicasRestartAfterEachIdlePeriod() {
+    scenario =
+        new Scenario(
+            ClusterPlan.createDefault(1).withSetting(Setting.CLOCK_JUMP_THRESHOLD_SECONDS, 320));
+    for (int period = 0; period < 3; period++) {
+      scenario.commitCommands(0, 5, Duration.ofSeconds(1));
+      scenario.cluster.runFor(Duration.ofSeconds(200));
+      for (ReplicaNode replica : scenario.cluster.listReplicas(0).subList(1, 4)) {
+        replica.kill();
+        replica.start();
+      }
+    }
+    scenario.commitCommands(0, 5, Duration.ofSeconds(1));
+
+    assertThat(scenario.cluster.getLeader(0).getStatus().getPruningPausedAtSequence()).isZero();
+  }
+
   private boolean isFirstVersionPruned() {
     String resource = ClusterPlan.getZone(0) + "/crane";
     return scenario
