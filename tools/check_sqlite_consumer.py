@@ -139,6 +139,18 @@ def check_non_ascii_command() -> None:
     assert any(effect.items() <= command.items() for command in commands), "the text was altered"
 
 
+def check_sigterm() -> None:
+    unknown_count = count_effects("command_state = 'UNKNOWN'")
+    execute_sql("UPDATE effects SET command_state = 'PENDING' WHERE command_state = 'EXECUTED'")
+    with subprocess.Popen([*CONSUMER, "run"], stdout=subprocess.DEVNULL) as process:
+        try:
+            wait_until(lambda: count_effects("command_state = 'EXECUTED'") > 0)
+        finally:
+            process.terminate()
+    assert count_effects("command_state = 'UNKNOWN'") == unknown_count, "SIGTERM dropped a command"
+    execute_sql("UPDATE effects SET command_state = 'EXECUTED' WHERE command_state = 'PENDING'")
+
+
 def check_old_backup() -> None:
     """The backup has a pending command, which then runs while the group is idle."""
     last_command = "SELECT max(id) FROM effects WHERE command_state = 'EXECUTED'"
@@ -168,6 +180,7 @@ def main() -> None:
     subprocess.check_call([*CONSUMER, "init", "execute-commands"])
     check_crashes_under_load()
     check_non_ascii_command()
+    check_sigterm()
     check_old_backup()
     check_lost_database()
     print(f"Saved {count_effects()} effects and ran {len(read_executed_ids())} commands.")

@@ -15,8 +15,11 @@ import dev.fenceline.ledger.storage.Journal;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.CommandQuery;
+import dev.fenceline.protocol.wire.CommandRefusal;
 import dev.fenceline.protocol.wire.CommandState;
 import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.LedgerEntry;
+import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerRecovery;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Result;
@@ -120,6 +123,24 @@ final class RestoredCommandsTest {
       assertThat(ledger.getDurableState().getRecoveries().mayReplay(block.getSequence()))
           .isEqualTo(block.getSequence() <= 2);
     }
+  }
+
+  @Test
+  void keepsTheSkippedCommandsOfReplacedBlocksInTheRecord() throws IOException {
+    addRecovery(2, 0, true);
+    applyBlocks(
+        List.of(
+            BLOCKS.getFirst(), createBlock(Receipt.newBuilder().setSequence(2), createCommand(2))));
+    var reinstated = new VerifiedBlock(((VerifiedBlock) BLOCKS.get(1)).block(), 1, null);
+    applyBlocks(List.of(reinstated, BLOCKS.get(2)));
+    assertThat(
+            ledger
+                .createRecordView(0)
+                .readPage(LedgerRecordQuery.getDefaultInstance())
+                .getEntriesList())
+        .flatMap(LedgerEntry::getSkippedCommandsList)
+        .map(CommandRefusal::getCommitTimestamp)
+        .containsExactly(2L);
   }
 
   private GroupLedger createLedger() throws IOException {

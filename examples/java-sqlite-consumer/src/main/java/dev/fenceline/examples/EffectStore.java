@@ -212,6 +212,11 @@ final class EffectStore implements AutoCloseable {
     }
   }
 
+  /** Returns a command that {@link #takeCommand} has marked, and that has not started. */
+  synchronized void returnCommand(Command command) throws SQLException {
+    executeUpdate("UPDATE effects SET command_state = 'PENDING' WHERE id = ?", command.id());
+  }
+
   synchronized void finishCommand(Command command) throws SQLException {
     executeUpdate("UPDATE effects SET command_state = 'EXECUTED' WHERE id = ?", command.id());
   }

@@ -59,6 +59,16 @@ final class GroupFollower {
   EffectStore.Command takeCommand() throws SQLException, InterruptedException {
     verification.await();
     EffectStore.Command command = store.takeCommand(group);
+    try {
+      confirmLaterPosition();
+    } catch (InterruptedException shutdown) {
+      store.returnCommand(command);
+      throw shutdown;
+    }
+    return command;
+  }
+
+  private void confirmLaterPosition() throws SQLException, InterruptedException {
     EffectStore.SavedPosition marked = store.loadPosition(group);
     Position position = marked.position();
     // Each confirmation is a block, so the position advances in an idle group too.
@@ -66,7 +76,6 @@ final class GroupFollower {
       position = store.awaitPositionAfter(confirmSavedPosition());
     }
     confirmSavedPosition();
-    return command;
   }
 
   private Position confirmSavedPosition() throws SQLException, InterruptedException {

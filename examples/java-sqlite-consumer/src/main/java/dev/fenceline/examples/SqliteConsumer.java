@@ -19,6 +19,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /** Saves each committed effect to SQLite exactly once, and runs each command at most once. */
@@ -29,6 +31,8 @@ public final class SqliteConsumer {
   /** {@code System.out} writes {@code ?} for each character that the locale's encoding lacks. */
   private static final PrintStream OUTPUT =
       new PrintStream(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8);
+
+  private static final long STOP_TIMEOUT_SECONDS = 30;
 
   private final EffectConsumer consumer;
   private final EffectStore store;
@@ -68,6 +72,7 @@ public final class SqliteConsumer {
 
   private void runUntilFailure() throws ExecutionException, InterruptedException {
     ExecutorService threads = Executors.newCachedThreadPool();
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopThreads(threads)));
     try {
       CompletionService<Void> tasks = new ExecutorCompletionService<>(threads);
       for (int group : consumer.listGroups()) {
@@ -75,9 +80,24 @@ public final class SqliteConsumer {
         tasks.submit(follower::followGroup);
         tasks.submit(() -> runCommands(follower));
       }
-      tasks.take().get();
+      Future<Void> ended = tasks.take();
+      if (!threads.isShutdown()) {
+        ended.get();
+      }
     } finally {
-      threads.shutdownNow();
+      stopThreads(threads);
+    }
+  }
+
+  /** Lets each thread finish its running command, or return the one that it has marked. */
+  private static void stopThreads(ExecutorService threads) {
+    threads.shutdownNow();
+    try {
+      if (!threads.awaitTermination(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+        System.err.println("sqlite-consumer: a command is still running, and stays UNKNOWN");
+      }
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
     }
   }
 

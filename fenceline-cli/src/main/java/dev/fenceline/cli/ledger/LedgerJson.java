@@ -74,11 +74,10 @@ final class LedgerJson {
       lines.addAll(formatBranch(entry, index, isUnconfirmed));
     }
     for (CommandRefusal refusal : entry.getRefusalsList()) {
-      lines.add(
-          startLine("refusal", entry, refusal.getDecision(), refusal.getCommitTimestamp())
-              .put("resource", refusal.getResource())
-              .put("command", refusal.getCommand())
-              .put("reason", refusal.getReason()));
+      lines.add(formatCommand("refusal", entry, refusal).put("reason", refusal.getReason()));
+    }
+    for (CommandRefusal skipped : entry.getSkippedCommandsList()) {
+      lines.add(formatCommand("skipped_command", entry, skipped));
     }
     if (entry.hasOutage()) {
       lines.add(startLine("outage", entry).setAll(formatOutage(entry.getOutage())));
@@ -119,6 +118,12 @@ final class LedgerJson {
       }
     }
     return lines;
+  }
+
+  private static ObjectNode formatCommand(String type, LedgerEntry entry, CommandRefusal command) {
+    return startLine(type, entry, command.getDecision(), command.getCommitTimestamp())
+        .put("resource", command.getResource())
+        .put("command", command.getCommand());
   }
 
   private static ObjectNode formatOutage(Outage outage) {

@@ -1,11 +1,14 @@
 package dev.fenceline.ledger.storage;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.client.stream.AppliedCursor;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.protocol.Fragments;
 import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.CommandRefusal;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
@@ -13,12 +16,13 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * The durable entries of a journal at one point. It follows the group's current history: of the
- * blocks that a restore has replaced, it keeps only the refusals and outages.
+ * blocks that a restore has replaced, it keeps only the refusals, skipped commands and outages.
  */
 public record JournalView(List<Segment> segments, long firstRetainedSequence) {
   /**
@@ -106,6 +110,7 @@ public record JournalView(List<Segment> segments, long firstRetainedSequence) {
 
   private static boolean hasContent(LedgerEntry entry) {
     return entry.getResultsCount() + entry.getBlocksCount() + entry.getRefusalsCount() > 0
+        || entry.getSkippedCommandsCount() > 0
         || entry.hasOutage()
         || entry.hasRecovery();
   }
@@ -118,16 +123,41 @@ public record JournalView(List<Segment> segments, long firstRetainedSequence) {
             entry.getBlocksCount() - (entry.getSequence() - maxSequence),
             0,
             entry.getBlocksCount());
-    return entry.toBuilder()
-        .setSequence(maxSequence)
-        .clearProof()
-        .clearPosition()
-        .clearBranchIdPrefixes()
-        .clearResults()
-        .clearBlocks()
-        .addAllBlocks(entry.getBlocksList().subList(0, keptCount))
-        .addAllResults(hasKeptBlocks ? listKeptResults(entry, segment) : List.of())
-        .build();
+    LedgerEntry kept =
+        entry.toBuilder()
+            .setSequence(maxSequence)
+            .clearProof()
+            .clearPosition()
+            .clearBranchIdPrefixes()
+            .clearResults()
+            .clearBlocks()
+            .addAllBlocks(entry.getBlocksList().subList(0, keptCount))
+            .addAllResults(hasKeptBlocks ? listKeptResults(entry, segment) : List.of())
+            .build();
+    int firstIndex =
+        Math.max(entry.getRepeatedBranchCount(), GroupState.listAppliedResults(kept).size());
+    return kept.toBuilder().addAllSkippedCommands(listSkippedCommands(entry, firstIndex)).build();
+  }
+
+  private static List<CommandRefusal> listSkippedCommands(LedgerEntry entry, int firstIndex) {
+    List<CommandRefusal> commands = new ArrayList<>();
+    List<ByteString> results = GroupState.listAppliedResults(entry);
+    for (int index = firstIndex; index < results.size(); index++) {
+      Applied applied = StreamBlock.parseResult(results.get(index)).getApplied();
+      boolean isSkipped = GroupState.isCommandSkipped(entry, applied.getCommitTimestamp());
+      for (var cursor = new AppliedCursor(applied); isSkipped && cursor.advance(); ) {
+        if (cursor.getEffect().getOperation() == EffectCursor.EXTERNAL_COMMAND) {
+          commands.add(
+              CommandRefusal.newBuilder()
+                  .setDecision(applied.getDecision())
+                  .setCommitTimestamp(applied.getCommitTimestamp())
+                  .setResource(cursor.getEffect().getResource())
+                  .setCommand(cursor.getEffect().getText())
+                  .build());
+        }
+      }
+    }
+    return commands;
   }
 
   /** Format 1 has no block boundaries, so the first reinstated result marks the restore's cut. */

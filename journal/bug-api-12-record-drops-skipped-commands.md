@@ -1,0 +1,12 @@
+# After a restore, the record showed skipped commands as delivered
+
+Found by a model-run tester of the APIs. A recovery skipped 5 commands, and a restore then replaced their blocks. The record lost
+their `skipped_command` lines, and listed them only in the reinstated deliveries.
+
+**Cause.** The lines were derived from an entry's results, which the record omits for replaced blocks.
+
+**Fix.** `JournalView` keeps the skipped commands of a replaced entry, as it keeps its refusals.
+
+**Test.** `RestoredCommandsTest.keepsTheSkippedCommandsOfReplacedBlocksInTheRecord`.
+
+**Cost.** One more field in a page of the record. The journal is unchanged.
