@@ -5,8 +5,9 @@ their `skipped_command` lines, and listed them only in the reinstated deliveries
 
 **Cause.** The lines were derived from an entry's results, which the record omits for replaced blocks.
 
-**Fix.** `JournalView` keeps the skipped commands of a replaced entry, as it keeps its refusals.
+**Fix.** `JournalView` keeps the skipped commands of a replaced entry, as it keeps its refusals. `external record` omits
+them from the reinstated deliveries, unless `--from-sequence` starts after their lines.
 
-**Test.** `RestoredCommandsTest.keepsTheSkippedCommandsOfReplacedBlocksInTheRecord`.
+**Test.** `RestoredCommandsTest.keepsTheSkippedCommandsOfReplacedBlocksInTheRecord` and `LedgerJsonTest`.
 
 **Cost.** One more field in a page of the record. The journal is unchanged.

@@ -9,6 +9,7 @@ import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.json.Json;
+import dev.fenceline.protocol.wire.CommandRefusal;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
@@ -16,7 +17,9 @@ import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,6 +71,7 @@ public final class ExternalServiceCommand {
     try (LedgerClient client = openClient(directoryOption.open(), principalOption)) {
       LedgerRecordQuery.Builder query =
           LedgerRecordQuery.newBuilder().setFromSequence(fromSequence);
+      Set<CommandRefusal> replacedSkips = new HashSet<>();
       LedgerRecordPage page;
       do {
         page = client.readRecordPage(group, query.build()).join();
@@ -79,7 +83,7 @@ public final class ExternalServiceCommand {
                   .put("sequence", page.getFirstRetainedSequence() - 1));
         }
         for (LedgerEntry entry : page.getEntriesList()) {
-          LedgerJson.formatEntry(entry, page.getFirstUnconfirmedSequence())
+          LedgerJson.formatEntry(entry, page.getFirstUnconfirmedSequence(), replacedSkips)
               .forEach(this::printLine);
         }
         query.setFromSequence(page.getNextSequence());

@@ -21,6 +21,7 @@ import dev.fenceline.protocol.wire.Outage;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** The JSON that the {@code external} commands print. */
 final class LedgerJson {
@@ -65,13 +66,20 @@ final class LedgerJson {
     return json.put("has_more", answer.getHasMoreLeases());
   }
 
-  /** Returns a line for each delivered branch, command that has not run, outage and recovery. */
-  static List<ObjectNode> formatEntry(LedgerEntry entry, long firstUnconfirmedSequence) {
+  /**
+   * Returns a line for each delivered branch, command that has not run, outage and recovery.
+   *
+   * @param replacedSkips collects the skipped commands of replaced blocks, which their reinstated
+   *     deliveries then omit
+   */
+  static List<ObjectNode> formatEntry(
+      LedgerEntry entry, long firstUnconfirmedSequence, Set<CommandRefusal> replacedSkips) {
+    replacedSkips.addAll(entry.getSkippedCommandsList());
     boolean isUnconfirmed =
         firstUnconfirmedSequence > 0 && entry.getSequence() >= firstUnconfirmedSequence;
     List<ObjectNode> lines = new ArrayList<>();
     for (int index = 0; index < entry.getResultsCount(); index++) {
-      lines.addAll(formatBranch(entry, index, isUnconfirmed));
+      lines.addAll(formatBranch(entry, index, isUnconfirmed, replacedSkips));
     }
     for (CommandRefusal refusal : entry.getRefusalsList()) {
       lines.add(formatCommand("refusal", entry, refusal).put("reason", refusal.getReason()));
@@ -92,7 +100,7 @@ final class LedgerJson {
   }
 
   private static List<ObjectNode> formatBranch(
-      LedgerEntry entry, int index, boolean isUnconfirmed) {
+      LedgerEntry entry, int index, boolean isUnconfirmed, Set<CommandRefusal> replacedSkips) {
     Applied applied = StreamBlock.parseResult(entry.getResults(index)).getApplied();
     boolean isReinstated = index < entry.getRepeatedBranchCount();
     ObjectNode delivery =
@@ -106,14 +114,18 @@ final class LedgerJson {
     boolean isSkipped = GroupState.isCommandSkipped(entry, applied.getCommitTimestamp());
     String commandType = isSkipped ? "skipped_command" : "unconfirmed_command";
     for (DeliveredEffect effect : AppliedCursor.decodeBranch(applied).effects()) {
-      if ((isSkipped || isUnconfirmed)
-          && !isReinstated
-          && effect.effect() instanceof Effect.ExternalCommand command) {
-        lines.add(
-            startLine(commandType, entry, applied.getDecision(), applied.getCommitTimestamp())
-                .put("resource", command.resource())
-                .put("command", command.command()));
-      } else {
+      CommandRefusal command =
+          effect.effect() instanceof Effect.ExternalCommand external
+              ? CommandRefusal.newBuilder()
+                  .setDecision(applied.getDecision())
+                  .setCommitTimestamp(applied.getCommitTimestamp())
+                  .setResource(external.resource())
+                  .setCommand(external.command())
+                  .build()
+              : null;
+      if (command != null && !isReinstated && (isSkipped || isUnconfirmed)) {
+        lines.add(formatCommand(commandType, entry, command));
+      } else if (command == null || !isReinstated || !replacedSkips.contains(command)) {
         effects.add(EffectJson.formatEffect(effect.effect()).put("version", effect.version()));
       }
     }
