@@ -76,7 +76,7 @@ final class LedgerHistory {
     new RestoreLineage(access, head).checkReceipt(last);
     if (last.getSequence() > 0 && last.getEpoch() < RestoreLineage.getKeptRestartEpoch(head)) {
       // The shard has not followed an earlier restore, whose import the backup holds.
-      checkRecordComplete(status);
+      checkRecordComplete(status, head);
       return;
     }
     Restore restore = Restores.getLastRestore(head);
@@ -92,14 +92,14 @@ final class LedgerHistory {
           }
         };
     readRecord(group, restore, checkLink, visitor);
-    checkRecordComplete(status);
+    checkRecordComplete(status, head);
   }
 
-  private static void checkRecordComplete(LedgerStatus status) throws IOException {
+  private static void checkRecordComplete(LedgerStatus status, Receipt head) throws IOException {
     if (status.hasEvidence()) {
       throw new IOException("it has stopped at a fork of the group");
     }
-    if (!status.getRecoveriesList().stream().allMatch(LedgerRecovery::getIsComplete)) {
+    if (status.getRecoveriesCount() > 0 && mayLackBlocks(status, head)) {
       throw new IOException(
           "its recovery is unfinished, so it may have delivered blocks after sequence="
               + status.getSequence());
@@ -109,6 +109,17 @@ final class LedgerHistory {
         && !streamError.startsWith(DeliveryException.Code.RESTORE_PENDING.name())) {
       throw new IOException("its delivery has stopped with " + streamError);
     }
+  }
+
+  /**
+   * Only the last recovery can be in progress, and none ends while the group is suspended. One that
+   * executes commands and covers this restore declares the shard's data current.
+   */
+  private static boolean mayLackBlocks(LedgerStatus status, Receipt head) {
+    LedgerRecovery recovery = status.getRecoveriesList().getLast();
+    boolean isDeclaredCurrent =
+        !recovery.getSkipsCommands() && recovery.getEndEpoch() > Restores.getRestartEpoch(head);
+    return !recovery.getIsComplete() && !isDeclaredCurrent;
   }
 
   /** Returns the default instance if the shard has no receipt. It is unverified. */

@@ -242,6 +242,20 @@ class RestoreAcceptanceTest {
   }
 
   @Test
+  void trustsAShardWhoseDataTheOperatorHasDeclaredCurrentDuringTheSuspension() throws IOException {
+    planner.commitEffects(0, false, Planner.createLine(0));
+    cluster.recordBlocks(0);
+    restoreGroup(0, 0);
+    cluster.ledgerStatus.addRecoveriesBuilder().setThroughSequence(9);
+    var recovery =
+        cluster.ledgerStatus.addRecoveriesBuilder().setEndEpoch(cluster.groups.get(0).epoch + 1);
+    recovery.setSkipsCommands(true);
+    assertSuspended(List.of(), "its recovery is unfinished");
+    recovery.setSkipsCommands(false);
+    acceptRestore(0, List.of());
+  }
+
+  @Test
   void remembersAMissingPartAcrossASecondRestore() throws IOException {
     Planner.Run run = planner.commitEffects(0, false, Planner.createLine(0), Planner.createLine(1));
     for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
