@@ -1,5 +1,6 @@
 package dev.fenceline.cli.audit;
 
+import dev.fenceline.client.stream.FragmentAssembler;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Endpoint;
@@ -45,13 +46,36 @@ public final class ReplicaProbe implements Endpoint {
         .thenApply(reply -> reply.map(Frame::getStatusReply));
   }
 
+  /** Completes with nothing if the replica is silent, or sends an invalid fragment. */
   CompletableFuture<Optional<StreamPage>> readPage(Principal replica, long fromSequence) {
+    return readPage(replica, fromSequence, new FragmentAssembler());
+  }
+
+  private CompletableFuture<Optional<StreamPage>> readPage(
+      Principal replica, long fromSequence, FragmentAssembler assembler) {
     Frame request =
         Frame.newBuilder()
-            .setStream(StreamRequest.newBuilder().setFromSequence(fromSequence))
+            .setStream(
+                StreamRequest.newBuilder()
+                    .setFromSequence(fromSequence)
+                    .setFragmentOffset(assembler.getOffset()))
             .build();
     return exchangeFrames(replica, request, Frame.KindCase.STREAM_PAGE)
-        .thenApply(reply -> reply.map(Frame::getStreamPage));
+        .thenCompose(
+            reply -> {
+              if (reply.isEmpty()) {
+                return CompletableFuture.completedFuture(Optional.empty());
+              }
+              StreamPage page;
+              try {
+                page = assembler.addPage(reply.get().getStreamPage());
+              } catch (IllegalArgumentException _) {
+                return CompletableFuture.completedFuture(Optional.empty());
+              }
+              return page == null
+                  ? readPage(replica, fromSequence, assembler)
+                  : CompletableFuture.completedFuture(Optional.of(page));
+            });
   }
 
   void sendEvidence(Principal replica, Evidence evidence) {

@@ -3,11 +3,13 @@ package dev.fenceline.cli.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.cli.CommandResult;
 import dev.fenceline.cli.ScriptedReplicasFixture;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.delivery.EffectConsumer;
 import dev.fenceline.client.delivery.Position;
+import dev.fenceline.protocol.Fragments;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateJson;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -15,13 +17,18 @@ import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.evidence.EvidenceFiles;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.wire.Evidence;
+import dev.fenceline.protocol.wire.Fragment;
 import dev.fenceline.protocol.wire.ReceiptPin;
+import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.testkit.fixture.SigningGroup;
+import dev.fenceline.testkit.fixture.StreamSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class AuditIT extends ScriptedReplicasFixture {
@@ -42,6 +49,34 @@ class AuditIT extends ScriptedReplicasFixture {
         .singleElement()
         .asString()
         .endsWith("sequence=1");
+  }
+
+  @Test
+  void comparesACertificateWhoseBlockArrivesInFragments() throws Exception {
+    Result.Builder filler = Result.newBuilder();
+    filler.getAppliedBuilder().setPart(ByteString.copyFrom(new byte[60_000]));
+    group.appendBlock(Collections.nCopies(40, filler.build()).toArray(Result[]::new));
+    group.appendBlock();
+    for (StreamSource source : sources) {
+      AtomicInteger offset = new AtomicInteger();
+      source.setPageFilter(
+          page -> {
+            if (page.getBlocks(0).getResultsCount() == 0) {
+              return page;
+            }
+            Fragment fragment =
+                Fragments.createFragment(page.getBlocks(0).toByteArray(), offset.get());
+            offset.set(Fragments.isLast(fragment) ? 0 : Fragments.getEndOffset(fragment));
+            return page.toBuilder().clearBlocks().clearProof().setFragment(fragment).build();
+          });
+    }
+    var auditor = new Auditor(directory, _ -> {});
+    auditor.addCertificate("history", group.createCertificate(1, 0));
+
+    auditor.searchCluster(Principal.OPERATOR);
+
+    assertThat(auditor.getProofCount()).isEqualTo(1 + sources.size());
+    assertThat(auditor.listFailures()).isEmpty();
   }
 
   @Test

@@ -11,14 +11,14 @@ import dev.fenceline.protocol.wire.StreamPage;
 import org.jspecify.annotations.Nullable;
 
 /** Joins one source's fragments of one block. The result is as unverified as any other page. */
-final class FragmentAssembler {
+public final class FragmentAssembler {
   private static final MessageLimits BLOCK_LIMITS =
       MessageLimits.compileType(BlockResults.getDescriptor());
 
   private ByteString received = ByteString.EMPTY;
 
   /** Returns the {@code fragment_offset} of the next request. */
-  int getOffset() {
+  public int getOffset() {
     return received.size();
   }
 
@@ -32,7 +32,7 @@ final class FragmentAssembler {
    *
    * @throws IllegalArgumentException if the fragment is not the expected one
    */
-  @Nullable StreamPage addPage(StreamPage page) {
+  public @Nullable StreamPage addPage(StreamPage page) {
     ByteString prefix = received;
     reset();
     if (!page.hasFragment() && prefix.isEmpty()) {
