@@ -5,7 +5,9 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.KeyReplacement;
 import dev.fenceline.protocol.config.MembershipLog;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.ReceiptPin;
+import dev.fenceline.protocol.wire.Restore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
@@ -30,11 +32,10 @@ public final class ExpiringReceipts {
       if (pin == null) {
         return;
       }
-      Set<ByteString> pinnedHash = Set.of(pin.getReceiptHash());
       if (log.wouldExpireKeySet(replica, previous.getStartEpoch())
-          && !file.linksHashes(previous.getReceiptHash(), pinnedHash)) {
+          && !linksPins(file, previous, pin)) {
         ReceiptDownload.saveReceipts(directory, Principal.OPERATOR, replica.group(), timeout);
-        if (!file.linksHashes(previous.getReceiptHash(), pinnedHash)) {
+        if (!linksPins(file, previous, pin)) {
           throw new IOException(
               ("replacing the key of %s would expire the keys that signed up to sequence=%d, but %s has a gap after sequence=%d, "
                       + "so older certificates would never verify again. Supply a complete copy of that file, or pass --accept-receipt-gap")
@@ -43,5 +44,17 @@ public final class ExpiringReceipts {
       }
       previous = pin;
     }
+  }
+
+  /** If a restore has dropped the block of {@code previous}, the chain starts at its cut. */
+  private static boolean linksPins(ReceiptFile file, ReceiptPin previous, ReceiptPin pin)
+      throws IOException {
+    Restore loss =
+        Restores.findLoss(
+            file.findReceipt(pin.getReceiptHash()),
+            previous.getStartEpoch(),
+            previous.getSequence());
+    ByteString startHash = loss == null ? previous.getReceiptHash() : loss.getKeptReceiptHash();
+    return file.linksHashes(startHash, Set.of(pin.getReceiptHash()));
   }
 }

@@ -109,6 +109,20 @@ final class ReceiptFile {
     return hashes;
   }
 
+  /** Returns the default instance unless the receipt with {@code hash} is saved. */
+  Receipt findReceipt(ByteString hash) throws IOException {
+    if (Files.exists(getPath())) {
+      try (BufferedReader reader = openReader()) {
+        for (SavedReceipt saved = readReceipt(reader); saved != null; saved = readReceipt(reader)) {
+          if (saved.computeHash().equals(hash)) {
+            return saved.receipt();
+          }
+        }
+      }
+    }
+    return Receipt.getDefaultInstance();
+  }
+
   /**
    * Returns whether another receipt for the block of {@code signed}, after the same restores, leads
    * to a pin. The group has then dropped the block of {@code signed}.

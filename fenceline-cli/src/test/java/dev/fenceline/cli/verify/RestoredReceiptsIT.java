@@ -1,11 +1,14 @@
 package dev.fenceline.cli.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.cli.ScriptedReplicasFixture;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.ReceiptPin;
@@ -52,6 +55,24 @@ class RestoredReceiptsIT extends ScriptedReplicasFixture {
     assertThat(laterPin.linksToPin(group.getBlock(3).receiptBytes())).isFalse();
     assertThat(openFile(createPin(group, 40)).linksToPin(group.getBlock(1).receiptBytes()))
         .isTrue();
+  }
+
+  @Test
+  void findsNoGapAfterAPinThatTheRestoreHasDropped() throws Exception {
+    ReceiptDownload.saveReceipts(directory, Principal.OPERATOR, 0, Duration.ofMinutes(1));
+    sources.forEach(source -> source.setGroup(restored));
+    ReceiptDownload.saveReceipts(directory, Principal.OPERATOR, 0, Duration.ofMinutes(1));
+    ClusterConfig config = replaceKey(directory.getConfig(), 0, createPin(group, 40));
+    for (int index = 1; index <= 2; index++) {
+      config = replaceKey(config, index, createPin(restored, restored.getHeadSequence()));
+    }
+    ClusterDirectory rotated = directory.withConfig(config);
+
+    assertThatCode(
+            () ->
+                ExpiringReceipts.saveRequiredReceipts(
+                    rotated, Principal.ofReplica(0, 3), Duration.ofSeconds(1)))
+        .doesNotThrowAnyException();
   }
 
   private ReceiptFile openFile(ReceiptPin.Builder pin) {
