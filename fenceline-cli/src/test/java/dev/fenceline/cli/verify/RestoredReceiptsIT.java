@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.fenceline.cli.ScriptedReplicasFixture;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.ReceiptPin;
 import dev.fenceline.testkit.fixture.SigningGroup;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore has cut 40 blocks back to 2, and a key is replaced afterward. */
 class RestoredReceiptsIT extends ScriptedReplicasFixture {
@@ -73,6 +76,26 @@ class RestoredReceiptsIT extends ScriptedReplicasFixture {
                 ExpiringReceipts.saveRequiredReceipts(
                     rotated, Principal.ofReplica(0, 3), Duration.ofSeconds(1)))
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No chain of receipts leads from a lost block to a pin.",
+      withExceptions = InvalidCertificateException.class)
+  void verifiesALostCertificateAfterThreeOfItsKeysAreRetired() throws Exception {
+    Certificate lost = commitDecision(group, "imported");
+    ReceiptDownload.saveReceipts(directory, Principal.OPERATOR, 0, Duration.ofMinutes(1));
+    ReceiptPin.Builder pin =
+        createPin(restored, restored.getHeadSequence())
+            .setRestartEpoch(restored.getBlock(3).receipt().getEpoch());
+    ClusterConfig config = directory.getConfig();
+    for (int index = 0; index < 3; index++) {
+      config = replaceKey(config, index, pin);
+    }
+    var verifier = new CertificateVerifier(config, directory.loadKeyring(Principal.OPERATOR));
+    assertThat(
+            LinkedCertificates.verifyCertificate(directory, verifier, lost).receipt().getSequence())
+        .isEqualTo(41);
   }
 
   private ReceiptFile openFile(ReceiptPin.Builder pin) {
