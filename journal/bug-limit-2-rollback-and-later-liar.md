@@ -26,3 +26,8 @@ that 4 gave.
 **What remains.** A rolled-back replica that contradicts itself counts as faulty until it commits in a later epoch. The first
 version of the model let it count as intact after any commit, and forked: under one faulty leader, rolled-back replicas could
 add their prepare votes to a rival one after another. No voting rule lets a replica notice that it has voted for both.
+
+**A regression.** `FailoverScenarioTest.leavesSlowLinkButIgnoresDelayBetweenSites` then failed on one commit in 100, whose launch met an
+unrelated block. Followers acknowledge a launch only once the blocks that they have executed are proven. Executing before the confirmations had
+made that wait a message delay longer, so a lone small block is now executed after them. The leader also kept an existing proof back for a block
+interval; a direct launch now releases it, as a read does. The test compares the maxima of two samples, so it still depends on the schedule.

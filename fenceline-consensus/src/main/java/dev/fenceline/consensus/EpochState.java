@@ -90,7 +90,7 @@ final class EpochState {
     // A leader that relays votes syncs and executes once per round, after it has sent the round.
     if (context.isAllToAll || !proposer.hasProposed()) {
       voter.castVotes();
-      context.chain.advanceExecution();
+      voter.advanceExecution();
     }
     if (context.isLeader()) {
       proposer.runRound();

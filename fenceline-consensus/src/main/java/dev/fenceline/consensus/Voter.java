@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class Voter {
   private static final int RESEND_TICKS = 2;
 
+  /** A block of this size is executed while its confirmations are in flight. */
+  private static final int EAGER_EXECUTION_BYTES = 2 << 10;
+
   private final NodeContext context;
   private final VoteCollector collector;
   private final Consumer<SignedPrepareVote> onPrepareVote;
@@ -115,10 +118,29 @@ final class Voter {
     }
   }
 
+  /**
+   * Executes the certified blocks. Reads and launches wait from a block's execution to its commit
+   * proof, so a small block that is the only uncommitted one is executed only once it is confirmed,
+   * or at the next tick.
+   */
+  void advanceExecution() {
+    ChainBlock highest = context.chain.getHighest();
+    boolean isDeferred =
+        context.isActive
+            && highest.rank.epoch() == epoch
+            && highest.getSequence() == getCommittedSequence() + 1
+            && highest.getSequence() > confirmation.getConfirmedSequence()
+            && highest.getBody().location().byteCount() < EAGER_EXECUTION_BYTES;
+    if (!isDeferred) {
+      context.chain.advanceExecution();
+    }
+  }
+
   /** Repeats the latest votes while they are undecided. They imply the earlier ones. */
   void onTick() {
     ceiling.onTick();
     confirmation.onTick();
+    context.chain.advanceExecution();
     if (++ticksSinceSend < RESEND_TICKS || !context.isActive) {
       return;
     }
@@ -162,7 +184,7 @@ final class Voter {
                 .build());
       }
     }
-    context.chain.advanceExecution();
+    advanceExecution();
     for (ChainBlock block : context.chain.getExecutedPath()) {
       // A carried block gets no commit vote: a hidden certificate could outrank its own.
       if (block.rank.epoch() == epoch

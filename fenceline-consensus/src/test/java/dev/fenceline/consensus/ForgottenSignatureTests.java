@@ -133,7 +133,7 @@ final class ForgottenSignatureTests {
           return isWithheld ? null : message;
         };
     group.getReplica(0).application.addRequest(-1);
-    group.runFor(20 * MILLISECOND);
+    group.runFor(80 * MILLISECOND);
     assertThat(rolledBack.application.getExecutedHead().getSequence()).isEqualTo(sequence + 1);
     assertThat(group.checker.getCommittedSequence()).isEqualTo(sequence);
 

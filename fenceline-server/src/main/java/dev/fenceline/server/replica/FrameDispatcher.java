@@ -55,7 +55,11 @@ record FrameDispatcher(
           InputFailures.runStateChange(consensus::startHandover);
         }
       }
-      case LAUNCH -> speculationService.onLaunchBatch(connection, frame.getLaunch());
+      case LAUNCH -> {
+        speculationService.onLaunchBatch(connection, frame.getLaunch());
+        // The followers' acknowledgements wait for the proof of the last block.
+        consensus.expediteCommitProof();
+      }
       case SUBMIT -> {
         Submit submit = frame.getSubmit();
         if (submit.getVerdictSubscriptionMs() != 0) {
