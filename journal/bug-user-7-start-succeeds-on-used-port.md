@@ -10,3 +10,7 @@ exited.
 **Test.** `ClusterCommandIT.reportsAPortThatIsInUse`.
 
 **Cost.** None.
+
+**A regression of the fix.** `train` runs the ledger in its own JVM, and the first version reported a process's own member as not
+listening. So `train`, and with it `bin/package` and `deploy/install-host`, timed out. `bin/verify release` showed it, and a process now
+remembers its own members.

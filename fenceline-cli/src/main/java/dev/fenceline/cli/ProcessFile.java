@@ -14,10 +14,12 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -34,6 +36,8 @@ public final class ProcessFile {
 
   /** Closing any channel to a file releases this process's locks on it, so these stay open. */
   private static final Map<Path, FileChannel> OWNED_FILES = new HashMap<>();
+
+  private static final Set<Path> LISTENING_FILES = new HashSet<>();
 
   private ProcessFile() {}
 
@@ -72,15 +76,16 @@ public final class ProcessFile {
   /** Records that this process, which has acquired the file, has bound the member's ports. */
   public static synchronized void markListening(ClusterDirectory directory, Principal principal)
       throws IOException {
-    Objects.requireNonNull(OWNED_FILES.get(getPath(directory, principal)))
-        .lock(LISTENING_POSITION, 1, false);
+    Path file = getPath(directory, principal);
+    Objects.requireNonNull(OWNED_FILES.get(file)).lock(LISTENING_POSITION, 1, false);
+    LISTENING_FILES.add(file);
   }
 
-  /** Returns whether another process runs {@code principal}, and has bound its ports. */
+  /** Returns whether a process runs {@code principal}, and has bound its ports. */
   public static synchronized boolean isListening(ClusterDirectory directory, Principal principal) {
     Path file = getPath(directory, principal);
     if (OWNED_FILES.containsKey(file)) {
-      return false;
+      return LISTENING_FILES.contains(file);
     }
     try (FileChannel channel = FileChannel.open(file, READ)) {
       return channel.tryLock(LISTENING_POSITION, 1, true) == null;
