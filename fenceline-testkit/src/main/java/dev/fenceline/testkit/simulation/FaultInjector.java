@@ -7,7 +7,9 @@ import dev.fenceline.testkit.byzantine.FaultyBehavior;
 import dev.fenceline.testkit.simulation.world.SimulatedLog;
 import dev.fenceline.testkit.simulation.world.SimulatedNetwork;
 import dev.fenceline.testkit.simulation.world.SimulatedProcess;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +19,17 @@ final class FaultInjector {
   private static final long HOUR_MS = 3_600_000;
 
   /** The faults that also apply to a replica that is down. */
-  private static final Set<Fault> OFFLINE_FAULTS = Set.of(Fault.CORRUPT_LOG, Fault.WIPED_DISK);
+  private static final Set<Fault> OFFLINE_FAULTS =
+      Set.of(Fault.CORRUPT_LOG, Fault.WIPED_DISK, Fault.ROLLED_BACK_DISK);
 
   private final SimulatedCluster cluster;
   private final SimulatedNetwork network;
   private final RandomSampler sampler;
   private final SwarmProfile profile;
   private final List<Principal> principals;
+
+  /** The disk of each victim of a storage stall, from the start of its last stall. */
+  private final Map<ReplicaNode, ReplicaNode.DiskImage> stallImages = new HashMap<>();
 
   FaultInjector(SimulatedCluster cluster, RandomSampler sampler, SwarmProfile profile) {
     this.cluster = cluster;
@@ -69,7 +75,8 @@ final class FaultInjector {
           cluster.mayBecomeFaulty(victim)
               ? stopNodes(List.of(victim), ReplicaNode::wipeDisk)
               : null;
-      case ROLLED_BACK_DISK -> rollBackDiskLater(victim);
+      case ROLLED_BACK_DISK ->
+          victim.isRunning() ? rollBackDiskLater(victim) : rollBackStoppedDisk(victim);
       case COMPROMISE -> compromiseReplica(victim, false);
       case TEMPORARY_COMPROMISE -> compromiseReplica(victim, true);
       case HANDOVER -> startHandover(cluster.getLeader(victim.getPrincipal().group()));
@@ -156,6 +163,7 @@ final class FaultInjector {
 
   /** Stalls the disk of the victim, of all others, or of a random set of members. */
   private Runnable stallDisks(ReplicaNode victim, List<ReplicaNode> members) {
+    stallImages.put(victim, victim.copyDisk());
     List<ReplicaNode> nodes =
         switch (sampler.drawIndex(4)) {
           case 0 -> List.of(victim);
@@ -212,6 +220,16 @@ final class FaultInjector {
         victim.start();
       }
     };
+  }
+
+  /** The replica loses what it synced during the stall, and no peer hears of it before. */
+  private @Nullable Runnable rollBackStoppedDisk(ReplicaNode victim) {
+    ReplicaNode.DiskImage image = stallImages.remove(victim);
+    if (image == null || !cluster.mayBecomeFaulty(victim)) {
+      return null;
+    }
+    victim.rollBackDisk(image);
+    return victim::start;
   }
 
   private static @Nullable Runnable startHandover(ReplicaNode leader) {
