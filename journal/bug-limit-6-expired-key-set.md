@@ -1,0 +1,7 @@
+# Certificates of an expired key set
+
+Admitted in the documents, and reproduced by a model-run tester of operations: three rotations invalidated an old certificate without
+a word. [ops/7](bug-ops-7-expired-certificate-unverifiable.md) has the cause, the fix, the test and the cost, and [ops/22](bug-ops-22-rotation-false-receipt-gap.md) a regression of that fix.
+
+**What remains.** The receipts must still be saved within retention. Without them, three retired keys could have signed the certificate, so
+no verifier can accept it. The rotation now refuses unless the operator accepts that loss.
