@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.fenceline</groupId>
     <artifactId>fenceline-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>fenceline-cli</artifactId>
   <properties>
@@ -88,6 +88,10 @@
             </goals>
             <configuration>
               <target>
+                <!-- The jars of an earlier version would come first on the class path. -->
+                <delete>
+                  <fileset dir="${project.build.directory}/lib" includes="**/fenceline-*.jar" excludes="fenceline-cli.jar,**/*-${project.version}.jar"/>
+                </delete>
                 <zip destfile="${project.build.directory}/bcprov-unsigned.jar">
                   <zipfileset src="${org.bouncycastle:bcprov-jdk18on:jar}" includes="org/**,META-INF/LICENSE.md"/>
                 </zip>
