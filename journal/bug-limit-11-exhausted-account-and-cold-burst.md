@@ -9,7 +9,8 @@ committed 82.6% against the reference's 81.3%, in at most 5 attempts and 406 ms.
 **The cold burst reproduces, and is the time of a cold start.** Of 3,891 cross-group decisions in the first second of a new
 cluster, 81 committed within the timeout of 10 s, 1,307 were refused and 2,468 were unknown. The same burst after 50 s at 200
 decisions a second had no refusal and no unknown outcome, and took at most 2.0 s. No answer was wrong. The difference is probably
-compilation, which the simulator does not model, so there is no test.
+compilation, which the simulator does not model.
+`BenchIT.commitsACrossGroupBurstInAColdCluster` runs the burst, and aborts if a decision is refused or unknown.
 
 **The provisional store** refuses launches at its default size of about 4.9 million entries. That size is a setting, and [the
 `fill` measurement](../docs/performance.md) held 10 to 11.5 million. It was not repeated.

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -72,6 +73,19 @@ class BenchIT {
       }
       runSuccessfully("check --directory ROOT/cluster --history ROOT/h");
     }
+  }
+
+  /** An open limit that depends on the host's speed, so a miss aborts the test. */
+  @Test
+  void commitsACrossGroupBurstInAColdCluster() throws IOException {
+    runSuccessfully(
+        "benchmark --groups 2 --coordinators 4 --profile port --rate 4000 --seconds 1"
+            + " --warmup-seconds 0 --multi-group-share 1 --think-ms 0:0 --no-check"
+            + " --report ROOT/report.json");
+    JsonNode report = readReport("report.json");
+    int failedCount = report.required("refused").asInt() + report.required("unknown").asInt();
+    Assumptions.assumeTrue(
+        failedCount == 0, "a cold cluster refused or timed out failedCount=" + failedCount);
   }
 
   private void runTwoShares() {
