@@ -79,7 +79,7 @@ final class NodeContext {
                 index, environment.network().getConnection(Principal.ofReplica(group, index))));
       }
     }
-    timeouts = new Timeouts(config, peers, syncLatency);
+    timeouts = new Timeouts(config, peers, this::listVotingPeers, syncLatency);
     ranking = new LeaderRanking(this);
     candidacy = new Candidacy(this);
   }

@@ -19,6 +19,7 @@ final class Peer {
   boolean hasBeenHeard;
   long roundTripNanos;
   long claimedQuorumRoundTripNanos;
+  long claimedVotingRoundTripNanos;
 
   /** Whether its latest status says that it is active and hears this replica. */
   boolean claimsToVote;

@@ -12,6 +12,7 @@ import java.util.Arrays;
 final class StatusExchange {
   static final long INTERVAL_NANOS = 1_000_000_000;
 
+  private static final long MAX_ROUND_TRIP_NANOS = 2 * INTERVAL_NANOS;
   private static final int RECOVERY_INTERVAL_TICKS = 3;
   private static final int MAX_VOTE_BYTES = 256;
 
@@ -57,9 +58,11 @@ final class StatusExchange {
     // An echo from before the recipient's restart is on another clock; a probe discards it.
     if (status.getEchoedClockNanos() != 0 && recovery.getProbeNonce(peer) == 0) {
       peer.roundTripNanos =
-          Math.clamp(link.receivedNanos - status.getEchoedClockNanos(), 0, 2 * INTERVAL_NANOS);
+          Math.clamp(link.receivedNanos - status.getEchoedClockNanos(), 0, MAX_ROUND_TRIP_NANOS);
     }
     peer.claimedQuorumRoundTripNanos = status.getQuorumRoundTripNanos();
+    peer.claimedVotingRoundTripNanos =
+        Math.clamp(status.getVotingRoundTripNanos(), 0, MAX_ROUND_TRIP_NANOS);
     peer.claimsToVote = status.getIsActive() && status.getHearsRecipient();
     peer.claimedHistoryBoundary = Math.max(0, status.getHistoryBoundary());
     long claimedSequence = peer.claimedProof == null ? 0 : peer.claimedProof.rank().sequence();
@@ -157,6 +160,7 @@ final class StatusExchange {
             .setRequestsHandover(recovery.needsHandover())
             .setOffersToLead(context.ranking.isAvailable(context.ownIndex))
             .setQuorumRoundTripNanos(context.timeouts.getQuorumRoundTripNanos())
+            .setVotingRoundTripNanos(context.timeouts.getVotingRoundTripNanos())
             .setIsActive(context.isActive && !context.log.hasOverdueSync())
             .setHearsRecipient(context.isHeard(peer))
             .setHistoryBoundary(context.application.getHistoryBoundary())

@@ -5,11 +5,13 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /**
  * The failure detector's clock and timeouts. They adapt to what the leader cannot influence: this
- * replica's own stalls and voting latency, the round trips to its peers, and the clients' load. So
- * a leader cannot raise its own timeout by being slow.
+ * replica's own stalls and voting latency, the round trips within a quorum, and the clients' load.
+ * So a leader cannot raise its own timeout by being slow.
  */
 final class Timeouts {
   private static final int TICKS_PER_TIMEOUT = 7;
@@ -34,6 +36,7 @@ final class Timeouts {
   private final long pacingNanos;
   private final long proofDelayNanos;
   private final List<Peer> peers;
+  private final Supplier<List<Peer>> votingPeerSupplier;
   private final SyncLatency syncLatency;
   private final long[] recentTickNanos = new long[TICKS_PER_TIMEOUT];
   private int oldestTickIndex;
@@ -44,9 +47,15 @@ final class Timeouts {
   private double recentClientBytes;
   private double loadFactor = 1;
   private long roundTripNanos;
+  private long votingRoundTripNanos;
+  private long groupRoundTripNanos;
   private long remainingWarmUpBlockCount = WARM_UP_BLOCK_COUNT;
 
-  Timeouts(ClusterConfig config, List<Peer> peers, SyncLatency syncLatency) {
+  Timeouts(
+      ClusterConfig config,
+      List<Peer> peers,
+      Supplier<List<Peer>> votingPeerSupplier,
+      SyncLatency syncLatency) {
     this.syncLatency = syncLatency;
     baseNanos = config.getSetting(Setting.LEADER_TIMEOUT_MS) * 1_000_000;
     maximumNanos =
@@ -59,6 +68,7 @@ final class Timeouts {
                 + config.getSetting(Setting.COMMIT_PROOF_INTERVAL_US))
             * 1_000;
     this.peers = peers;
+    this.votingPeerSupplier = votingPeerSupplier;
   }
 
   long getTickNanos() {
@@ -102,11 +112,30 @@ final class Timeouts {
             1,
             MAX_LOAD_FACTOR);
     recentClientBytes /= 1 + tickSeconds / LOAD_AVERAGING_SECONDS;
-    // The third largest round trip is at most an honest peer's.
-    long[] roundTrips = new long[peers.size()];
-    Arrays.setAll(roundTrips, index -> peers.get(index).roundTripNanos);
-    Arrays.sort(roundTrips);
-    roundTripNanos = roundTrips[roundTrips.length - Quorums.WEAK_QUORUM];
+    updateRoundTrips();
+  }
+
+  /**
+   * A commit needs 5 replicas that each hear 4 peers, so it takes the fourth smallest round trip of
+   * the voting peers, and the fourth smallest of their claims. While at most 2 members are absent
+   * or lying, each value is at most an honest peer's.
+   */
+  private void updateRoundTrips() {
+    roundTripNanos = selectQuorumValue(peers, peer -> peer.roundTripNanos);
+    List<Peer> votingPeers = votingPeerSupplier.get();
+    votingRoundTripNanos = selectQuorumValue(votingPeers, peer -> peer.roundTripNanos);
+    long claimedNanos = selectQuorumValue(votingPeers, peer -> peer.claimedVotingRoundTripNanos);
+    groupRoundTripNanos = Math.max(roundTripNanos, Math.max(votingRoundTripNanos, claimedNanos));
+  }
+
+  /** Returns the fourth smallest value, or 0 if there are fewer than 4 {@code candidates}. */
+  private static long selectQuorumValue(List<Peer> candidates, ToLongFunction<Peer> getValue) {
+    return candidates.stream()
+        .mapToLong(getValue)
+        .sorted()
+        .skip(Quorums.QUORUM - 2)
+        .findFirst()
+        .orElse(0);
   }
 
   /** Records how long this replica took to run a due timer, or to make a vote durable. */
@@ -133,6 +162,10 @@ final class Timeouts {
 
   long getQuorumRoundTripNanos() {
     return roundTripNanos;
+  }
+
+  long getVotingRoundTripNanos() {
+    return votingRoundTripNanos;
   }
 
   /** A leader that {@code isBusy} sends in every tick, so it needs no allowance for heartbeats. */
@@ -163,7 +196,9 @@ final class Timeouts {
   }
 
   private long getRoundNanos() {
-    return Math.max(peakDelayNanos, syncLatency.getMedianNanos()) + roundTripNanos + pacingNanos;
+    return Math.max(peakDelayNanos, syncLatency.getMedianNanos())
+        + groupRoundTripNanos
+        + pacingNanos;
   }
 
   /**

@@ -31,6 +31,7 @@ final class TestGroup {
   final SafetyChecker checker = new SafetyChecker();
   final List<TestReplica> replicas = new ArrayList<>();
   final long[] extraDelayNanos = new long[Quorums.GROUP_SIZE];
+  final long[][] linkDelayNanos = new long[Quorums.GROUP_SIZE][Quorums.GROUP_SIZE];
   final SplittableRandom random;
   final ClusterConfig config;
   MessageFilter filter;
@@ -95,6 +96,7 @@ final class TestGroup {
     links = (_, _) -> true;
     lossProbability = 0;
     Arrays.fill(extraDelayNanos, 0);
+    Arrays.stream(linkDelayNanos).forEach(row -> Arrays.fill(row, 0));
   }
 
   boolean isReachable(TestReplica sender, TestReplica recipient) {

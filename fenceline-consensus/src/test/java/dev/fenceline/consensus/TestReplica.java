@@ -175,7 +175,10 @@ final class TestReplica implements Scheduler {
     if (message != null
         && group.isReachable(this, recipient)
         && group.random.nextDouble() >= group.lossProbability) {
-      long delayNanos = group.drawLatencyNanos(group.latencyNanos) + group.extraDelayNanos[index];
+      long delayNanos =
+          group.drawLatencyNanos(group.latencyNanos)
+              + group.extraDelayNanos[index]
+              + group.linkDelayNanos[index][recipient.index];
       long dueNanos =
           lastDeliveryNanos.merge(recipient, getMonotonicNanos() + delayNanos, Math::max);
       recipient.schedule(
