@@ -12,4 +12,4 @@ because the entry stays and is confirmed after the restart.
 **Test.** `ExternalServiceIT.reportsAnExecutionOnlyOnceAnEarlierCopyOfItsDiskIsDetectable`.
 
 **Cost.** Such a request takes one more commit round and one more sync while a command is unconfirmed. A group with commands gets
-an acknowledgement every 2 s instead of every 5. Delivery itself does not wait.
+an acknowledgement every 2 s instead of every 5. Delivery itself does not wait: see [the measurements](correctness-costs.md).

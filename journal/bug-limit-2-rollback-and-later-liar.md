@@ -21,7 +21,7 @@ number of messages changed to the new exact counts.
 
 **Cost.** One message delay for each block, and 8 messages from each follower instead of 2. Commits need links between followers,
 as leader changes did before. `block_interval_percent` falls from 400 to 320, so that 5 message delays give the block interval
-that 4 gave.
+that 4 gave. [The measurements](correctness-costs.md) compare the commit path before and after.
 
 **What remains.** A rolled-back replica that contradicts itself counts as faulty until it commits in a later epoch. The first
 version of the model let it count as intact after any commit, and forked: under one faulty leader, rolled-back replicas could

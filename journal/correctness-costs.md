@@ -1,0 +1,56 @@
+# What the correctness fixes cost on the commit and delivery paths
+
+`834f8e4` against `1d6427c3`, which has [the confirmation step](bug-limit-2-rollback-and-later-liar.md),
+[the ledger's confirmed acknowledgements](bug-known-2-rollback-repeats-commands.md) and most other fixes of 0.2.0. No fix was measured by itself.
+
+## Method
+
+Three runs of each commit, alternating and beginning with `834f8e4`, on loopback on a 32-core machine that ran nothing else (a virtual AMD EPYC).
+Settings and JVM options are the defaults. Each run measures 20 s at 600 decisions/s, which is about 12,000 decisions.
+
+```sh
+bin/fenceline benchmark --groups 4 --terminals 1 --profile port --replica-cpus 0-13 --client-cpus 14-21 \
+  --rate 100 --ramp 5:25:6 --seconds 70 --warmup-seconds 50 --reference-seconds 5
+```
+
+Neither commit had AOT caches: a first attempt ended before any run, because [`train` failed](bug-user-7-start-succeeds-on-used-port.md) on the newer code until `59f96788`.
+The warm-up is also 25 s shorter than that of [the published figures](../docs/performance.md#one-terminal-4-groups-on-14-cores), so compare the columns only with each other.
+
+## Results
+
+Each cell lists the three runs in order. Times are in ms.
+
+| measure | `834f8e4` | `1d6427c3` | ratio of medians |
+| --- | --- | --- | --- |
+| single-group p50 | 14.8; 14.3; 13.4 | 12.9; 12.8; 13.2 | 0.90 |
+| single-group p99 | 26.5; 24.6; 23.3 | 23.7; 23.5; 24.0 | 0.96 |
+| multi-group p50 | 17.7; 17.0; 16.6 | 16.3; 15.9; 16.2 | 0.95 |
+| multi-group p99 | 28.9; 27.7; 25.1 | 27.2; 26.5; 27.1 | 0.98 |
+| p99.9 of all commits | 32.2; 33.3; 29.6 | 34.6; 36.8; 32.0 | 1.07 |
+| slowest commit | 39.2; 40.9; 58.3 | 49.4; 55.2; 49.0 | 1.21 |
+| `leader_queue` at the single-group p50 | 7.8; 7.2; 8.0 | 6.4; 6.6; 6.4 | 0.82 |
+| `commit_phase` at the single-group p50 | 3.7; 3.3; 2.9 | 3.3; 3.1; 3.3 | 1.00 |
+| `commit_phase` at the multi-group p99 | 6.2; 5.4; 4.8 | 6.1; 6.9; 6.8 | 1.26 |
+| launch p99 | 67.7; 65.9; 64.0 | 67.5; 64.1; 64.8 | 0.98 |
+| read p99 | 34.0; 33.5; 33.2 | 32.4; 29.9; 34.6 | 0.97 |
+| delivery p50 | 37.4; 36.7; 35.5 | 34.0; 31.1; 32.0 | 0.87 |
+| delivery p99 | 57.9; 56.3; 54.8 | 54.9; 53.8; 53.8 | 0.96 |
+| delivery p99.9 | 64.8; 65.7; 64.1 | 71.3; 70.4; 61.8 | 1.09 |
+| replica CPU time a commit | 12.63; 10.12; 9.22 | 11.57; 10.94; 10.95 | 1.08 |
+| coordinator CPU time a commit | 0.906; 0.860; 0.811 | 0.917; 0.885; 0.872 | 1.03 |
+| ledger CPU time a commit | 0.350; 0.300; 0.299 | 0.343; 0.325; 0.318 | 1.08 |
+| seconds for which the virtual CPUs waited for their host | 5.36; 0.23; 0.13 | 0.23; 0.21; 0.23 | |
+
+In all six runs `check` passed, no decision was refused or unknown, and no leader changed.
+
+- **CPU time probably rose.** The medians of the replicas and the ledger are 8% higher. Both lie inside the older commit's range, but only because of its first run,
+  whose host was contended. Against its other two runs, the replicas' median is 8% and 19% higher.
+- **Latency up to p99 did not rise.** The medians are lower because requests wait less at the leader. The likely cause is `block_interval_percent`, which fell from 400 to 320.
+- **The p99.9 is 7 to 9% higher**, but it rests on about 12 samples a run, and the ranges overlap.
+
+## Not measured
+
+- A real network. On loopback the additional message delay and packets cost little; on one-core hosts they will cost more.
+- Peak throughput.
+- The wait of a request for an unconfirmed command's state. Delivery latency does not include it.
+- Later commits, such as `1d95344c`, which defers the execution of a lone small block.
