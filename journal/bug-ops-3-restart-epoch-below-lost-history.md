@@ -13,3 +13,7 @@ acceptance reports a conflict before it signs anything. No option overrides that
 **Test.** `RestoreAcceptanceTest.refusesARestartEpochBelowThatOfAnEarlierRestore`.
 
 **Cost.** Another restore. The epoch still rests on the clock if no holder knows the earlier restore.
+
+**Still open.** With no such holder, and on hosts without the earlier `.restart-epoch` file, the group resumes and its
+receipts do not declare the earlier restore's blocks as lost.
+`RestoreLimitsTest.declaresTheLossOfAnEarlierRestoreThatNoHolderKnows` is expected to fail.

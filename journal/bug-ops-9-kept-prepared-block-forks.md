@@ -16,3 +16,6 @@ without the prepared blocks, and no option overrides it.
 **Cost.** One more page is read. A certificate above the cut cannot show the conflict by itself. The
 suspended group has already certified the kept block, so a process that holds the rival receipt can raise the fork
 alarm before the acceptance. The rerun of the script ended that way, with `GROUP_DISTRUSTED`.
+
+**Still open.** `RestoreLimitsTest.raisesNoForkAlarmBeforeTheAcceptanceOfAReplacedBlock` shows that alarm, and is
+expected to fail. The two receipts do conflict, so a fix must keep the group from certifying the block.

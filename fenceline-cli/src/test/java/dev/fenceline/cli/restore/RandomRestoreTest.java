@@ -42,6 +42,8 @@ class RandomRestoreTest {
     ALL_EFFECTS
   }
 
+  private record PartKey(int group, DecisionKey decision) {}
+
   private static final int ROUND_COUNT = 3;
 
   @TempDir Path directory;
@@ -52,6 +54,12 @@ class RandomRestoreTest {
 
   /** By group, the first block of a backup that is within retention. */
   private final Map<Integer, Integer> minimumSequences = new HashMap<>();
+
+  /** The sequence of the block in which another group's acceptance has marked a part as missing. */
+  private final Map<PartKey, Integer> remoteMarkSequences = new HashMap<>();
+
+  /** The keys of {@link #remoteMarkSequences} whose block a restore has dropped. */
+  private final Set<PartKey> droppedMarks = new HashSet<>();
 
   private SplittableRandom random;
   private Supply supply;
@@ -84,12 +92,9 @@ class RandomRestoreTest {
               .boxed()
               .toList();
       for (int group : lostGroups) {
-        EngineGroup lost = cluster.groups.get(group);
-        cluster.restoreGroup(
-            lost, random.nextInt(minimumSequences.getOrDefault(group, 0), lost.blocks.size() + 1));
+        restoreGroup(group);
       }
       Map<DecisionKey, ByteString> winners = collectKnownWinners();
-      Set<String> earlierNames = Set.copyOf(reportedNames);
       for (int group : lostGroups) {
         runWorkload(random.nextInt(20));
         acceptRestore(group);
@@ -97,9 +102,7 @@ class RandomRestoreTest {
       planner.resolveReservations();
       winners.putAll(collectAppliedWinners());
       checkOutcomes(winners);
-      planner.runs.stream()
-          .skip(firstRetainedRunIndex)
-          .forEach(run -> checkEffects(run, earlierNames));
+      planner.runs.stream().skip(firstRetainedRunIndex).forEach(this::checkEffects);
       // While another group is suspended, a reservation with an unknown verdict can block a commit.
       expectsNoLoss &= lostGroups.size() == 1;
       if (expectsNoLoss) {
@@ -158,7 +161,29 @@ class RandomRestoreTest {
         .toList();
   }
 
+  private void restoreGroup(int group) {
+    EngineGroup lost = cluster.groups.get(group);
+    int keptSequence =
+        random.nextInt(minimumSequences.getOrDefault(group, 0), lost.blocks.size() + 1);
+    cluster.restoreGroup(lost, keptSequence);
+    remoteMarkSequences.forEach(
+        (part, sequence) -> {
+          if (part.group() == group && sequence > keptSequence) {
+            droppedMarks.add(part);
+          }
+        });
+  }
+
   private void acceptRestore(int group) throws IOException {
+    cluster.isStepLost =
+        (target, step) -> {
+          if (target != group && step.hasMarkMissingPart()) {
+            PartKey part = new PartKey(target, step.getMarkMissingPart());
+            remoteMarkSequences.put(part, cluster.groups.get(target).blocks.size() + 1);
+            droppedMarks.remove(part);
+          }
+          return false;
+        };
     EngineCluster.Acceptance acceptance =
         cluster.acceptRestore(
             group,
@@ -220,7 +245,7 @@ class RandomRestoreTest {
     }
   }
 
-  private void checkEffects(Planner.Run run, Set<String> earlierNames) {
+  private void checkEffects(Planner.Run run) {
     DecisionKey decision = run.getDecision();
     DecisionOutcome outcome = cluster.groups.get(run.attempt.homeGroup()).readOutcome(decision);
     if (outcome.getKind() != OutcomeKind.COMMITTED) {
@@ -237,13 +262,12 @@ class RandomRestoreTest {
       if (appliedCount < effectCount) {
         assertThat(reportedNames).as(description).contains(decision.getName());
         Answer answer = group.readAnswer(Query.newBuilder().setAppliedEffects(decision));
-        // The home cannot tell which other group had a part that no holder names, and a
-        // participant's
-        // next restore can drop a mark. A client infers both losses from the outcome.
+        // The home cannot tell which other group had a part that no holder names. A dropped mark
+        // is a known issue (RestoreLimitsTest). A client infers both losses from the outcome.
         boolean isInferred =
             group.group != run.attempt.homeGroup()
                 && (Restores.isBranchIncomplete(decision, outcome)
-                    || earlierNames.contains(decision.getName()));
+                    || droppedMarks.contains(new PartKey(group.group, decision)));
         assertThat(
                 answer.getRefusal().getCode() == ErrorCode.EFFECTS_LOST
                     || answer.getAppliedEffects().getIsRemainderMissing()

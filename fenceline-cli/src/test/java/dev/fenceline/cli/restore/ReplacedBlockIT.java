@@ -1,6 +1,7 @@
 package dev.fenceline.cli.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -23,6 +24,7 @@ import dev.fenceline.server.storage.backup.PreparedBlocks;
 import dev.fenceline.server.storage.log.FileLog;
 import dev.fenceline.server.storage.log.LogReader;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -77,12 +79,13 @@ class ReplacedBlockIT {
       waitForBalance(101);
       cluster.kill(replicas);
       for (Principal replica : replicas) {
-        DurableFiles.deleteRecursively(cluster.getDirectory().getDataDirectory(replica));
+        Files.move(cluster.getDirectory().getDataDirectory(replica), getOldDirectory(replica));
       }
 
       LogSummary log = LogSummary.readSummary(backup.resolve(DataDirectory.LOG_DIRECTORY));
       assertThat(restartGroup(backup, log.certified().getSequence()).exitCode()).isEqualTo(1);
       restartGroup(backup, log.committed().getSequence()).getOutput();
+      assertRefusesOldDirectory(replicas.getFirst());
       cluster.start(replicas);
       assertThat(runCommand("group", "accept-restore", "--group=0").getOutput())
           .contains("after sequence=" + log.committed().getSequence());
@@ -90,6 +93,20 @@ class ReplacedBlockIT {
       waitForBalance(1_101);
       assertThat(runCommand("audit").getOutput()).contains("No conflict");
     }
+  }
+
+  private void assertRefusesOldDirectory(Principal replica) throws IOException {
+    Path data = cluster.getDirectory().getDataDirectory(replica);
+    Path restored = Files.move(data, root.resolve("restored"));
+    Files.move(getOldDirectory(replica), data);
+    assertThatThrownBy(() -> cluster.start(List.of(replica)))
+        .hasMessageContaining("is from before the group's restore");
+    DurableFiles.deleteRecursively(data);
+    Files.move(restored, data);
+  }
+
+  private Path getOldDirectory(Principal replica) {
+    return root.resolve("old-" + replica);
   }
 
   /** Leaves the log of a replica that has voted for the block, but received no certificate. */

@@ -41,6 +41,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackupsTest {
   private static final byte[] KEY = StateReader.createSequenceKey(StateReader.OUTBOX_SPACE, 5);
@@ -126,6 +127,24 @@ class BackupsTest {
       // A replica that has rejoined on an empty directory has the epoch only in its log.
       RestartMarker.writeEpoch(target, 0);
       RestartMarker.checkNotSuperseded(target, claim);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a file on the replica's own host records that its group was restored",
+      withExceptions = AssertionError.class)
+  void refusesADirectoryFromBeforeARestartOnAnotherHost() throws IOException {
+    Path otherHost = Files.createDirectory(path.resolve("other-host"));
+    try (DataDirectory source = openDirectory(path.resolve("source"));
+        DataDirectory target = openDirectory(otherHost.resolve("target"))) {
+      Files.writeString(RestartMarker.getClaimPath(otherHost, REPLICA), "1000");
+      Backups.restoreBackup(backup, manifest, target, OptionalLong.of(1000), true);
+      assertThatThrownBy(
+              () ->
+                  RestartMarker.checkNotSuperseded(
+                      source, RestartMarker.getClaimPath(path, REPLICA)))
+          .hasMessageContaining("is from before the group's restore");
     }
   }
 

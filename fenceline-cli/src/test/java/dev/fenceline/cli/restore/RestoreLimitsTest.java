@@ -1,0 +1,112 @@
+package dev.fenceline.cli.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.evidence.Fork;
+import dev.fenceline.protocol.evidence.ForkDetector;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.Receipt;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The known issues of restores. Each test has one assertion, so a failed setup is an error. */
+class RestoreLimitsTest {
+  @TempDir Path directory;
+
+  private final EngineCluster cluster = new EngineCluster();
+  private final Planner planner = new Planner(cluster);
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the wall clock orders two restart epochs if no holder knows the earlier one",
+      withExceptions = AssertionError.class)
+  void declaresTheLossOfAnEarlierRestoreThatNoHolderKnows() throws IOException {
+    planner.commitEffects(0, false, Planner.createLine(0));
+    EngineGroup original = cluster.groups.get(0);
+    cluster.restoreGroup(original, 1);
+    resumeGroup(0, List.of());
+    planner.commitEffects(0, false, Planner.createLine(0));
+    Receipt lost = cluster.groups.get(0).engine.getLastReceipt();
+    List.of(1, 2)
+        .forEach(group -> cluster.groups.set(group, new EngineGroup(cluster.config, group)));
+    cluster.groups.set(0, original.createRestored(1, lost.getEpoch() - 1));
+
+    boolean hasResumed = cluster.acceptRestore(0, directory, List.of()).hasResumed();
+
+    Receipt head = cluster.groups.get(0).engine.getLastReceipt();
+    assertThat(hasResumed && Restores.findLoss(head, lost.getEpoch(), lost.getSequence()) == null)
+        .as("the group has resumed, and its receipts do not declare the block as lost")
+        .isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A suspended group certifies its cut before the acceptance has checked it",
+      withExceptions = AssertionError.class)
+  void raisesNoForkAlarmBeforeTheAcceptanceOfAReplacedBlock() throws InvalidCertificateException {
+    planner.commitEffects(0, false, Planner.createLine(0));
+    EngineGroup deposedLeader = cluster.groups.get(0);
+    EngineGroup majority = deposedLeader.createCopy(1);
+    cluster.appendBlock(0);
+    majority.epoch++;
+    cluster.groups.set(0, majority);
+    planner.commitEffects(0, false, Planner.createLine(0));
+    cluster.restoreGroup(deposedLeader, 2);
+
+    List<Fork> alarms = new ArrayList<>();
+    ForkDetector detector = new ForkDetector(cluster.getVerifier(), alarms::add);
+    for (EngineGroup group : List.of(majority, cluster.groups.get(0))) {
+      CommitProof proof = group.createProof(group.blocks.getLast());
+      detector.observeProof(proof, cluster.getVerifier().verifyProof(proof));
+    }
+
+    assertThat(alarms).extracting(Fork::description).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An acceptance does not look for the missing parts of commits before the backup",
+      withExceptions = AssertionError.class)
+  void remembersAMissingPartThatAnotherGroupsAcceptanceHasMarked() throws IOException {
+    Planner.Run run = planner.commitEffects(0, false, Planner.createLine(0), Planner.createLine(1));
+    cluster.restoreGroup(cluster.groups.get(0), 0);
+    cluster.restoreGroup(cluster.groups.get(1), 0);
+    resumeGroup(1, List.of());
+    planner.commitEffects(1, false, Planner.createLine(1));
+    int keptSequence = cluster.groups.get(1).blocks.size();
+    resumeGroup(0, planner.writeHistory(directory, List.of(run), false));
+    if (readRefusalCode(1, run) != ErrorCode.EFFECTS_LOST) {
+      throw new IllegalStateException("the acceptance of group=0 set no mark in group=1");
+    }
+
+    cluster.restoreGroup(cluster.groups.get(1), keptSequence);
+    resumeGroup(1, List.of());
+
+    assertThat(readRefusalCode(1, run)).isEqualTo(ErrorCode.EFFECTS_LOST);
+  }
+
+  private ErrorCode readRefusalCode(int group, Planner.Run run) {
+    return cluster
+        .groups
+        .get(group)
+        .readAnswer(Query.newBuilder().setAppliedEffects(run.getDecision()))
+        .getRefusal()
+        .getCode();
+  }
+
+  private void resumeGroup(int group, List<String> files) throws IOException {
+    EngineCluster.Acceptance acceptance = cluster.acceptRestore(group, directory, files);
+    if (!acceptance.hasResumed()) {
+      throw new IllegalStateException(acceptance.summary());
+    }
+  }
+}
