@@ -10,7 +10,8 @@ the resumption are still skipped. The replay's end falls to the last kept block.
 state yet, instead of `UNKNOWN`.
 
 **Test.** `RestoredCommandsTest.endsAnInterruptedSkipWithTheLastCommandOfTheLostHistory` and
-`EffectConsumerTest.endsAReplayAtTheLastBlockThatARestoreHasKept`.
+`EffectConsumerTest.endsAReplayAtTheLastBlockThatARestoreHasKept`. The reproduction script was adapted: it adds
+`--ignore-unreachable`, because a recovered shard counts as an incomplete holder.
 
 **Cost.** `--through-sequence` above 0 needs the group's quorum. A recovery that an earlier release left unfinished has no epoch,
 and keeps the rule by sequence.

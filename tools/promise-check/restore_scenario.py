@@ -36,15 +36,17 @@ class RestoreScenario:
         self.workload.are_streams_paused = True
         lost_stream = EffectStream(self.workload.streams[0].terminal, self.calls, "lost_stream")
         self.wait_for_outcomes(50)
-        self.wait_for_ledger()
+        self.wait_for_ledger(max(self.select_sequences(self.collect_certificates(0)).values()))
         self.cluster.kill_members([LEDGER_NAME])
         self.wait_for_outcomes(50)
         lost_stream.follow_for(self.gateway, 4)
         self.cluster.kill_members(self.replicas)
         fault: Json = {"kind": "restore", "group": self.group, "start_us": get_time_us()}
         fault |= {"has_no_quorum": True, "kept_sequence": kept_sequence}
-        self.cluster.start_members([LEDGER_NAME])
         self.restore_group(kept_sequence)
+        self.run_group_command("external", "recover", "--index", 0, "--commands", "execute")
+        self.cluster.start_members([LEDGER_NAME])
+        self.wait_for_ledger(kept_sequence)
         self.log.append_row(fault | self.accept_restore())
         self.workload.are_streams_paused = False
         self.wait_for_outcomes(200)
@@ -81,9 +83,7 @@ class RestoreScenario:
         ):
             raise TimeoutError(f"P5: group={self.group} did not reach {outcome_count=}")
 
-    def wait_for_ledger(self) -> None:
-        sequence = max(self.select_sequences(self.collect_certificates(0)).values())
-
+    def wait_for_ledger(self, sequence: int) -> None:
         def has_caught_up() -> bool:
             rows = read_ledger_record(self.cluster.directory, self.group)
             return any(row["sequence"] >= sequence for row in rows)

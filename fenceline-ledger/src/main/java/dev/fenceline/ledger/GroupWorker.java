@@ -171,7 +171,9 @@ final class GroupWorker {
   /** Call it on the worker thread. */
   LedgerStatus readStatus() throws IOException {
     LedgerStatus.Builder status =
-        ledger.getDurableState().getStatus().toBuilder().setStreamError(streamError);
+        ledger.getDurableState().getStatus().toBuilder()
+            .setStreamError(streamError)
+            .setIsPositionUnverified(!isVerified);
     Evidence currentEvidence = evidence;
     return (currentEvidence == null ? status : status.setEvidence(currentEvidence)).build();
   }

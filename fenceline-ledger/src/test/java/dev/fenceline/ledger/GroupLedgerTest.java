@@ -11,6 +11,7 @@ import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.client.stream.VerifiedBlock;
 import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.ledger.storage.Journal;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.Applied;
@@ -45,6 +46,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class GroupLedgerTest {
   private static final String BERTH = "T01/quay/berth";
@@ -269,6 +271,37 @@ final class GroupLedgerTest {
       Path truncated = Files.write(listSegments().getFirst(), new byte[0]);
       assertThatThrownBy(() -> readRecord(ledger)).hasMessageContaining(truncated.toString());
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing records which segments retention has deleted",
+      withExceptions = AssertionError.class)
+  void reportsAMissingOldestSegmentWithinRetention() throws IOException {
+    try (GroupLedger ledger = openLedger(SMALL_SEGMENTS)) {
+      applyThrough(ledger, 100);
+    }
+    Path missing = listSegments().getFirst();
+    Files.delete(missing);
+    assertThatThrownBy(() -> openLedger(SMALL_SEGMENTS).close())
+        .hasMessage(missing + " is missing");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each refusal repeats the outage's reason and the decision",
+      withExceptions = AssertionError.class)
+  void boundsTheEntryOfRefusedCommandsByTheSizeOfTheirBlock() throws IOException {
+    Effect[] commands = new Effect[Limits.MAX_EFFECTS_PER_BRANCH];
+    Arrays.fill(commands, new Effect.ExternalCommand(CRANE, "move"));
+    String reason = "x".repeat(Limits.MAX_TEXT_BYTES);
+    try (GroupLedger ledger = openLedger(ONE_SEGMENT)) {
+      ledger.setOutage(
+          Outage.newBuilder().setResource(CRANE).setIsDown(true).setReason(reason).build());
+      applyBlock(ledger, 1, 1, commands);
+    }
+    long resultBytes = createBlock(1, 1, commands).results().getFirst().size();
+    assertThat(Files.size(listSegments().getFirst())).isLessThan(10 * resultBytes);
   }
 
   @Test

@@ -109,17 +109,27 @@ final class LedgerHistory {
         && !streamError.startsWith(DeliveryException.Code.RESTORE_PENDING.name())) {
       throw new IOException("its delivery has stopped with " + streamError);
     }
+    if (status.getIsPositionUnverified() && !isDeclaredCurrent(status, head)) {
+      throw new IOException(
+          ("group=%d has not confirmed the shard's position since the shard started, so its data may be an old copy that lacks delivered blocks after sequence=%d."
+                  + " If the shard has the data on which it last ran, stop it, run `fenceline external recover --directory D --index I --group %1$d --commands execute`, and start it")
+              .formatted(head.getGroup(), status.getSequence()));
+    }
   }
 
-  /**
-   * Only the last recovery can be in progress, and none ends while the group is suspended. One that
-   * executes commands and covers this restore declares the shard's data current.
-   */
+  /** Only the last recovery can be in progress, and none ends while the group is suspended. */
   private static boolean mayLackBlocks(LedgerStatus status, Receipt head) {
+    return !status.getRecoveriesList().getLast().getIsComplete()
+        && !isDeclaredCurrent(status, head);
+  }
+
+  /** Returns whether the last recovery executes commands and covers the restore in {@code head}. */
+  private static boolean isDeclaredCurrent(LedgerStatus status, Receipt head) {
+    if (status.getRecoveriesCount() == 0) {
+      return false;
+    }
     LedgerRecovery recovery = status.getRecoveriesList().getLast();
-    boolean isDeclaredCurrent =
-        !recovery.getSkipsCommands() && recovery.getEndEpoch() > Restores.getRestartEpoch(head);
-    return !recovery.getIsComplete() && !isDeclaredCurrent;
+    return !recovery.getSkipsCommands() && recovery.getEndEpoch() > Restores.getRestartEpoch(head);
   }
 
   /** Returns the default instance if the shard has no receipt. It is unverified. */

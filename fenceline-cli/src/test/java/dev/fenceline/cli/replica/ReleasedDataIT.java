@@ -86,6 +86,9 @@ class ReleasedDataIT extends ReleasedDataTestBase {
             "--keep-prepared-blocks=" + keepsPreparedBlocks)
         .getOutput();
     try (LocalCluster cluster = new LocalCluster(directory)) {
+      cluster.start(directory.getConfig().getPrincipals(Principal.Role.REPLICA));
+      runOnCluster("external", "recover", "--index=0", "--group=0", "--commands=execute")
+          .getOutput();
       cluster.startWithoutGateway();
       assertThat(
               runOnCluster("group", "accept-restore", "--group=0", "--history", history)

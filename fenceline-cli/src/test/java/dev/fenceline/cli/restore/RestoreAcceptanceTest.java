@@ -256,6 +256,20 @@ class RestoreAcceptanceTest {
   }
 
   @Test
+  void staysSuspendedIfAShardMayRunOnAnOldCopyOfItsData() throws IOException {
+    planner.commitEffects(0, false, Planner.createLine(0));
+    cluster.recordBlocks(0);
+    planner.commitEffects(0, false, Planner.createLine(0));
+    restoreGroup(0, 0);
+    cluster.ledgerStatus.setIsPositionUnverified(true).setStreamError("RESTORE_PENDING: group=0");
+    assertSuspended(List.of(), "its data may be an old copy");
+    var recovery = cluster.ledgerStatus.addRecoveriesBuilder().setEndEpoch(1).setIsComplete(true);
+    assertSuspended(List.of(), "its data may be an old copy");
+    recovery.setEndEpoch(cluster.groups.get(0).epoch + 1).setIsComplete(false);
+    acceptRestore(0, List.of());
+  }
+
+  @Test
   void remembersAMissingPartAcrossASecondRestore() throws IOException {
     Planner.Run run = planner.commitEffects(0, false, Planner.createLine(0), Planner.createLine(1));
     for (int restoreCount = 0; restoreCount < 2; restoreCount++) {

@@ -129,6 +129,11 @@ class RestoreIT {
     assertThat(refused.exitCode()).isEqualTo(1);
     assertThat(refused.output()).contains("UNREACHABLE: the external service");
     cluster.start(List.of(LEDGER));
+    CommandResult unverified = runCommand("group", "accept-restore", "--group=0");
+    assertThat(unverified.exitCode()).isEqualTo(1);
+    assertThat(unverified.output()).contains("its data may be an old copy");
+    cluster.stopMember(LEDGER);
+    startLedgerWithCurrentData();
     assertThat(runCommand("group", "accept-restore", "--group=0").getOutput())
         .contains("NOT ASKED: " + APPLICATION, "Accepted");
     assertThat(runCommand("group", "accept-restore", "--group=0").getOutput())
@@ -179,7 +184,7 @@ class RestoreIT {
 
     Path history = writeHistory(recorded, createLease(100));
     restoreGroup(0);
-    cluster.start(List.of(LEDGER));
+    startLedgerWithCurrentData();
 
     assertThat(
             runCommand(
@@ -240,6 +245,11 @@ class RestoreIT {
         .getOutput();
     cluster.start(replicas);
     assertSubscriptionFails("RESTORE_PENDING");
+  }
+
+  private void startLedgerWithCurrentData() throws Exception {
+    runCommand("external", "recover", "--index=0", "--group=0", "--commands=execute").getOutput();
+    cluster.start(List.of(LEDGER));
   }
 
   private void subscribeAgain() {

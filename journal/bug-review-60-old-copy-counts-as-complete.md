@@ -1,0 +1,16 @@
+# `accept-restore` took a shard on an old copy for a complete holder
+
+Found by a model-run fixer of the ledger, by reading, and reproduced in a unit test. The group resumed without the commits that only
+the shard's newer directory had, and the command reported no incomplete holder. Such a decision could get a second winner.
+
+**Cause.** Only the group's acknowledgements expose an old copy, and a restore discards them. A shard that started after the
+failure reported `RESTORE_PENDING`, exactly like one that had kept running.
+
+**Fix.** The status says whether the process has passed the position check. If it has not, the shard is an incomplete holder,
+unless `external recover --commands execute` has declared its data current during this suspension. Its record is still imported.
+
+**Test.** `RestoreAcceptanceTest.staysSuspendedIfAShardMayRunOnAnOldCopyOfItsData`, and `RestoreIT` with a restarted shard.
+`RestoreIT`, `ReleasedDataIT` and the restore scenario of `tools/promise-check` restart an intact shard, and now make that declaration.
+
+**Cost.** An intact shard that has restarted since the failure needs one `external recover`. Before, it needed that only if it
+lacked a command. Reproduction scripts that restart the shard need the same step. A wrong declaration is not detected.
