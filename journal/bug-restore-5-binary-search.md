@@ -10,7 +10,8 @@ current block's numbers and an old timestamp, so the search took everything befo
 case, but the search had failed in three ways, and a wrong start is silent.
 
 **Test.** `RestoreAcceptanceTest.findsThePartsThatPrecedeAnotherGroupsReconstructedOutcomes`, and `RandomRestoreTest`
-with records in the format of 0.1.0.
+with records in the format of 0.1.0. A review put the binary search back, and both passed. The first now appends 300
+blocks, so that the search starts among the reconstructed outcomes, and fails with it. The second's 120 seeds do not.
 
 **Cost.** The time of `accept-restore`, and of `audit` on a suspended group, grows with the other groups' retained
 history, and the group is suspended meanwhile.

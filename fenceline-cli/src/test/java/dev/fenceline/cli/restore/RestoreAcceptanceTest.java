@@ -93,6 +93,8 @@ class RestoreAcceptanceTest {
     restoreGroup(0, 0);
     restoreGroup(1, 1);
     acceptRestore(0, List.of());
+    // The middle of group 0's history is then among its 200 reconstructed outcomes.
+    IntStream.range(0, 300).forEach(_ -> cluster.appendBlock(0));
     acceptRestore(1, List.of());
     fees.forEach(this::assertKeepsWinner);
   }
