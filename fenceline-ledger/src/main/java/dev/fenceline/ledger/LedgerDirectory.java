@@ -79,8 +79,9 @@ public final class LedgerDirectory {
     createRoot();
     Path directory = getGroupDirectory(group);
     Path replacement = createSiblingPath(directory, "new");
+    boolean isCopyComplete = false;
     if (keepsIntactPrefix) {
-      Journal.copyIntactPrefix(directory, replacement);
+      isCopyComplete = Journal.copyIntactPrefix(directory, replacement);
     } else {
       Journal.format(replacement);
     }
@@ -90,7 +91,9 @@ public final class LedgerDirectory {
         new GroupLedger(
             replacement, group, new GroupLedger.Options(Duration.ZERO), Runnable::run)) {
       ledger.setAssignment(GroupAssignments.getAssignment(config, principal, group));
-      ledger.addRecovery(recovery);
+      boolean hasLostEntries =
+          !isCopyComplete || ledger.getDurableState().getRecoveries().hasLostEntries();
+      ledger.addRecovery(recovery.toBuilder().setHasLostEntries(hasLostEntries).build());
       keptSequence = ledger.getDurableState().getPosition(group).getSequence();
     }
     replaceDirectory(directory, replacement);

@@ -123,13 +123,18 @@ final class LedgerHistory {
         && !isDeclaredCurrent(status, head);
   }
 
-  /** Returns whether the last recovery executes commands and covers the restore in {@code head}. */
+  /**
+   * Returns whether the last recovery has kept every entry, executes commands and covers the
+   * restore in {@code head}.
+   */
   private static boolean isDeclaredCurrent(LedgerStatus status, Receipt head) {
     if (status.getRecoveriesCount() == 0) {
       return false;
     }
     LedgerRecovery recovery = status.getRecoveriesList().getLast();
-    return !recovery.getSkipsCommands() && recovery.getEndEpoch() > Restores.getRestartEpoch(head);
+    return !recovery.getHasLostEntries()
+        && !recovery.getSkipsCommands()
+        && recovery.getEndEpoch() > Restores.getRestartEpoch(head);
   }
 
   /** Returns the default instance if the shard has no receipt. It is unverified. */

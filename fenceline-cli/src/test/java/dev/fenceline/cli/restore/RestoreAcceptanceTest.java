@@ -272,6 +272,15 @@ class RestoreAcceptanceTest {
   }
 
   @Test
+  void staysSuspendedIfARecoveryHasDiscardedEntries() throws IOException {
+    planner.commitEffects(0, false, Planner.createLine(0));
+    restoreGroup(0, 0);
+    long endEpoch = cluster.groups.get(0).epoch + 1;
+    cluster.ledgerStatus.addRecoveriesBuilder().setEndEpoch(endEpoch).setHasLostEntries(true);
+    assertSuspended(List.of(), "its recovery is unfinished");
+  }
+
+  @Test
   void remembersAMissingPartAcrossASecondRestore() throws IOException {
     Planner.Run run = planner.commitEffects(0, false, Planner.createLine(0), Planner.createLine(1));
     for (int restoreCount = 0; restoreCount < 2; restoreCount++) {

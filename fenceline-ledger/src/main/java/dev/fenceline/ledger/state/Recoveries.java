@@ -27,6 +27,11 @@ public final class Recoveries {
     return !recoveries.isEmpty() && !recoveries.getLast().getIsComplete();
   }
 
+  /** Returns whether the recovery in progress has yet to replace entries that the journal lost. */
+  public boolean hasLostEntries() {
+    return isInProgress() && recoveries.getLast().getHasLostEntries();
+  }
+
   /** Returns the last block that the recovery in progress may repeat. */
   public Position getReplayEnd(int group) {
     if (!isInProgress()) {

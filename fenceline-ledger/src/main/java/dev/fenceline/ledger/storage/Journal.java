@@ -89,8 +89,10 @@ public final class Journal implements Closeable {
    * Gives the new directory {@code target} the snapshot of {@code source}, if that is intact, and
    * the entries before the first damage after it, without those before a missing older segment. It
    * links complete files, and does not change {@code source}.
+   *
+   * @return whether {@code target} reaches the last entry that {@code source} has synced
    */
-  public static void copyIntactPrefix(Path source, Path target) throws IOException {
+  public static boolean copyIntactPrefix(Path source, Path target) throws IOException {
     Files.createDirectory(target);
     long firstKey = Segments.getNextKey(new SnapshotFile(source).linkIfIntact(target));
     JournalScan scan = new JournalScan(source, firstKey, _ -> {});
@@ -109,6 +111,12 @@ public final class Journal implements Closeable {
       output.truncate(end.offset()).force(false);
     }
     end.createFile(target);
+    try {
+      scan.checkComplete();
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** A sync that failed in an earlier process leaves pages that are readable but marked clean. */

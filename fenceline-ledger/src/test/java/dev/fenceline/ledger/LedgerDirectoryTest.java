@@ -1,0 +1,65 @@
+package dev.fenceline.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.ClusterGenerator;
+import dev.fenceline.protocol.config.ClusterLayout;
+import dev.fenceline.protocol.wire.LedgerRecovery;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class LedgerDirectoryTest {
+  private LedgerDirectory ledgerDirectory;
+  private Path groupDirectory;
+
+  @BeforeEach
+  void formatDirectory(@TempDir Path root) throws IOException {
+    ClusterDirectory directory =
+        new ClusterGenerator(ClusterLayout.createLocal(1, 1, 1, 1, 15_900), Map.of())
+            .writeTo(root.resolve("cluster"));
+    Principal shard = Principal.ofConsumer(0);
+    groupDirectory = directory.getDataDirectory(shard).resolve("group-0");
+    ledgerDirectory = new LedgerDirectory(directory, shard);
+    ledgerDirectory.format();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void marksARecoveryThatDiscardsEntriesAndEachOneThatSupersedesIt(boolean isRebuild)
+      throws IOException {
+    assertThat(recoverGroup(true).getHasLostEntries()).isFalse();
+    if (!isRebuild) {
+      Path segment = groupDirectory.resolve("00000000000000000001.journal");
+      byte[] bytes = Files.readAllBytes(segment);
+      bytes[bytes.length - 1] ^= 1;
+      Files.write(segment, bytes);
+    }
+    assertThat(recoverGroup(!isRebuild).getHasLostEntries()).isTrue();
+    assertThat(recoverGroup(true).getHasLostEntries()).isTrue();
+  }
+
+  @Test
+  void marksTheRecoveryOfAMissingDirectory() throws IOException {
+    Files.move(groupDirectory, groupDirectory.resolveSibling("moved"));
+    assertThat(recoverGroup(true).getHasLostEntries()).isTrue();
+  }
+
+  private LedgerRecovery recoverGroup(boolean keepsIntactPrefix) throws IOException {
+    ledgerDirectory.recoverGroup(
+        0, LedgerRecovery.newBuilder().setThroughSequence(9).build(), keepsIntactPrefix);
+    try (GroupLedger ledger =
+        ledgerDirectory.openGroup(0, new GroupLedger.Options(Duration.ofDays(1)), Runnable::run)) {
+      return ledger.getDurableState().getStatus().getRecoveriesList().getLast();
+    }
+  }
+}
