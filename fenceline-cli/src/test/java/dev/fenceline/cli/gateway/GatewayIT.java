@@ -308,6 +308,29 @@ class GatewayIT {
   }
 
   @Test
+  void commitsNoBranchThatWasWithdrawnFromTheNamedLaunch() throws Exception {
+    ObjectNode launch = createDecision("retried");
+    addBranch(launch, createLease("T01/quay-1/berth-withdrawn", 0, 1));
+    addBranch(launch, createLease("T01/quay-1/berth-kept", 0, 1));
+    gateway.postJson("/v1/decisions/launch", launch, 200);
+    JsonNode retried = gateway.postJson("/v1/decisions/launch", launch, 200);
+    List<JsonNode> branchIds = retried.findValues("branch_id");
+    ObjectNode commit = createDecision("retried").set("launch_id", retried.get("launch_id"));
+    gateway.postJson(
+        "/v1/decisions/withdraw-branch",
+        commit.deepCopy().set("branch_id", branchIds.getFirst()),
+        200);
+
+    commit.putArray("branch_ids").addAll(branchIds);
+    assertThat(gateway.postJson("/v1/decisions/commit", commit, 409).get("code").asText())
+        .isEqualTo("NOT_LAUNCHED");
+    gateway.postJson("/v1/decisions/commit", commit.deepCopy().without("launch_id"), 409);
+    commit.putArray("branch_ids").add(branchIds.getLast());
+    assertThat(gateway.postJson("/v1/decisions/commit", commit, 200).get("branch_id"))
+        .isEqualTo(branchIds.getLast());
+  }
+
+  @Test
   void explainsARejection() throws Exception {
     ObjectNode expectation =
         Json.MAPPER

@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 
 /** The routes under {@code /v1/decisions}. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -138,11 +139,11 @@ public final class DecisionRoutes {
       launches.withdrawBranch(launch, branchId);
       branchLog.addWithdrawal(launch.getId(), branchId);
     }
-    if (!isNamed) {
-      launches.listLaunches(id).stream()
-          .filter(other -> other.getBranchIds().contains(branchId))
-          .forEach(other -> launches.discardBranch(other, branchId));
-    }
+    BiConsumer<Decision, BranchId> action =
+        isNamed ? launches::markAmbiguous : launches::discardBranch;
+    launches.listLaunches(id).stream()
+        .filter(other -> other.getBranchIds().contains(branchId))
+        .forEach(other -> action.accept(other, branchId));
     return awaitSpeculations(launch);
   }
 
@@ -154,28 +155,42 @@ public final class DecisionRoutes {
   private CompletableFuture<Response> commitDecision(Request request) {
     JsonFields body = request.parseBody();
     DecisionId id =
-        parseDecisionId(client, body, "branch_ids", "branches", "timeout_ms", "certificate_format");
+        parseDecisionId(
+            client,
+            body,
+            "branch_ids",
+            "branches",
+            "timeout_ms",
+            "certificate_format",
+            LAUNCH_ID_FIELD);
     Duration timeout = RequestJson.parseTimeout(body);
     CertificateFormat format = RequestJson.parseCertificateFormat(body);
     if (body.hasField("branches") == body.hasField("branch_ids")) {
       throw new IllegalArgumentException(
           "expected exactly one of the fields branch_ids and branches");
     }
+    if (body.hasField("branches") && body.hasField(LAUNCH_ID_FIELD)) {
+      throw new IllegalArgumentException("launch_id needs branch_ids instead of branches");
+    }
     CompletableFuture<? extends Outcome> outcome =
         body.hasField("branches")
             ? client.commit(id, RequestJson.parseBranches(body), timeout, format, branchLog)
-            : commitLaunch(
-                id, body.getList("branch_ids", RequestJson::parseBranchId), timeout, format);
+            : commitLaunch(id, body, timeout, format);
     return outcome.thenApply(result -> finishDecision(id, result));
   }
 
   private CompletableFuture<Outcome> commitLaunch(
-      DecisionId id, List<BranchId> ranking, Duration timeout, CertificateFormat format) {
+      DecisionId id, JsonFields body, Duration timeout, CertificateFormat format) {
+    List<BranchId> ranking = body.getList("branch_ids", RequestJson::parseBranchId);
     if (ranking.isEmpty()) {
       throw new IllegalArgumentException("branch_ids is empty");
     }
-    Decision launch = launches.findLaunch(id, ranking).orElse(null);
-    if (launch == null) {
+    Decision launch =
+        (body.hasField(LAUNCH_ID_FIELD)
+                ? launches.findNamedLaunch(id, body.getText(LAUNCH_ID_FIELD))
+                : launches.findLaunch(id, ranking))
+            .orElse(null);
+    if (launch == null || !launch.getBranchIds().containsAll(ranking)) {
       return readEarlierOutcome(id, ranking, timeout);
     }
     // A launch commits with its own kind of date, but that of the request names the decision.

@@ -10,8 +10,10 @@ import dev.fenceline.protocol.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -45,10 +48,15 @@ final class LaunchRegistry {
     long lastUseNanos;
   }
 
-  /** A launch's name and first branches, and what it counts against the budget. */
+  /**
+   * A launch's name and first branches, and what it counts against the budget.
+   *
+   * @param ambiguousIds its branches that a request has withdrawn from another launch only
+   */
   private record Usage(
       String launchId,
       List<BranchId> initialIds,
+      Set<BranchId> ambiguousIds,
       long launchBytes,
       Map<BranchId, Integer> addedBranchBytes) {}
 
@@ -77,7 +85,9 @@ final class LaunchRegistry {
     ensureCapacity(launchBytes);
     Decision launch = launcher.get();
     String launchId = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
-    usages.put(launch, new Usage(launchId, launch.getBranchIds(), launchBytes, new HashMap<>()));
+    usages.put(
+        launch,
+        new Usage(launchId, launch.getBranchIds(), new HashSet<>(), launchBytes, new HashMap<>()));
     usedBytes += launchBytes;
     Entry entry = entries.computeIfAbsent(getKey(launch), id -> new Entry());
     markUsed(getKey(launch), entry);
@@ -101,6 +111,7 @@ final class LaunchRegistry {
   /** Throws {@link FencelineException} if a commit of {@code launch} has started. */
   void withdrawBranch(Decision launch, BranchId branchId) {
     launch.withdrawBranch(branchId);
+    getUsage(launch).ambiguousIds().remove(branchId);
     usedBytes -=
         Objects.requireNonNullElse(getUsage(launch).addedBranchBytes().remove(branchId), 0);
   }
@@ -112,6 +123,11 @@ final class LaunchRegistry {
     } catch (FencelineException exception) {
       closeLaunch(launch);
     }
+  }
+
+  /** Keeps a commit without a launch id from taking a branch that its sender may have withdrawn. */
+  void markAmbiguous(Decision launch, BranchId branchId) {
+    getUsage(launch).ambiguousIds().add(branchId);
   }
 
   /** Lets new launches replace one that is kept only for the retry of its commit. */
@@ -128,6 +144,7 @@ final class LaunchRegistry {
   Optional<Decision> findLaunch(DecisionId id, List<BranchId> branchIds) {
     return listLaunches(id).stream()
         .filter(launch -> launch.getBranchIds().containsAll(branchIds))
+        .filter(launch -> Collections.disjoint(getUsage(launch).ambiguousIds(), branchIds))
         .min(
             Comparator.comparing(launch -> launch.getId().isDateImplicit() != id.isDateImplicit()));
   }
