@@ -33,6 +33,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -316,6 +318,31 @@ final class ExternalServiceIT extends ScriptedGroupFixture {
                 .getEntries(0)
                 .getResultsList())
         .isEqualTo(group.getBlock(1).results());
+  }
+
+  @Test
+  void returnsRefusalsOfReplacedBlocksThatExceedAFrame() {
+    int blockCount = 40;
+    int commandCount = 256;
+    operator.setOutage(ACCOUNT, true, "r".repeat(1_000)).join();
+    for (int index = 0; index < blockCount; index++) {
+      SampleBranch branch =
+          new SampleBranch(
+              directory.getConfig(),
+              SampleBranch.createDecision(directory.getConfig(), 0, "refused-" + index),
+              Collections.nCopies(commandCount, new Effect.ExternalCommand(ACCOUNT, "move")));
+      long[] versions = new long[commandCount];
+      Arrays.fill(versions, index + 1);
+      group.appendBlock(branch.createApplied(0, index + 1, versions));
+      awaitDelivery();
+    }
+    SigningGroup lost = group;
+    group = lost.createRestoredGroup(1);
+    group.reinstateBlocks(lost, blockCount);
+    sources.forEach(source -> source.setGroup(group));
+    awaitDelivery();
+    assertThat(readRecord().filter(line -> line.get("type").asText().equals("refusal")).count())
+        .isEqualTo((long) blockCount * commandCount);
   }
 
   @Test

@@ -220,8 +220,10 @@ public final class LedgerClient implements AutoCloseable {
         .thenApply(LedgerReply::getStatus);
   }
 
+  /** Returns a page that has all entries of its last sequence. */
   public CompletableFuture<LedgerRecordPage> readRecordPage(int group, LedgerRecordQuery query) {
-    return readRecordPage(group, query, ByteString.EMPTY);
+    return readRecordPage(group, query, ByteString.EMPTY)
+        .thenCompose(page -> completeRecordPage(group, query, page));
   }
 
   /**
@@ -303,6 +305,27 @@ public final class LedgerClient implements AutoCloseable {
         .anyMatch(
             effect ->
                 effect instanceof Effect.ExternalCommand && effect.resource().equals(resource));
+  }
+
+  private CompletableFuture<LedgerRecordPage> completeRecordPage(
+      int group, LedgerRecordQuery query, LedgerRecordPage page) {
+    if (page.getNextEntryIndex() == 0) {
+      return CompletableFuture.completedFuture(page);
+    }
+    LedgerRecordQuery next =
+        query.toBuilder()
+            .setFromSequence(page.getNextSequence())
+            .setEntryIndex(page.getNextEntryIndex())
+            .build();
+    return readRecordPage(group, next)
+        .thenApply(
+            rest ->
+                rest.toBuilder()
+                    .clearEntries()
+                    .addAllEntries(page.getEntriesList())
+                    .addAllEntries(rest.getEntriesList())
+                    .setNextSequence(Math.max(rest.getNextSequence(), page.getNextSequence() + 1))
+                    .build());
   }
 
   /** Repeats the query until it has all fragments of an oversized first entry. */

@@ -5,7 +5,6 @@ import dev.fenceline.client.stream.AppliedCursor;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.protocol.Fragments;
-import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.CommandRefusal;
@@ -32,13 +31,13 @@ public record JournalView(List<Segment> segments, long firstRetainedSequence) {
    */
   public record Segment(Path file, long maxSize, long firstSequence, long maxSequence) {}
 
+  /** A larger entry is sent in fragments, so a page stays within a frame's limit on values. */
   private static final int PAGE_BYTES = 512 << 10;
 
   /** Throws {@link NoSuchFileException} if retention has removed a segment of this view. */
   public LedgerRecordPage readPage(LedgerRecordQuery query) throws IOException {
     LedgerRecordPage.Builder page = readEntries(query);
-    if (page.getEntriesCount() > 0
-        && page.getEntries(0).getSerializedSize() > Limits.MAX_FRAGMENT_BYTES) {
+    if (page.getEntriesCount() > 0 && page.getEntries(0).getSerializedSize() > PAGE_BYTES) {
       byte[] entry = page.getEntries(0).toByteArray();
       page.removeEntries(0)
           .setEntryFragment(Fragments.createFragment(entry, query.getFragmentOffset()));
@@ -52,6 +51,8 @@ public record JournalView(List<Segment> segments, long firstRetainedSequence) {
             .setFirstRetainedSequence(firstRetainedSequence)
             .setNextSequence(query.getFromSequence());
     long byteCount = 0;
+    long lastSequence = -1;
+    int entryIndex = 0;
     for (Segment segment : segments) {
       try (FileChannel channel = FileChannel.open(segment.file())) {
         long previousSequence = segment.firstSequence() - 1;
@@ -65,18 +66,22 @@ public record JournalView(List<Segment> segments, long firstRetainedSequence) {
               || record.deliveredAtMicros() < query.getFromTimeUs()) {
             continue;
           }
-          // Outage entries repeat a sequence, so a page ends only where the sequence advances.
-          boolean mayEndPage = byteCount > 0 && sequence >= page.getNextSequence();
-          if (mayEndPage && byteCount >= PAGE_BYTES) {
-            return page.setHasMore(true);
+          // Outages, and all entries that a restore has replaced, repeat a sequence.
+          entryIndex = sequence == lastSequence ? entryIndex + 1 : 0;
+          lastSequence = sequence;
+          if (sequence == query.getFromSequence() && entryIndex < query.getEntryIndex()) {
+            continue;
+          }
+          if (byteCount >= PAGE_BYTES) {
+            return endPageBefore(page, sequence, entryIndex);
           }
           LedgerEntry entry = record.readEntry(channel, !query.getOmitResults());
           if (sequence < record.sequence()) {
             entry = removeReplacedBlocks(entry, segment, hasKeptBlocks);
           }
           entry = selectFields(entry, query);
-          if (mayEndPage && entry.getSerializedSize() > Limits.MAX_FRAGMENT_BYTES) {
-            return page.setHasMore(true);
+          if (byteCount > 0 && entry.getSerializedSize() > PAGE_BYTES) {
+            return endPageBefore(page, sequence, entryIndex);
           }
           if (sequence == record.sequence() || hasContent(entry)) {
             page.addEntries(entry).setNextSequence(sequence + 1);
@@ -93,6 +98,14 @@ public record JournalView(List<Segment> segments, long firstRetainedSequence) {
       }
     }
     return page;
+  }
+
+  private static LedgerRecordPage.Builder endPageBefore(
+      LedgerRecordPage.Builder page, long sequence, int entryIndex) {
+    if (sequence < page.getNextSequence()) {
+      page.setNextSequence(sequence).setNextEntryIndex(entryIndex);
+    }
+    return page.setHasMore(true);
   }
 
   private static LedgerEntry selectFields(LedgerEntry entry, LedgerRecordQuery query) {
