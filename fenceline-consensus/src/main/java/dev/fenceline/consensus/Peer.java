@@ -20,6 +20,7 @@ final class Peer {
   long roundTripNanos;
   long claimedQuorumRoundTripNanos;
   long claimedVotingRoundTripNanos;
+  long claimedSyncLatencyNanos;
 
   /** Whether its latest status says that it is active and hears this replica. */
   boolean claimsToVote;

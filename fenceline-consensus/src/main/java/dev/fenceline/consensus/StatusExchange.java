@@ -63,6 +63,8 @@ final class StatusExchange {
     peer.claimedQuorumRoundTripNanos = status.getQuorumRoundTripNanos();
     peer.claimedVotingRoundTripNanos =
         Math.clamp(status.getVotingRoundTripNanos(), 0, MAX_ROUND_TRIP_NANOS);
+    peer.claimedSyncLatencyNanos =
+        Math.clamp(status.getSyncLatencyNanos(), 0, SyncLatency.OVERDUE_NANOS);
     peer.claimsToVote = status.getIsActive() && status.getHearsRecipient();
     peer.claimedHistoryBoundary = Math.max(0, status.getHistoryBoundary());
     long claimedSequence = peer.claimedProof == null ? 0 : peer.claimedProof.rank().sequence();
@@ -161,6 +163,7 @@ final class StatusExchange {
             .setOffersToLead(context.ranking.isAvailable(context.ownIndex))
             .setQuorumRoundTripNanos(context.timeouts.getQuorumRoundTripNanos())
             .setVotingRoundTripNanos(context.timeouts.getVotingRoundTripNanos())
+            .setSyncLatencyNanos(context.timeouts.getSyncLatencyNanos())
             .setIsActive(context.isActive && !context.log.hasOverdueSync())
             .setHearsRecipient(context.isHeard(peer))
             .setHistoryBoundary(context.application.getHistoryBoundary())

@@ -10,7 +10,7 @@ import java.util.Deque;
  * and time does not lower it, so it still holds when a slow disk ends its next sync.
  */
 final class SyncLatency {
-  private static final long OVERDUE_NANOS = 5_000_000_000L;
+  static final long OVERDUE_NANOS = 5_000_000_000L;
 
   private final Deque<Long> pendingStartNanos = new ArrayDeque<>();
   private final Scheduler scheduler;

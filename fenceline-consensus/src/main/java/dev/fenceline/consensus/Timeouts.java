@@ -10,8 +10,8 @@ import java.util.function.ToLongFunction;
 
 /**
  * The failure detector's clock and timeouts. They adapt to what the leader cannot influence: this
- * replica's own stalls and voting latency, the round trips within a quorum, and the clients' load.
- * So a leader cannot raise its own timeout by being slow.
+ * replica's own stalls and voting latency, the round trips and syncs within a quorum, and the
+ * clients' load. So a leader cannot raise its own timeout by being slow.
  */
 final class Timeouts {
   private static final int TICKS_PER_TIMEOUT = 7;
@@ -49,6 +49,7 @@ final class Timeouts {
   private long roundTripNanos;
   private long votingRoundTripNanos;
   private long groupRoundTripNanos;
+  private long quorumSyncLatencyNanos;
   private long remainingWarmUpBlockCount = WARM_UP_BLOCK_COUNT;
 
   Timeouts(
@@ -112,20 +113,21 @@ final class Timeouts {
             1,
             MAX_LOAD_FACTOR);
     recentClientBytes /= 1 + tickSeconds / LOAD_AVERAGING_SECONDS;
-    updateRoundTrips();
+    updateQuorumLatencies();
   }
 
   /**
    * A commit needs 5 replicas that each hear 4 peers, so it takes the fourth smallest round trip of
-   * the voting peers, and the fourth smallest of their claims. While at most 2 members are absent
-   * or lying, each value is at most an honest peer's.
+   * the voting peers, and the fourth smallest of their claimed round trips and syncs. While at most
+   * 2 members are absent or lying, each value is at most an honest peer's.
    */
-  private void updateRoundTrips() {
+  private void updateQuorumLatencies() {
     roundTripNanos = selectQuorumValue(peers, peer -> peer.roundTripNanos);
     List<Peer> votingPeers = votingPeerSupplier.get();
     votingRoundTripNanos = selectQuorumValue(votingPeers, peer -> peer.roundTripNanos);
     long claimedNanos = selectQuorumValue(votingPeers, peer -> peer.claimedVotingRoundTripNanos);
     groupRoundTripNanos = Math.max(roundTripNanos, Math.max(votingRoundTripNanos, claimedNanos));
+    quorumSyncLatencyNanos = selectQuorumValue(votingPeers, peer -> peer.claimedSyncLatencyNanos);
   }
 
   /** Returns the fourth smallest value, or 0 if there are fewer than 4 {@code candidates}. */
@@ -168,6 +170,10 @@ final class Timeouts {
     return votingRoundTripNanos;
   }
 
+  long getSyncLatencyNanos() {
+    return syncLatency.getMedianNanos();
+  }
+
   /** A leader that {@code isBusy} sends in every tick, so it needs no allowance for heartbeats. */
   long getSilenceTimeoutNanos(boolean isBusy) {
     long timeoutNanos = isBusy ? TICKS_PER_BUSY_TIMEOUT * getTickNanos() : scaleForLoad(baseNanos);
@@ -196,7 +202,7 @@ final class Timeouts {
   }
 
   private long getRoundNanos() {
-    return Math.max(peakDelayNanos, syncLatency.getMedianNanos())
+    return Math.max(peakDelayNanos, Math.max(getSyncLatencyNanos(), quorumSyncLatencyNanos))
         + groupRoundTripNanos
         + pacingNanos;
   }

@@ -4,6 +4,7 @@ import static dev.fenceline.consensus.EventQueue.MILLISECOND;
 import static dev.fenceline.consensus.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -11,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The timeouts cover the links that every quorum needs, and no others. */
+/** The timeouts cover the links and disks that every quorum needs, and no others. */
 final class SlowLinkTests {
   private final TestGroup group = TestGroup.createWarm(Map.of());
 
@@ -43,6 +44,32 @@ final class SlowLinkTests {
   }
 
   @ParameterizedTest
+  @ValueSource(longs = {200, 600})
+  void keepsLeaderWithTwoReplicasDownAndOneDistantFollower(long delayMillis) {
+    group.getReplica(5).kill();
+    group.getReplica(6).kill();
+    for (int index = 0; index < 4; index++) {
+      delayLink(index, 4, delayMillis);
+    }
+    assertLeaderBecomesStable();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 300", "4, 1200", "0, 1200"})
+  void keepsLeaderWithTwoReplicasDownAndOneSlowDisk(int slowIndex, long syncMillis) {
+    group.getReplica(5).kill();
+    group.getReplica(6).kill();
+    group.extraSyncNanos[slowIndex] = syncMillis * MILLISECOND;
+    assertLeaderBecomesStable("the leader hands over", "a preferred member is available");
+  }
+
+  @Test
+  void keepsLeaderWithThreeSlowDisks() {
+    Arrays.fill(group.extraSyncNanos, 4, 7, 1200 * MILLISECOND);
+    assertLeaderBecomesStable("the leader hands over", "a preferred member is available");
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void replacesSlowLeaderThatFalsifiesRoundTripsWithAnAccomplice(boolean isAccompliceDown) {
     group.filter =
@@ -53,6 +80,7 @@ final class SlowLinkTests {
                         message.getStatus().toBuilder()
                             .setQuorumRoundTripNanos(Long.MAX_VALUE)
                             .setVotingRoundTripNanos(Long.MAX_VALUE)
+                            .setSyncLatencyNanos(Long.MAX_VALUE)
                             .setEchoedClockNanos(
                                 message.getStatus().getEchoedClockNanos() - SECOND))
                     .build()
@@ -75,14 +103,18 @@ final class SlowLinkTests {
   }
 
   private void assertLeaderBecomesStable() {
+    // A return to the preferred leader may rotate through the epochs of paused replicas.
+    assertLeaderBecomesStable("the leader hands over", "the leader is silent");
+  }
+
+  private void assertLeaderBecomesStable(String... allowedCauses) {
     group.runLoad(10 * SECOND, 100 * MILLISECOND);
     group.commitRequest(20 * SECOND);
     List<String> causes = group.getReplica(2).application.epochCauses;
     causes.clear();
 
     group.runLoad(40 * SECOND, 100 * MILLISECOND);
-    // A return to the preferred leader may rotate through the epochs of paused replicas.
-    assertThat(causes).isSubsetOf("the leader hands over", "the leader is silent");
+    assertThat(causes).isSubsetOf(allowedCauses);
     long epoch = group.getHighestEpoch();
 
     group.runLoad(60 * SECOND, 100 * MILLISECOND);

@@ -31,6 +31,7 @@ final class TestGroup {
   final SafetyChecker checker = new SafetyChecker();
   final List<TestReplica> replicas = new ArrayList<>();
   final long[] extraDelayNanos = new long[Quorums.GROUP_SIZE];
+  final long[] extraSyncNanos = new long[Quorums.GROUP_SIZE];
   final long[][] linkDelayNanos = new long[Quorums.GROUP_SIZE][Quorums.GROUP_SIZE];
   final SplittableRandom random;
   final ClusterConfig config;

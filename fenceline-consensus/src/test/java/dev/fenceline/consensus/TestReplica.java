@@ -157,8 +157,8 @@ final class TestReplica implements Scheduler {
   }
 
   private void runAfterSync(Runnable task) {
-    lastSyncNanos =
-        Math.max(lastSyncNanos, getMonotonicNanos() + group.drawLatencyNanos(group.syncNanos));
+    long durationNanos = group.drawLatencyNanos(group.syncNanos) + group.extraSyncNanos[index];
+    lastSyncNanos = Math.max(lastSyncNanos, getMonotonicNanos() + durationNanos);
     schedule(lastSyncNanos - getMonotonicNanos(), task);
   }
 
