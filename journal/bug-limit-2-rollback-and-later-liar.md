@@ -19,7 +19,8 @@ rejected: only 4 answer in this schedule.
 answers `UNKNOWN`; the tester's script took that for a failed set-up, so a copy accepts it. Two bounds of `NormalPathTests` on the
 number of messages changed to the new exact counts.
 
-**Cost.** One message delay for each block, and 8 messages from each follower instead of 2. Commits need links between followers,
+**Cost.** One message delay for each block, and 8 messages from each follower instead of 2. With overlapping blocks, a follower's messages
+rise from 1 to 8 for each block. Commits need links between followers,
 as leader changes did before. `block_interval_percent` falls from 400 to 320, so that 5 message delays give the block interval
 that 4 gave. [The measurements](correctness-costs.md) compare the commit path before and after.
 
