@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The timeouts cover the links and disks that every quorum needs, and no others. */
 final class SlowLinkTests {
@@ -50,6 +51,23 @@ final class SlowLinkTests {
     group.getReplica(6).kill();
     for (int index = 0; index < 4; index++) {
       delayLink(index, 4, delayMillis);
+    }
+    assertLeaderBecomesStable();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The timeouts count a member that reports as active, although it casts no vote",
+      withExceptions = AssertionError.class)
+  void keepsLeaderWithANonvotingMemberAndOneDistantFollower() {
+    group.getReplica(6).kill();
+    group.filter =
+        (senderIndex, _, message) ->
+            senderIndex == 5
+                ? message.toBuilder().clearPrepareVotes().clearCommitVotes().build()
+                : message;
+    for (int index : List.of(0, 1, 2, 3, 5)) {
+      delayLink(index, 4, 600);
     }
     assertLeaderBecomesStable();
   }
