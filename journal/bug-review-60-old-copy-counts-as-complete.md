@@ -14,3 +14,6 @@ unless `external recover --commands execute` has declared its data current durin
 
 **Cost.** An intact shard that has restarted since the failure needs one `external recover`. Before, it needed that only if it
 lacked a command. Reproduction scripts that restart the shard need the same step. A wrong declaration is not detected.
+
+The status page's restore test restarts the shard, so it makes that declaration too. The original scripts of restore/1, 2, 3, 5, 8, 10
+and 11 now stop at the refusal; copies that follow its advice pass.

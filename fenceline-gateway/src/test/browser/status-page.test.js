@@ -348,6 +348,9 @@ test("shows the alarm of a restored group until the operator accepts it", async 
   await alarm.waitFor();
   await page.getByRole("button", { name: "Group 0: restore pending" }).waitFor();
 
+  runCommand("cluster", "stop", "--only=consumer-0");
+  runCommand("external", "recover", "--index=0", "--group=0", "--commands=execute");
+  runCommand("cluster", "start");
   runCommand("group", "accept-restore", "--group=0");
   await page.getByRole("button", { name: "Group 0: healthy" }).waitFor();
   await alarm.waitFor({ state: "hidden" });
