@@ -369,7 +369,8 @@ final class BlockExecutor {
       throws RefusalException {
     Authorizer.checkRole(sender.isReplicaOf(state.group), sender, "advance the clock");
     if (state.rules.isAtLeast(RulesVersion.V3)) {
-      state.retention.recordTimeReport(sender.index(), request.getReportedTimeMs());
+      state.retention.recordTimeReport(
+          sender.index(), request.getReportedTimeMs(), request.getUnmeasuredDurationMs());
     }
   }
 

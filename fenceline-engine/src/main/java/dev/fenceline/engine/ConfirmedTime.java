@@ -4,10 +4,7 @@ import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.wire.ConfirmedTimeState;
 import java.util.Arrays;
 
-/**
- * The time that a quorum of the group's replicas has reached on their monotonic clocks. No step of
- * a wall clock advances it, so retention takes its irreversible steps by it.
- */
+/** The highest time that a quorum of the group's replicas has reported. */
 final class ConfirmedTime {
   private final long[] reportedTimesMs = new long[Quorums.GROUP_SIZE];
   private long timeMs;

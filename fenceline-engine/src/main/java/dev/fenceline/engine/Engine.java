@@ -245,6 +245,11 @@ public final class Engine implements StateMachine {
   }
 
   @Override
+  public long getRetentionTimeMs() {
+    return state.retention.getRetentionTimeMs();
+  }
+
+  @Override
   public long findDueTimeReportMs(int replicaIndex, long steadyTimeMs) {
     return state.retention.findDueTimeReportMs(replicaIndex, steadyTimeMs);
   }

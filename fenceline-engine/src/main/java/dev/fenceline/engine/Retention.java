@@ -26,6 +26,13 @@ import java.util.TreeMap;
 final class Retention {
   private static final int MARKS_PER_RETENTION = 64;
   private static final int TIME_REPORTS_PER_RETENTION = 64;
+
+  /**
+   * The retention time is at most the retention divided by this behind the confirmed time. That
+   * exceeds what the confirmed time can gain on real time within one retention period.
+   */
+  private static final int MAX_LAG_DIVISOR = StateMachine.TIME_CATCH_UP_DIVISOR - 1;
+
   private static final int MAX_MARK_COUNT = 1024;
   private static final long MIN_FUTURE_SECONDS = 86_400;
 
@@ -38,10 +45,14 @@ final class Retention {
   private final TreeMap<Integer, Long> acknowledgedSequences = new TreeMap<>();
   private final TreeMap<Integer, UnsettledDates> unsettledDates = new TreeMap<>();
 
-  /** Samples of the retention time at blocks that are not pruned, in ascending order. */
+  /** Samples of the time at blocks that are not pruned, in ascending order. */
   private final ArrayDeque<RetentionMark> marks;
 
+  /** Catches up with the wall clocks, at a limited rate. A pause is measured from it. */
   private final ConfirmedTime confirmedTime;
+
+  /** Never catches up, so it excludes both outages and steps of the wall clocks. */
+  private final ConfirmedTime measuredTime;
 
   /** The highest block time outside a pause. The confirmed time never exceeds it. */
   private long timeMs;
@@ -70,8 +81,11 @@ final class Retention {
     forwardJumpMs = config.getSetting(Setting.CLOCK_JUMP_THRESHOLD_SECONDS) * 1000;
     timeMs = state.getTimeMs();
     confirmedTime = new ConfirmedTime(state.getConfirmedTime());
+    measuredTime =
+        new ConfirmedTime(
+            state.hasMeasuredTime() ? state.getMeasuredTime() : state.getConfirmedTime());
     if (!state.hasConfirmedTime()) {
-      confirmedTime.resetTime(timeMs);
+      confirmTime(timeMs);
     }
     pausedAtSequence = state.getPausedAtSequence();
     prunedSequence = state.getPrunedSequence();
@@ -103,7 +117,7 @@ final class Retention {
       contradictedTimeMs = Math.max(contradictedTimeMs, timeMs);
       unconfirmedStartMs = blockTimeMs;
       timeMs = blockTimeMs;
-      confirmedTime.resetTime(timeMs);
+      confirmTime(timeMs);
       marks.clear();
     }
     if (sequence == 1 || isBlockTimePlausible()) {
@@ -112,9 +126,20 @@ final class Retention {
       pausedAtSequence = sequence;
     }
     if (!rules.isAtLeast(RulesVersion.V3)) {
-      confirmedTime.resetTime(timeMs);
+      confirmTime(timeMs);
     }
     confirmStartIfDue();
+  }
+
+  private void confirmTime(long newTimeMs) {
+    confirmedTime.resetTime(newTimeMs);
+    measuredTime.resetTime(newTimeMs);
+  }
+
+  /** Returns the time by which the date floor rises and rows are deleted. */
+  long getRetentionTimeMs() {
+    long maxLagMs = retentionSeconds * 1000 / MAX_LAG_DIVISOR;
+    return Math.max(measuredTime.getTimeMs(), confirmedTime.getTimeMs() - maxLagMs);
   }
 
   long getConfirmedTimeMs() {
@@ -133,9 +158,12 @@ final class Retention {
   }
 
   /** Ignores a time that no block has had, as in the replay of a report from a wrong start. */
-  void recordTimeReport(int replicaIndex, long reportedTimeMs) {
-    if (reportedTimeMs <= timeMs) {
+  void recordTimeReport(int replicaIndex, long reportedTimeMs, long unmeasuredDurationMs) {
+    if (reportedTimeMs <= timeMs
+        && unmeasuredDurationMs >= 0
+        && unmeasuredDurationMs <= reportedTimeMs) {
       confirmedTime.addReport(replicaIndex, reportedTimeMs);
+      measuredTime.addReport(replicaIndex, reportedTimeMs - unmeasuredDurationMs);
       if (isBlockTimePlausible()) {
         acceptBlockTime();
       }
@@ -153,7 +181,7 @@ final class Retention {
   }
 
   private void confirmStartIfDue() {
-    if (confirmedTime.getTimeMs() - unconfirmedStartMs >= retentionSeconds * 1000) {
+    if (getRetentionTimeMs() - unconfirmedStartMs >= retentionSeconds * 1000) {
       unconfirmedStartMs = 0;
       contradictedTimeMs = 0;
     }
@@ -167,13 +195,13 @@ final class Retention {
   void resumePruning(long expectedPausedAtSequence) {
     if (pausedAtSequence != 0 && pausedAtSequence == expectedPausedAtSequence) {
       acceptBlockTime();
-      confirmedTime.resetTime(blockTimeMs);
+      confirmTime(blockTimeMs);
     }
   }
 
   /** Returns the lowest date that the group accepts. */
   long getDateFloor() {
-    return computeDateFloor(confirmedTime.getTimeMs());
+    return computeDateFloor(getRetentionTimeMs());
   }
 
   /** Returns a date below which the group will never accept one again. */
@@ -298,7 +326,9 @@ final class Retention {
   RetentionState captureState(ExecutionRules rules) {
     RetentionState.Builder state = RetentionState.newBuilder();
     if (rules.isAtLeast(RulesVersion.V3)) {
-      state.setConfirmedTime(confirmedTime.captureState());
+      state
+          .setConfirmedTime(confirmedTime.captureState())
+          .setMeasuredTime(measuredTime.captureState());
     }
     return state
         .setTimeMs(timeMs)
@@ -336,7 +366,7 @@ final class Retention {
     long fromSequence = prunedSequence + 1;
     while (!marks.isEmpty()
         && marks.getFirst().getSequence() <= acknowledgedSequence
-        && marks.getFirst().getTimeMs() <= confirmedTime.getTimeMs() - retentionSeconds * 1000) {
+        && marks.getFirst().getTimeMs() <= getRetentionTimeMs() - retentionSeconds * 1000) {
       prunedTimestamp = marks.getFirst().getTimestamp();
       prunedSequence = marks.removeFirst().getSequence();
     }
@@ -358,7 +388,7 @@ final class Retention {
     long intervalMs = retentionSeconds * 1000 / MARKS_PER_RETENTION;
     if (marks.isEmpty()
         || timeMs - marks.getLast().getTimeMs() >= intervalMs
-        || confirmedTime.getTimeMs() - getConfirmedTimeMs(marks.getLast()) >= intervalMs) {
+        || getRetentionTimeMs() - getRetentionTimeMs(marks.getLast()) >= intervalMs) {
       if (marks.size() == MAX_MARK_COUNT) {
         marks.removeLast();
       }
@@ -367,7 +397,7 @@ final class Retention {
               .setSequence(sequence)
               .setTimeMs(timeMs)
               .setTimestamp(timestamp)
-              .setUnconfirmedDurationMs(timeMs - confirmedTime.getTimeMs())
+              .setUnconfirmedDurationMs(timeMs - getRetentionTimeMs())
               .build());
     }
   }
@@ -380,12 +410,12 @@ final class Retention {
           || mark.getSequence() > Collections.min(acknowledgedSequences.values())) {
         break;
       }
-      dateFloor = computeDateFloor(getConfirmedTimeMs(mark));
+      dateFloor = computeDateFloor(getRetentionTimeMs(mark));
     }
     return Math.min(dateFloor, getPermanentDateFloor());
   }
 
-  private static long getConfirmedTimeMs(RetentionMark mark) {
+  private static long getRetentionTimeMs(RetentionMark mark) {
     return mark.getTimeMs() - mark.getUnconfirmedDurationMs();
   }
 

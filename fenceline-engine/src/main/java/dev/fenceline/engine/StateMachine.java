@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * the caller rolls back by creating a new instance on the last checkpoint and executing again.
  */
 public interface StateMachine {
+  /** A replica's reported time that is behind its wall clock gains 1 ms in this many. */
+  int TIME_CATCH_UP_DIVISOR = 8;
+
   /**
    * One block's input.
    *
@@ -169,8 +172,11 @@ public interface StateMachine {
   /** Returns up to {@code limit} reservations of at least {@code minimumAgeMs}, oldest first. */
   List<Reservation> listReservations(long wallClockMs, long minimumAgeMs, int limit);
 
-  /** Returns the time by which retention advances. */
+  /** Returns the time that a quorum has reported. */
   long getConfirmedTimeMs();
+
+  /** Returns the time by which retention advances, which is at most the confirmed time. */
+  long getRetentionTimeMs();
 
   /**
    * Returns the time that a replica should report once it has reached {@code steadyTimeMs} on its

@@ -27,6 +27,9 @@ import dev.fenceline.protocol.wire.WatermarkRequest;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetentionTest {
   private static final String HOME_ACCOUNT = "T01/z0/account";
@@ -228,6 +231,42 @@ class RetentionTest {
       assertThat(home.engine.findDueTimeReportMs(index, startMs + 5_000)).isZero();
     }
     assertThat(home.engine.getConfirmedTimeMs()).isEqualTo(startMs + 5_000);
+  }
+
+  /** A liar's negative duration must not raise the measured time above its report. */
+  @ParameterizedTest
+  @CsvSource({"0, 100000", "5000, 95000", "90000, 91429", "-1, 1"})
+  void subtractsUnmeasuredTimeUpToASeventhOfTheRetention(long unmeasuredMs, long expectedMs) {
+    long startMs = cluster.timeMs;
+    advanceTime(0);
+    home.reportsTime = false;
+    advanceTime(100_000);
+    Request.Builder report = Request.newBuilder();
+    report
+        .getAdvanceClockBuilder()
+        .setReportedTimeMs(startMs + 100_000)
+        .setUnmeasuredDurationMs(unmeasuredMs);
+    for (int index = 0; index < Quorums.QUORUM; index++) {
+      home.submitRequest(Principal.ofReplica(0, index), report.build());
+    }
+
+    assertThat(home.engine.getRetentionTimeMs() - startMs).isEqualTo(expectedMs);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The date floor never falls, since outcomes below it may be pruned",
+      withExceptions = AssertionError.class)
+  void acceptsTheCurrentDateAfterClockStepsUnderVersion2() {
+    home.rules = RulesVersion.V2;
+    advanceTime(0);
+    home.clockSkewMs = 500_000;
+    advanceTime(0);
+    home.clockSkewMs = 0;
+    home.rules = RulesVersion.V3;
+
+    assertThat(cluster.abortDecision(cluster.createDecision()).getOutcome().getKind())
+        .isEqualTo(OutcomeKind.ABORTED);
   }
 
   @Test

@@ -195,6 +195,11 @@ final class OwnedStateMachine implements StateMachine {
   }
 
   @Override
+  public long getRetentionTimeMs() {
+    return getDelegate().getRetentionTimeMs();
+  }
+
+  @Override
   public long findDueTimeReportMs(int replicaIndex, long steadyTimeMs) {
     return getDelegate().findDueTimeReportMs(replicaIndex, steadyTimeMs);
   }

@@ -14,12 +14,15 @@ import java.util.concurrent.TimeUnit;
 final class TimeReporter {
   private static final long INTERVAL_NANOS = 1_000_000_000;
 
-  /** A time that is behind the wall clock, as after an outage, gains 1 ms in this many. */
-  private static final int CATCH_UP_DIVISOR = 8;
-
   private final int replicaIndex;
   private final SubmitService submitService;
+
+  /** Catches up with the wall clock, as after an outage. */
   private long steadyTimeMs;
+
+  /** Does not catch up, since the wall clock may be ahead. */
+  private long measuredTimeMs;
+
   private long updatedAtNanos;
 
   TimeReporter(int replicaIndex, SubmitService submitService, long nowNanos) {
@@ -33,16 +36,19 @@ final class TimeReporter {
       return;
     }
     long elapsedMs = TimeUnit.NANOSECONDS.toMillis(nowNanos - updatedAtNanos);
-    updatedAtNanos = nowNanos;
-    long advancedMs = steadyTimeMs + elapsedMs + elapsedMs / CATCH_UP_DIVISOR;
+    updatedAtNanos += TimeUnit.MILLISECONDS.toNanos(elapsedMs);
+    long advancedMs = steadyTimeMs + elapsedMs + elapsedMs / StateMachine.TIME_CATCH_UP_DIVISOR;
     steadyTimeMs = Math.min(wallClockMs, Math.max(advancedMs, engine.getConfirmedTimeMs()));
+    measuredTimeMs =
+        Math.min(steadyTimeMs, Math.max(measuredTimeMs + elapsedMs, engine.getRetentionTimeMs()));
     long reportMs = engine.findDueTimeReportMs(replicaIndex, steadyTimeMs);
     if (reportMs != 0) {
+      AdvanceClockRequest.Builder report =
+          AdvanceClockRequest.newBuilder()
+              .setReportedTimeMs(reportMs)
+              .setUnmeasuredDurationMs(Math.max(0, reportMs - measuredTimeMs));
       submitService.submitOwnRequests(
-          List.of(
-              Request.newBuilder()
-                  .setAdvanceClock(AdvanceClockRequest.newBuilder().setReportedTimeMs(reportMs))
-                  .build()));
+          List.of(Request.newBuilder().setAdvanceClock(report).build()));
     }
   }
 }

@@ -2,12 +2,17 @@ package dev.fenceline.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.FencelineClient;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.effect.Effect;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class RetentionScenarioTest {
   private static final long HOUR_MS = 3_600_000;
@@ -18,15 +23,8 @@ final class RetentionScenarioTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void prunesByElapsedTimeWhileAllClocksAreAhead(boolean isRestarted) {
-    SimulatedCluster cluster = scenario.cluster;
     scenario.commitCommands(0, 2, Duration.ofSeconds(1));
-    if (isRestarted) {
-      cluster.listReplicas(0).forEach(Node::kill);
-    }
-    cluster.listReplicas(0).forEach(node -> node.getHost().moveClock(HOUR_MS));
-    if (isRestarted) {
-      cluster.listReplicas(0).forEach(Node::start);
-    }
+    moveAllClocks(HOUR_MS, isRestarted);
 
     scenario.commitCommands(0, 10, Duration.ofSeconds(1));
     assertThat(isFirstVersionPruned()).isFalse();
@@ -36,9 +34,6 @@ final class RetentionScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A replica's time catches up with its wall clock by 1 s in 8",
-      withExceptions = AssertionError.class)
   void keepsTheWholeRetentionWhileAllClocksStayAhead() {
     scenario =
         new Scenario(ClusterPlan.createDefault(1).withSetting(Setting.RETENTION_SECONDS, 320));
@@ -48,6 +43,32 @@ final class RetentionScenarioTest {
     scenario.commitCommands(0, 62, Duration.ofSeconds(5));
 
     assertThat(isFirstVersionPruned()).isFalse();
+  }
+
+  /** The confirmed time reaches the wrong clocks after 8 times their offset, before the commit. */
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 0", "false, 250", "true, 250"})
+  void findsAnImplicitDateThroughoutRetentionWhileAllClocksStayAhead(
+      boolean isRestarted, int secondsBeforeCommit) {
+    scenario =
+        new Scenario(
+            ClusterPlan.createDefault(1)
+                .withSetting(Setting.RETENTION_SECONDS, 210)
+                .withSetting(Setting.DATE_GRANULARITY_SECONDS, 1));
+    SimulatedCluster cluster = scenario.cluster;
+    commitImplicitName("first");
+    moveAllClocks(30_000, isRestarted);
+    runWithCommits(secondsBeforeCommit);
+    long expectedDate = commitImplicitName("fee");
+    long endNanos = cluster.getQueue().getNowNanos() + Duration.ofSeconds(208).toNanos();
+
+    while (cluster.getQueue().getNowNanos() < endNanos) {
+      assertThat(commitImplicitName("fee")).isEqualTo(expectedDate);
+      runWithCommits(1);
+    }
+
+    runWithCommits(45);
+    assertThat(commitImplicitName("fee")).isGreaterThan(expectedDate);
   }
 
   /**
@@ -69,6 +90,32 @@ final class RetentionScenarioTest {
     scenario.commitCommands(0, 5, Duration.ofSeconds(1));
 
     assertThat(scenario.cluster.getLeader(0).getStatus().getPruningPausedAtSequence()).isZero();
+  }
+
+  private void moveAllClocks(long offsetMs, boolean isRestarted) {
+    List<ReplicaNode> replicas = scenario.cluster.listReplicas(0);
+    if (isRestarted) {
+      replicas.forEach(Node::kill);
+    }
+    replicas.forEach(node -> node.getHost().moveClock(offsetMs));
+    if (isRestarted) {
+      replicas.forEach(Node::start);
+    }
+  }
+
+  private void runWithCommits(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      commitImplicitName("other-" + scenario.cluster.getQueue().getNowNanos());
+      scenario.cluster.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  /** Returns the date of the outcome. */
+  private long commitImplicitName(String name) {
+    FencelineClient client = scenario.cluster.getCoordinator(0).getClient();
+    DecisionId id = client.createDecisionId(ClusterPlan.getZone(0), name);
+    Branch branch = Branch.of(new Effect.ExternalCommand(ClusterPlan.getZone(0) + "/crane", name));
+    return scenario.awaitCommit(client.launch(id, List.of(branch)).commit()).decision().date();
   }
 
   private boolean isFirstVersionPruned() {
