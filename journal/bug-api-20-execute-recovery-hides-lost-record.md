@@ -11,4 +11,4 @@ recovery that it supersedes. Such a shard stays an incomplete holder.
 **Test.** `LedgerDirectoryTest` and `RestoreAcceptanceTest.staysSuspendedIfARecoveryHasDiscardedEntries`.
 
 **Cost.** The acceptance then needs the intact directory or `--ignore-unreachable`. An unfinished recovery of an earlier release
-has no such mark, so a later `--commands execute` on its journal is trusted.
+has no such mark, and [counts as marked](bug-review-60-old-copy-counts-as-complete.md).

@@ -6,6 +6,7 @@ import dev.fenceline.client.delivery.Delivery;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.ledger.state.GroupState;
+import dev.fenceline.ledger.state.Recoveries.CommandPolicy;
 import dev.fenceline.ledger.storage.Journal;
 import dev.fenceline.ledger.storage.JournalView;
 import dev.fenceline.ledger.storage.Segments;
@@ -138,11 +139,18 @@ public final class GroupLedger implements Closeable {
    * acknowledgements. A restore since the position has discarded some of them.
    */
   void onPositionVerified(long restartEpoch) throws IOException {
+    UnverifiedRestore previous = state.getUnverifiedRestore();
     if (restartEpoch > state.getPosition(group).getEpoch()
-        && restartEpoch > state.getUnverifiedRestore().getRestartEpoch()) {
+        && restartEpoch > previous.getRestartEpoch()) {
+      boolean isSkipUnfinished =
+          previous.getResumeTimestamp() == 0
+              && state.getRecoveries().getPolicy(previous) == CommandPolicy.SKIP;
       appendEntry(
           createStepEntry()
-              .setUnverifiedRestore(UnverifiedRestore.newBuilder().setRestartEpoch(restartEpoch)));
+              .setUnverifiedRestore(
+                  UnverifiedRestore.newBuilder()
+                      .setRestartEpoch(restartEpoch)
+                      .setSkipsCommands(isSkipUnfinished)));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.fenceline.ledger;
 
 import dev.fenceline.client.delivery.StateCopy;
 import dev.fenceline.ledger.state.GroupState;
+import dev.fenceline.ledger.state.Recoveries;
 import dev.fenceline.ledger.storage.Journal;
 import dev.fenceline.ledger.storage.SnapshotFile;
 import dev.fenceline.protocol.Principal;
@@ -73,6 +74,7 @@ public final class LedgerDirectory {
    * returns the last block in it. The previous directory stays under a new name.
    *
    * @param keepsIntactPrefix whether to keep the entries before the first damage
+   * @throws IOException if {@code recovery} would execute the commands of an unfinished skip
    */
   public long recoverGroup(int group, LedgerRecovery recovery, boolean keepsIntactPrefix)
       throws IOException {
@@ -86,15 +88,23 @@ public final class LedgerDirectory {
       Journal.format(replacement);
     }
     long keptSequence;
+    long overriddenSkipSequence;
     // It applies no delivery, so it neither prunes nor writes a snapshot.
     try (var ledger =
         new GroupLedger(
             replacement, group, new GroupLedger.Options(Duration.ZERO), Runnable::run)) {
       ledger.setAssignment(GroupAssignments.getAssignment(config, principal, group));
-      boolean hasLostEntries =
-          !isCopyComplete || ledger.getDurableState().getRecoveries().hasLostEntries();
+      Recoveries previous = ledger.getDurableState().getRecoveries();
+      overriddenSkipSequence = recovery.getSkipsCommands() ? 0 : previous.getSkipEndSequence();
+      boolean hasLostEntries = !isCopyComplete || previous.hasLostEntries();
       ledger.addRecovery(recovery.toBuilder().setHasLostEntries(hasLostEntries).build());
       keptSequence = ledger.getDurableState().getPosition(group).getSequence();
+    }
+    if (overriddenSkipSequence > 0) {
+      deleteGroupDirectory(replacement);
+      throw new IOException(
+          "%s has an unfinished `--commands skip` through sequence=%d, so it lacks commands that may have run, and is unchanged. Use `--commands skip` again. If that skip was a mistake, first put back the directory that it renamed to %s.replaced-TIME, or add `--rebuild` if there is none"
+              .formatted(directory, overriddenSkipSequence, directory.getFileName()));
     }
     replaceDirectory(directory, replacement);
     return keptSequence;
@@ -114,6 +124,15 @@ public final class LedgerDirectory {
     Journal.formatAfter(replacement, state);
     new SnapshotFile(replacement).writeState(state, List.of());
     replaceDirectory(directory, replacement);
+  }
+
+  private static void deleteGroupDirectory(Path directory) throws IOException {
+    try (var files = Files.newDirectoryStream(directory)) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+    }
+    Files.delete(directory);
   }
 
   private static Path createSiblingPath(Path directory, String label) {

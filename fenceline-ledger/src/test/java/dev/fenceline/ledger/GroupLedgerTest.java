@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.client.delivery.DeliveredBlock;
 import dev.fenceline.client.delivery.Delivery;
 import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.ledger.CommandPacker;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.client.stream.VerifiedBlock;
 import dev.fenceline.ledger.state.GroupState;
@@ -17,6 +18,7 @@ import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.CommandAnswer;
 import dev.fenceline.protocol.wire.CommandQuery;
+import dev.fenceline.protocol.wire.CommandRefusal;
 import dev.fenceline.protocol.wire.CommandState;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.LeaseRecord;
@@ -46,7 +48,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class GroupLedgerTest {
   private static final String BERTH = "T01/quay/berth";
@@ -274,9 +275,6 @@ final class GroupLedgerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Nothing records which segments retention has deleted",
-      withExceptions = AssertionError.class)
   void reportsAMissingOldestSegmentWithinRetention() throws IOException {
     try (GroupLedger ledger = openLedger(SMALL_SEGMENTS)) {
       applyThrough(ledger, 100);
@@ -288,9 +286,47 @@ final class GroupLedgerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each refusal repeats the outage's reason and the decision",
-      withExceptions = AssertionError.class)
+  void distinguishesLostSegmentsFromPrunedOnesAcrossRecoveries() throws IOException {
+    var noRetention = new GroupLedger.Options(Duration.ofSeconds(-1), 2_000);
+    try (GroupLedger ledger = openLedger(noRetention)) {
+      applyThrough(ledger, 100);
+    }
+    try (GroupLedger ledger = openLedger(SMALL_SEGMENTS)) {
+      applyThrough(ledger, 300);
+    }
+    assertThat(recoverAndReadPage().getIsPrefixLost()).isFalse();
+
+    Path missing = listSegments().getFirst();
+    Files.delete(missing);
+    assertThatThrownBy(() -> openLedger(SMALL_SEGMENTS)).hasMessage(missing + " is missing");
+    assertThat(recoverAndReadPage().getIsPrefixLost()).isTrue();
+    assertThat(recoverAndReadPage().getIsPrefixLost()).isTrue();
+
+    try (GroupLedger ledger = openLedger(noRetention)) {
+      ledger.pruneRecord();
+    }
+    assertThat(recoverAndReadPage().getIsPrefixLost()).isFalse();
+  }
+
+  @Test
+  void startsAfterACrashBeforeTheDeletionOfAPrunedSegment() throws IOException {
+    try (GroupLedger ledger = openLedger(SMALL_SEGMENTS)) {
+      applyThrough(ledger, 100);
+    }
+    List<Path> segments = listSegments();
+    for (Path segment : segments) {
+      Files.copy(segment, directory.resolveSibling(segment.getFileName()));
+    }
+    try (GroupLedger ledger = openLedger(new GroupLedger.Options(Duration.ofSeconds(-1)))) {
+      ledger.pruneRecord();
+    }
+    Path lastDeleted = segments.get(segments.indexOf(listSegments().getFirst()) - 1);
+    Files.copy(directory.resolveSibling(lastDeleted.getFileName()), lastDeleted);
+    openLedger(SMALL_SEGMENTS).close();
+    assertThat(recoverAndReadPage().getIsPrefixLost()).isFalse();
+  }
+
+  @Test
   void boundsTheEntryOfRefusedCommandsByTheSizeOfTheirBlock() throws IOException {
     Effect[] commands = new Effect[Limits.MAX_EFFECTS_PER_BRANCH];
     Arrays.fill(commands, new Effect.ExternalCommand(CRANE, "move"));
@@ -302,6 +338,53 @@ final class GroupLedgerTest {
     }
     long resultBytes = createBlock(1, 1, commands).results().getFirst().size();
     assertThat(Files.size(listSegments().getFirst())).isLessThan(10 * resultBytes);
+  }
+
+  @Test
+  void keepsEachRefusalWithItsOwnReasonInTheRecordAndASmallSnapshot() throws IOException {
+    List<CommandRefusal> expected = new ArrayList<>();
+    var segmentPerBlock = new GroupLedger.Options(Duration.ofDays(1), 1);
+    try (GroupLedger ledger = openLedger(segmentPerBlock)) {
+      for (int sequence = 1; sequence <= 2; sequence++) {
+        List<Effect> commands = new ArrayList<>();
+        for (int index = 0; index < Limits.MAX_EFFECTS_PER_BRANCH; index++) {
+          String resource = index % 2 == 0 ? CRANE : BERTH;
+          String reason = (resource + sequence).repeat(60);
+          if (index < 2) {
+            ledger.setOutage(
+                Outage.newBuilder()
+                    .setResource(resource)
+                    .setIsDown(true)
+                    .setReason(reason)
+                    .build());
+          }
+          commands.add(new Effect.ExternalCommand(resource, "move-" + index));
+          expected.add(
+              CommandRefusal.newBuilder()
+                  .setDecision(createKey(sequence))
+                  .setCommitTimestamp(sequence)
+                  .setResource(resource)
+                  .setCommand("move-" + index)
+                  .setReason(reason)
+                  .build());
+        }
+        applyBlock(ledger, sequence, sequence, commands.toArray(Effect[]::new));
+      }
+    }
+    assertThat(Files.size(directory.resolve("snapshot"))).isLessThan(32 << 10);
+    try (GroupLedger ledger = openLedger(segmentPerBlock)) {
+      List<CommandRefusal> recorded =
+          readRecord(ledger).stream().flatMap(entry -> entry.getRefusalsList().stream()).toList();
+      assertThat(recorded).allMatch(refusal -> refusal.getRefusedAtUs() > 0);
+      assertThat(recorded)
+          .map(refusal -> refusal.toBuilder().clearRefusedAtUs().build())
+          .isEqualTo(expected);
+      CommandQuery query =
+          CommandQuery.newBuilder().setResource(CRANE).setDecision(createKey(1)).build();
+      assertThat(ledger.getDurableState().answerQuery(query).getRefusalsList())
+          .hasSize(Limits.MAX_EFFECTS_PER_BRANCH / 2)
+          .isSubsetOf(recorded);
+    }
   }
 
   @Test
@@ -411,6 +494,18 @@ final class GroupLedgerTest {
     return new GroupLedger(directory, 0, options, Runnable::run);
   }
 
+  private LedgerRecordPage recoverAndReadPage() throws IOException {
+    Path source = directory;
+    directory = Path.of(source + "-recovered");
+    assertThat(Journal.copyIntactPrefix(source, directory)).isTrue();
+    try (GroupLedger ledger = openLedger(SMALL_SEGMENTS)) {
+      LedgerRecordPage page =
+          ledger.createRecordView(0).readPage(LedgerRecordQuery.getDefaultInstance());
+      assertThat(page.getFirstRetainedSequence()).isGreaterThan(1);
+      return page;
+    }
+  }
+
   /**
    * Release 0.1.0 wrote an outage, and 12 blocks in pairs, each with a lease, a line and a command.
    */
@@ -495,6 +590,9 @@ final class GroupLedgerTest {
               .readPage(LedgerRecordQuery.newBuilder().setFromSequence(from).build());
       entries.addAll(page.getEntriesList());
     }
-    return entries.stream().filter(entry -> !entry.hasRewind()).toList();
+    return entries.stream()
+        .filter(entry -> !entry.hasRewind())
+        .map(CommandPacker::unpackEntry)
+        .toList();
   }
 }

@@ -1,6 +1,7 @@
 package dev.fenceline.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
@@ -19,6 +20,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class LedgerDirectoryTest {
+  private static final LedgerRecovery RECOVERY =
+      LedgerRecovery.newBuilder().setThroughSequence(9).setEndEpoch(1).build();
+
   private LedgerDirectory ledgerDirectory;
   private Path groupDirectory;
 
@@ -54,9 +58,34 @@ final class LedgerDirectoryTest {
     assertThat(recoverGroup(true).getHasLostEntries()).isTrue();
   }
 
-  private LedgerRecovery recoverGroup(boolean keepsIntactPrefix) throws IOException {
+  @Test
+  void marksARecoveryThatSupersedesAnUnfinishedOneOfAnEarlierRelease() throws IOException {
     ledgerDirectory.recoverGroup(
-        0, LedgerRecovery.newBuilder().setThroughSequence(9).build(), keepsIntactPrefix);
+        0, LedgerRecovery.newBuilder().setThroughSequence(9).build(), true);
+    assertThat(recoverGroup(true).getHasLostEntries()).isTrue();
+  }
+
+  @Test
+  void refusesToExecuteTheCommandsOfAnUnfinishedSkip() throws IOException {
+    LedgerRecovery skip = RECOVERY.toBuilder().setSkipsCommands(true).build();
+    ledgerDirectory.recoverGroup(0, skip, true);
+    String[] fileNames = groupDirectory.resolve("..").toFile().list();
+
+    assertThatThrownBy(() -> recoverGroup(true))
+        .hasMessageContaining("unfinished `--commands skip` through sequence=9");
+    assertThat(readLastRecovery()).isEqualTo(skip);
+    assertThat(groupDirectory.resolve("..").toFile().list()).containsExactlyInAnyOrder(fileNames);
+
+    ledgerDirectory.recoverGroup(0, skip, true);
+    assertThat(recoverGroup(false).getSkipsCommands()).isFalse();
+  }
+
+  private LedgerRecovery recoverGroup(boolean keepsIntactPrefix) throws IOException {
+    ledgerDirectory.recoverGroup(0, RECOVERY, keepsIntactPrefix);
+    return readLastRecovery();
+  }
+
+  private LedgerRecovery readLastRecovery() throws IOException {
     try (GroupLedger ledger =
         ledgerDirectory.openGroup(0, new GroupLedger.Options(Duration.ofDays(1)), Runnable::run)) {
       return ledger.getDurableState().getStatus().getRecoveriesList().getLast();

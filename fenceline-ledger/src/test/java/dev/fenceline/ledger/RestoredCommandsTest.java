@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.delivery.DeliveredBlock;
 import dev.fenceline.client.delivery.Delivery;
+import dev.fenceline.client.ledger.CommandPacker;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.client.stream.VerifiedBlock;
 import dev.fenceline.ledger.state.GroupState;
@@ -138,9 +139,34 @@ final class RestoredCommandsTest {
                 .createRecordView(0)
                 .readPage(LedgerRecordQuery.getDefaultInstance())
                 .getEntriesList())
+        .map(CommandPacker::unpackEntry)
         .flatMap(LedgerEntry::getSkippedCommandsList)
         .map(CommandRefusal::getCommitTimestamp)
         .containsExactly(2L);
+  }
+
+  /** The skip ends at block 2, before the last command that may have run. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, RESTART_EPOCH})
+  void keepsTheSkipOfARestoreAfterARecoveryThatExecutesCommands(long skipEpoch) throws IOException {
+    addRecovery(2, skipEpoch, true);
+    ledger.onPositionVerified(RESTART_EPOCH);
+    applyBlocks(BLOCKS.subList(0, 2));
+    addRecovery(5, RESTART_EPOCH, false);
+    applyBlocks(BLOCKS.subList(2, 5));
+    assertThat(readStates())
+        .containsExactly(COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_EXECUTED);
+  }
+
+  @Test
+  void keepsTheSkipOfARestoreThatASecondRestoreInterrupts() throws IOException {
+    addRecovery(1, RESTART_EPOCH, true);
+    ledger.onPositionVerified(RESTART_EPOCH);
+    applyBlocks(BLOCKS.subList(0, 1));
+    addRecovery(2, RESTART_EPOCH + 1, false);
+    ledger.onPositionVerified(RESTART_EPOCH + 1);
+    applyBlocks(BLOCKS.subList(1, 2));
+    assertThat(readStates().get(1)).isEqualTo(COMMAND_UNKNOWN);
   }
 
   private GroupLedger createLedger() throws IOException {

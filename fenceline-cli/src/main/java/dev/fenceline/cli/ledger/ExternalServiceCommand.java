@@ -79,7 +79,7 @@ public final class ExternalServiceCommand {
           printLine(
               Json.MAPPER
                   .createObjectNode()
-                  .put("type", "pruned")
+                  .put("type", page.getIsPrefixLost() ? "lost" : "pruned")
                   .put("sequence", page.getFirstRetainedSequence() - 1));
         }
         for (LedgerEntry entry : page.getEntriesList()) {

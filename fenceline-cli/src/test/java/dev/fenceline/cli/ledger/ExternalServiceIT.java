@@ -10,6 +10,7 @@ import dev.fenceline.cli.CommandResult;
 import dev.fenceline.cli.ProcessFile;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.ledger.LedgerDirectory;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.evidence.EvidenceFiles;
@@ -17,6 +18,7 @@ import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.wire.CommandState;
 import dev.fenceline.protocol.wire.ConsumerPosition;
 import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.Result;
@@ -323,17 +325,10 @@ final class ExternalServiceIT extends ScriptedGroupFixture {
   @Test
   void returnsRefusalsOfReplacedBlocksThatExceedAFrame() {
     int blockCount = 40;
-    int commandCount = 256;
+    int branchCount = 5;
     operator.setOutage(ACCOUNT, true, "r".repeat(1_000)).join();
     for (int index = 0; index < blockCount; index++) {
-      SampleBranch branch =
-          new SampleBranch(
-              directory.getConfig(),
-              SampleBranch.createDecision(directory.getConfig(), 0, "refused-" + index),
-              Collections.nCopies(commandCount, new Effect.ExternalCommand(ACCOUNT, "move")));
-      long[] versions = new long[commandCount];
-      Arrays.fill(versions, index + 1);
-      group.appendBlock(branch.createApplied(0, index + 1, versions));
+      appendCommands(index * branchCount + 1, branchCount, "m".repeat(200));
       awaitDelivery();
     }
     SigningGroup lost = group;
@@ -342,7 +337,35 @@ final class ExternalServiceIT extends ScriptedGroupFixture {
     sources.forEach(source -> source.setGroup(group));
     awaitDelivery();
     assertThat(readRecord().filter(line -> line.get("type").asText().equals("refusal")).count())
-        .isEqualTo((long) blockCount * commandCount);
+        .isEqualTo((long) blockCount * branchCount * Limits.MAX_EFFECTS_PER_BRANCH);
+  }
+
+  @Test
+  void returnsMoreSkippedCommandsOfOneReplacedBlockThanAFrameAllows() throws Exception {
+    int branchCount = 300;
+    commitLine(group, 1);
+    awaitDelivery();
+    cluster.killMember(SHARD);
+    appendCommands(2, branchCount, "move");
+    runCommand(
+            "external", "recover", "--directory", root, "--index=0", "--group=0", "--commands=skip")
+        .getOutput();
+    cluster.start(List.of(SHARD));
+    awaitDelivery();
+    SigningGroup lost = group;
+    group = lost.createRestoredGroup(1);
+    group.reinstateBlocks(lost, 2);
+    sources.forEach(source -> source.setGroup(group));
+    awaitDelivery();
+    assertThat(
+            operator
+                .readRecordPage(0, LedgerRecordQuery.getDefaultInstance())
+                .join()
+                .getEntriesList()
+                .stream()
+                .mapToInt(LedgerEntry::getSkippedCommandsCount)
+                .sum())
+        .isEqualTo(branchCount * Limits.MAX_EFFECTS_PER_BRANCH);
   }
 
   @Test
@@ -394,5 +417,24 @@ final class ExternalServiceIT extends ScriptedGroupFixture {
         .getOutput()
         .lines()
         .map(line -> Json.parseValue(line.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  /** Appends one block whose branches are full of commands. */
+  private void appendCommands(int firstVersion, int branchCount, String command) {
+    List<Effect> commands =
+        Collections.nCopies(
+            Limits.MAX_EFFECTS_PER_BRANCH, new Effect.ExternalCommand(ACCOUNT, command));
+    Result[] results = new Result[branchCount];
+    for (int index = 0; index < branchCount; index++) {
+      int version = firstVersion + index;
+      long[] versions = new long[commands.size()];
+      Arrays.fill(versions, version);
+      DecisionKey decision =
+          SampleBranch.createDecision(directory.getConfig(), 0, "commands-" + version);
+      results[index] =
+          new SampleBranch(directory.getConfig(), decision, commands)
+              .createApplied(0, version, versions);
+    }
+    group.appendBlock(results);
   }
 }

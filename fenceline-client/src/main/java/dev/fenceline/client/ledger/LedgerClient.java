@@ -223,6 +223,7 @@ public final class LedgerClient implements AutoCloseable {
   /** Returns a page that has all entries of its last sequence. */
   public CompletableFuture<LedgerRecordPage> readRecordPage(int group, LedgerRecordQuery query) {
     return readRecordPage(group, query, ByteString.EMPTY)
+        .thenApply(LedgerClient::unpackCommands)
         .thenCompose(page -> completeRecordPage(group, query, page));
   }
 
@@ -305,6 +306,13 @@ public final class LedgerClient implements AutoCloseable {
         .anyMatch(
             effect ->
                 effect instanceof Effect.ExternalCommand && effect.resource().equals(resource));
+  }
+
+  private static LedgerRecordPage unpackCommands(LedgerRecordPage page) {
+    return page.toBuilder()
+        .clearEntries()
+        .addAllEntries(page.getEntriesList().stream().map(CommandPacker::unpackEntry).toList())
+        .build();
   }
 
   private CompletableFuture<LedgerRecordPage> completeRecordPage(

@@ -3,6 +3,7 @@ package dev.fenceline.ledger.state;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.StateCopy;
+import dev.fenceline.client.ledger.CommandPacker;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.effect.EffectCursor;
@@ -105,18 +106,19 @@ public final class GroupState {
       return entry;
     }
     LedgerEntry.Builder completed = entry.toBuilder().clearBranchIdPrefixes().clearRefusals();
+    var refusedCommands = new CommandPacker();
     List<ByteString> results = listAppliedResults(entry);
     List<Applied> branches = new ArrayList<>(PREFETCHED_BRANCH_COUNT);
     for (int index = entry.getRepeatedBranchCount(); index < results.size(); index++) {
       branches.add(StreamBlock.parseResult(results.get(index)).getApplied());
       if (branches.size() == PREFETCHED_BRANCH_COUNT || index == results.size() - 1) {
         resources.prefetchBranches(branches);
-        branches.forEach(applied -> applyBranch(applied, completed));
+        branches.forEach(applied -> applyBranch(applied, completed, refusedCommands));
         branches.clear();
       }
     }
     advancePosition(entry);
-    return completed.build();
+    return completed.setPackedRefusals(refusedCommands.encodeCommands()).build();
   }
 
   /**
@@ -251,7 +253,12 @@ public final class GroupState {
 
   public void writeTo(DataOutputStream output) throws IOException {
     getStatus().writeDelimitedTo(output);
-    LedgerEntry.newBuilder().addAllRefusals(refusals).build().writeDelimitedTo(output);
+    var packer = new CommandPacker();
+    refusals.forEach(packer::addCommand);
+    LedgerEntry.newBuilder()
+        .setPackedRefusals(packer.encodeCommands())
+        .build()
+        .writeDelimitedTo(output);
     output.writeLong(evictedRefusalTimestamp);
     resources.writeTo(output);
   }
@@ -265,7 +272,8 @@ public final class GroupState {
         .forEach(outage -> state.outages.put(outage.getResource(), outage));
     state.status.getRecoveriesList().forEach(state.recoveries::addRecovery);
     state.status.clearOutages().clearRecoveries();
-    state.refusals.addAll(LedgerEntry.parseDelimitedFrom(input).getRefusalsList());
+    state.refusals.addAll(
+        CommandPacker.unpackEntry(LedgerEntry.parseDelimitedFrom(input)).getRefusalsList());
     state.evictedRefusalTimestamp = input.readLong();
     state.resources.readFrom(input);
     return state;
@@ -284,7 +292,8 @@ public final class GroupState {
     recoveries.onDeliveryApplied(entry);
   }
 
-  private void applyBranch(Applied applied, LedgerEntry.Builder entry) {
+  private void applyBranch(
+      Applied applied, LedgerEntry.Builder entry, CommandPacker refusedCommands) {
     entry.addBranchIdPrefixes(LedgerClient.getPrefix(applied.getBranchId()));
     ResourceTable.Observer observer =
         new ResourceTable.Observer() {
@@ -299,7 +308,7 @@ public final class GroupState {
           @Override
           public void onEffect(LedgerResource resource, EffectCursor cursor) {
             if (cursor.getOperation() == EffectCursor.EXTERNAL_COMMAND) {
-              runCommand(applied, resource.getName(), cursor, entry);
+              runCommand(applied, resource.getName(), cursor, entry, refusedCommands);
             }
           }
         };
@@ -307,7 +316,11 @@ public final class GroupState {
   }
 
   private void runCommand(
-      Applied applied, String resource, EffectCursor cursor, LedgerEntry.Builder entry) {
+      Applied applied,
+      String resource,
+      EffectCursor cursor,
+      LedgerEntry.Builder entry,
+      CommandPacker refusedCommands) {
     if (isCommandSkipped(entry, applied.getCommitTimestamp())) {
       recoveries.onCommandSkipped(applied.getCommitTimestamp());
       return;
@@ -331,7 +344,7 @@ public final class GroupState {
             .setReason(outage.getReason())
             .setRefusedAtUs(entry.getDeliveredAtUs())
             .build();
-    entry.addRefusals(refusal);
+    refusedCommands.addCommand(refusal);
     status.setRefusedCommandCount(status.getRefusedCommandCount() + 1);
     refusals.addLast(refusal);
     if (refusals.size() > MAX_REFUSALS) {

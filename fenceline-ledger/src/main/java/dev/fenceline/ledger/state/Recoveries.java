@@ -27,9 +27,20 @@ public final class Recoveries {
     return !recoveries.isEmpty() && !recoveries.getLast().getIsComplete();
   }
 
-  /** Returns whether the recovery in progress has yet to replace entries that the journal lost. */
+  /** Returns whether the recovery in progress may have yet to replace lost entries. */
   public boolean hasLostEntries() {
-    return isInProgress() && recoveries.getLast().getHasLostEntries();
+    if (!isInProgress()) {
+      return false;
+    }
+    LedgerRecovery.Builder recovery = recoveries.getLast();
+    // An earlier release recorded neither the epoch of the head nor whether entries were lost.
+    return recovery.getHasLostEntries()
+        || (recovery.getEndEpoch() == 0 && recovery.getThroughSequence() > 0);
+  }
+
+  /** Returns the last block whose commands the recovery in progress skips, or 0. */
+  public long getSkipEndSequence() {
+    return isSkippingCommands() ? recoveries.getLast().getThroughSequence() : 0;
   }
 
   /** Returns the last block that the recovery in progress may repeat. */
@@ -62,15 +73,24 @@ public final class Recoveries {
         && Restores.getRestartEpoch(receipt) >= recoveries.getLast().getEndEpoch();
   }
 
-  /** Returns what to do with the commands that committed before {@code restore} was accepted. */
+  /**
+   * Returns what to do with the commands that committed before {@code restore} was accepted. A skip
+   * outranks every other choice, since it states that the journal lacks commands that have run.
+   */
   public CommandPolicy getPolicy(UnverifiedRestore restore) {
     if (restore.getRestartEpoch() == 0) {
       return CommandPolicy.EXECUTE;
     }
-    if (!recoveries.isEmpty() && recoveries.getLast().getEndEpoch() > restore.getRestartEpoch()) {
-      return recoveries.getLast().getSkipsCommands() ? CommandPolicy.SKIP : CommandPolicy.EXECUTE;
+    CommandPolicy policy = CommandPolicy.UNDECIDED;
+    for (LedgerRecovery.Builder recovery : recoveries) {
+      if (recovery.getEndEpoch() > restore.getRestartEpoch()) {
+        if (recovery.getSkipsCommands()) {
+          return CommandPolicy.SKIP;
+        }
+        policy = CommandPolicy.EXECUTE;
+      }
     }
-    return restore.getSkipsCommands() ? CommandPolicy.SKIP : CommandPolicy.UNDECIDED;
+    return restore.getSkipsCommands() ? CommandPolicy.SKIP : policy;
   }
 
   /** Returns the highest commit timestamp of a command that {@code restore} may have hidden. */

@@ -18,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,14 +35,18 @@ public final class Journal implements Closeable {
   private FileChannel channel;
   private boolean isSynced = true;
 
+  /** As in {@link SyncMarker}. */
+  private boolean isPrefixLost;
+
   /** Set during each write and sync, and cleared if that succeeds. */
   private boolean hasFailed;
 
-  private Journal(Path directory, JournalScan scan) throws IOException {
+  private Journal(Path directory, JournalScan scan, boolean isPrefixLost) throws IOException {
     this.directory = directory;
+    this.isPrefixLost = isPrefixLost;
     this.segments = scan.getSegments();
     Path file = segments.lastEntry().getValue();
-    long size = scan.getEnd().offset();
+    long size = scan.getEndOffset();
     this.channel = FileChannel.open(file, StandardOpenOption.APPEND);
     if (channel.size() > size) {
       LOGGER.warn(
@@ -50,7 +55,7 @@ public final class Journal implements Closeable {
     }
     // A killed process leaves entries that are readable but not yet durable.
     channel.force(false);
-    scan.getEnd().createFile(directory);
+    createMarker().createFile(directory);
   }
 
   /** Creates an empty journal in a new {@code directory}. */
@@ -63,7 +68,7 @@ public final class Journal implements Closeable {
     long key = Segments.getNextKey(state);
     Files.createDirectory(directory);
     Files.createFile(Segments.getFile(directory, key));
-    new SyncMarker(key, 0).createFile(directory);
+    new SyncMarker(key, 0, key, key > 1).createFile(directory);
   }
 
   /** Returns whether {@code directory} holds a journal without any entry. */
@@ -81,8 +86,12 @@ public final class Journal implements Closeable {
       throws IOException {
     JournalScan scan = new JournalScan(directory, firstKey, consumer);
     scan.checkComplete();
-    rewriteUnsyncedEntries(directory, scan.getEnd());
-    return new Journal(directory, scan);
+    SyncMarker marker = SyncMarker.readMarker(directory);
+    if (marker != null && scan.getSegments().firstKey() > marker.firstKey()) {
+      throw new IOException(Segments.getFile(directory, marker.firstKey()) + " is missing");
+    }
+    rewriteUnsyncedEntries(directory, scan, marker);
+    return new Journal(directory, scan, marker != null && marker.isPrefixLost());
   }
 
   /**
@@ -96,21 +105,23 @@ public final class Journal implements Closeable {
     Files.createDirectory(target);
     long firstKey = Segments.getNextKey(new SnapshotFile(source).linkIfIntact(target));
     JournalScan scan = new JournalScan(source, firstKey, _ -> {});
-    SyncMarker end = scan.getEnd();
     long missingKey =
         Segments.findLastMissingKey(scan.getSegments(), new SnapshotFile(target).readSegmentKeys());
-    for (Path file : scan.getSegments().subMap(missingKey, end.segmentKey()).values()) {
+    for (Path file : scan.getSegments().subMap(missingKey, scan.getEndKey()).values()) {
       Files.createLink(target.resolve(file.getFileName()), file);
     }
-    Path lastFile = Segments.getFile(target, end.segmentKey());
-    if (end.offset() > 0) {
-      Files.copy(Segments.getFile(source, end.segmentKey()), lastFile);
+    Path lastFile = Segments.getFile(target, scan.getEndKey());
+    if (scan.getEndOffset() > 0) {
+      Files.copy(Segments.getFile(source, scan.getEndKey()), lastFile);
     }
     try (var output =
         FileChannel.open(lastFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      output.truncate(end.offset()).force(false);
+      output.truncate(scan.getEndOffset()).force(false);
     }
-    end.createFile(target);
+    long oldestKey = Segments.listSegments(target).firstKey();
+    boolean isPrefixLost = oldestKey > 1 && (missingKey > 0 || !isPrunedBefore(source, oldestKey));
+    new SyncMarker(scan.getEndKey(), scan.getEndOffset(), oldestKey, isPrefixLost)
+        .createFile(target);
     try {
       scan.checkComplete();
       return true;
@@ -119,13 +130,23 @@ public final class Journal implements Closeable {
     }
   }
 
+  /** Returns whether a marker attributes the absence of all older segments to retention. */
+  private static boolean isPrunedBefore(Path directory, long key) {
+    try {
+      SyncMarker marker = SyncMarker.readMarker(directory);
+      return marker != null && !marker.isPrefixLost() && key <= marker.firstKey();
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** A sync that failed in an earlier process leaves pages that are readable but marked clean. */
-  private static void rewriteUnsyncedEntries(Path directory, SyncMarker end) throws IOException {
-    SyncMarker marker = SyncMarker.readMarker(directory);
-    long offset = marker != null && marker.segmentKey() == end.segmentKey() ? marker.offset() : 0;
+  private static void rewriteUnsyncedEntries(
+      Path directory, JournalScan scan, @Nullable SyncMarker marker) throws IOException {
+    long offset = marker != null && marker.segmentKey() == scan.getEndKey() ? marker.offset() : 0;
     try (var file =
-        new RandomAccessFile(Segments.getFile(directory, end.segmentKey()).toFile(), "rw")) {
-      byte[] entries = new byte[Math.toIntExact(end.offset() - offset)];
+        new RandomAccessFile(Segments.getFile(directory, scan.getEndKey()).toFile(), "rw")) {
+      byte[] entries = new byte[Math.toIntExact(scan.getEndOffset() - offset)];
       file.seek(offset);
       file.readFully(entries);
       file.seek(offset);
@@ -153,7 +174,7 @@ public final class Journal implements Closeable {
     if (!isSynced) {
       beginWrite();
       channel.force(false);
-      new SyncMarker(segments.lastKey(), getLastSegmentSize()).overwriteFile(directory);
+      createMarker().overwriteFile(directory);
       isSynced = true;
       hasFailed = false;
     }
@@ -199,7 +220,12 @@ public final class Journal implements Closeable {
       throws IOException {
     while (segments.firstKey() < key
         && readUptimeAfter(segments.firstKey()).orElse(lastUptimeMicros) <= maxUptimeMicros) {
-      Files.delete(segments.pollFirstEntry().getValue());
+      Path file = segments.pollFirstEntry().getValue();
+      isPrefixLost = false;
+      // The marker must release the segment before it is deleted.
+      isSynced = false;
+      sync();
+      Files.delete(file);
       syncDirectory(directory);
     }
   }
@@ -236,12 +262,17 @@ public final class Journal implements Closeable {
       }
       firstSequence = Math.min(firstSequence, Segments.getFirstSequence(segment.getKey()));
     }
-    return new JournalView(selected.reversed(), firstSequence);
+    return new JournalView(selected.reversed(), firstSequence, isPrefixLost);
   }
 
   @Override
   public void close() throws IOException {
     channel.close();
+  }
+
+  private SyncMarker createMarker() throws IOException {
+    return new SyncMarker(
+        segments.lastKey(), getLastSegmentSize(), segments.firstKey(), isPrefixLost);
   }
 
   private void createSegment(long key) throws IOException {

@@ -37,8 +37,12 @@ final class JournalScan {
     return segments;
   }
 
-  SyncMarker getEnd() {
-    return new SyncMarker(endKey, endOffset);
+  long getEndKey() {
+    return endKey;
+  }
+
+  long getEndOffset() {
+    return endOffset;
   }
 
   /** Throws unless everything after the intact prefix is a tail that was never synced. */

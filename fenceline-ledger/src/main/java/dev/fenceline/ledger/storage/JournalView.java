@@ -1,6 +1,7 @@
 package dev.fenceline.ledger.storage;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.client.ledger.CommandPacker;
 import dev.fenceline.client.stream.AppliedCursor;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.ledger.state.GroupState;
@@ -15,7 +16,6 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -23,7 +23,8 @@ import java.util.Optional;
  * The durable entries of a journal at one point. It follows the group's current history: of the
  * blocks that a restore has replaced, it keeps only the refusals, skipped commands and outages.
  */
-public record JournalView(List<Segment> segments, long firstRetainedSequence) {
+public record JournalView(
+    List<Segment> segments, long firstRetainedSequence, boolean isPrefixLost) {
   /**
    * The synced part of a segment.
    *
@@ -49,6 +50,7 @@ public record JournalView(List<Segment> segments, long firstRetainedSequence) {
     LedgerRecordPage.Builder page =
         LedgerRecordPage.newBuilder()
             .setFirstRetainedSequence(firstRetainedSequence)
+            .setIsPrefixLost(isPrefixLost)
             .setNextSequence(query.getFromSequence());
     long byteCount = 0;
     long lastSequence = -1;
@@ -123,7 +125,7 @@ public record JournalView(List<Segment> segments, long firstRetainedSequence) {
 
   private static boolean hasContent(LedgerEntry entry) {
     return entry.getResultsCount() + entry.getBlocksCount() + entry.getRefusalsCount() > 0
-        || entry.getSkippedCommandsCount() > 0
+        || entry.getPackedRefusals().size() + entry.getPackedSkippedCommands().size() > 0
         || entry.hasOutage()
         || entry.hasRecovery();
   }
@@ -149,18 +151,20 @@ public record JournalView(List<Segment> segments, long firstRetainedSequence) {
             .build();
     int firstIndex =
         Math.max(entry.getRepeatedBranchCount(), GroupState.listAppliedResults(kept).size());
-    return kept.toBuilder().addAllSkippedCommands(listSkippedCommands(entry, firstIndex)).build();
+    return kept.toBuilder()
+        .setPackedSkippedCommands(packSkippedCommands(entry, firstIndex))
+        .build();
   }
 
-  private static List<CommandRefusal> listSkippedCommands(LedgerEntry entry, int firstIndex) {
-    List<CommandRefusal> commands = new ArrayList<>();
+  private static ByteString packSkippedCommands(LedgerEntry entry, int firstIndex) {
+    var packer = new CommandPacker();
     List<ByteString> results = GroupState.listAppliedResults(entry);
     for (int index = firstIndex; index < results.size(); index++) {
       Applied applied = StreamBlock.parseResult(results.get(index)).getApplied();
       boolean isSkipped = GroupState.isCommandSkipped(entry, applied.getCommitTimestamp());
       for (var cursor = new AppliedCursor(applied); isSkipped && cursor.advance(); ) {
         if (cursor.getEffect().getOperation() == EffectCursor.EXTERNAL_COMMAND) {
-          commands.add(
+          packer.addCommand(
               CommandRefusal.newBuilder()
                   .setDecision(applied.getDecision())
                   .setCommitTimestamp(applied.getCommitTimestamp())
@@ -170,7 +174,7 @@ public record JournalView(List<Segment> segments, long firstRetainedSequence) {
         }
       }
     }
-    return commands;
+    return packer.encodeCommands();
   }
 
   /** Format 1 has no block boundaries, so the first reinstated result marks the restore's cut. */
@@ -179,7 +183,7 @@ public record JournalView(List<Segment> segments, long firstRetainedSequence) {
       return List.of();
     }
     var later =
-        new JournalView(segments.subList(segments.indexOf(segment) + 1, segments.size()), 0);
+        new JournalView(segments.subList(segments.indexOf(segment) + 1, segments.size()), 0, false);
     Optional<Applied> firstReinstated =
         later.readEntries(LedgerRecordQuery.getDefaultInstance()).getEntriesList().stream()
             .flatMap(laterEntry -> laterEntry.getResultsList().stream())

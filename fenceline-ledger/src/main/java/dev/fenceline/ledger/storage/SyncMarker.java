@@ -9,12 +9,18 @@ import java.nio.file.StandardOpenOption;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The end of a journal's synced part, which tells damage from a torn tail. It is overwritten in
- * place, within one disk sector, after each sync of the journal.
+ * The bounds of a journal's synced part. Its end tells damage from a torn tail, and its start tells
+ * a lost segment from a pruned one. It is overwritten in place, within one disk sector, after each
+ * sync of the journal and before each deletion of a segment.
+ *
+ * @param firstKey the oldest segment that must exist. Format 1 requires none.
+ * @param isPrefixLost whether the entries before it are missing for a reason other than retention
  */
-record SyncMarker(long segmentKey, long offset) {
-  private static final int FORMAT_VERSION = 1;
-  private static final int SIZE = 24;
+record SyncMarker(long segmentKey, long offset, long firstKey, boolean isPrefixLost) {
+  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION_WITHOUT_START = 1;
+  private static final int SIZE = 33;
+  private static final int SIZE_WITHOUT_START = 24;
 
   static Path getFile(Path directory) {
     return directory.resolve("sync-marker");
@@ -27,15 +33,18 @@ record SyncMarker(long segmentKey, long offset) {
       return null;
     }
     ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
-    if (bytes.limit() != SIZE
-        || bytes.getInt(SIZE - 4) != JournalRecord.computeChecksum(bytes.array(), SIZE - 4)) {
+    int size = bytes.limit();
+    if ((size != SIZE && size != SIZE_WITHOUT_START)
+        || bytes.getInt(size - 4) != JournalRecord.computeChecksum(bytes.array(), size - 4)) {
       throw new IOException(file + " fails its checksum");
     }
     int formatVersion = bytes.getInt();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion != (size == SIZE ? FORMAT_VERSION : FORMAT_VERSION_WITHOUT_START)) {
       throw new IOException(file + " has the unsupported format_version=" + formatVersion);
     }
-    return new SyncMarker(bytes.getLong(), bytes.getLong());
+    return size == SIZE
+        ? new SyncMarker(bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.get() != 0)
+        : new SyncMarker(bytes.getLong(), bytes.getLong(), Long.MAX_VALUE, false);
   }
 
   /** Creates or replaces the file atomically. */
@@ -57,7 +66,12 @@ record SyncMarker(long segmentKey, long offset) {
 
   private byte[] encodeMarker() {
     ByteBuffer bytes =
-        ByteBuffer.allocate(SIZE).putInt(FORMAT_VERSION).putLong(segmentKey).putLong(offset);
+        ByteBuffer.allocate(SIZE)
+            .putInt(FORMAT_VERSION)
+            .putLong(segmentKey)
+            .putLong(offset)
+            .putLong(firstKey)
+            .put((byte) (isPrefixLost ? 1 : 0));
     return bytes.putInt(JournalRecord.computeChecksum(bytes.array(), SIZE - 4)).array();
   }
 }
