@@ -126,10 +126,11 @@ final class Authorizer {
   }
 
   /** Verifies a result under a receipt whose proof the block's validation has checked. */
-  Result verifyResult(Receipt receipt, IncludedResult included) throws RefusalException {
+  Result verifyResult(CommitProof proof, Receipt receipt, IncludedResult included)
+      throws RefusalException {
     try {
       checkNotVoid(receipt);
-      return verifier.verifyResult(receipt, included);
+      return verifier.verifyResult(proof, receipt, included);
     } catch (InvalidCertificateException exception) {
       throw new RefusalException(
           ErrorCode.INVALID_ARGUMENT, "a result is invalid: " + exception.getMessage());

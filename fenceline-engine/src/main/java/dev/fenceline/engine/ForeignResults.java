@@ -50,7 +50,7 @@ final class ForeignResults {
     Receipt receipt = parseFirstReceipt(results.getProof());
     for (IncludedResult included : results.getVotesList()) {
       try {
-        Result result = state.authorizer.verifyResult(receipt, included);
+        Result result = state.authorizer.verifyResult(results.getProof(), receipt, included);
         ParallelAttempts.Settled settled =
             result.hasVote()
                 ? parallelAttempts.addVote(receipt.getGroup(), result.getVote())
@@ -71,7 +71,8 @@ final class ForeignResults {
     for (IncludedResult included : results.getVerdictsList()) {
       try {
         settlements.settleVerdict(
-            receipt, state.authorizer.verifyResult(receipt, included).getVerdict());
+            receipt,
+            state.authorizer.verifyResult(results.getProof(), receipt, included).getVerdict());
       } catch (RefusalException exception) {
         refusal = exception;
       }

@@ -143,7 +143,7 @@ final class GroupState {
     if (rules.isAtLeast(RulesVersion.V3)) {
       decisions.names.startIndex();
     }
-    restores.startBlock(block.restartEpoch(), lastReceipt, clock.getTimestamp());
+    restores.startBlock(block.restartEpoch(), lastReceipt, clock.getTimestamp(), rules);
     GroupConfig blockConfig = block.config();
     if (blockConfig != null && (groupConfig == null || !rules.isAtLeast(RulesVersion.V2))) {
       applyConfig(blockConfig);

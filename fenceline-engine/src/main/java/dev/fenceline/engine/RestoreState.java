@@ -40,7 +40,8 @@ final class RestoreState {
   }
 
   /** Suspends the group if the block after {@code lastReceipt} names a new restart epoch. */
-  void startBlock(long restartEpoch, Receipt lastReceipt, long lastTimestamp) {
+  void startBlock(
+      long restartEpoch, Receipt lastReceipt, long lastTimestamp, ExecutionRules rules) {
     if (restartEpoch <= Restores.getRestartEpoch(lastReceipt)) {
       return;
     }
@@ -53,6 +54,9 @@ final class RestoreState {
       if (lastReceipt.getSequence() > 0) {
         restore.setKeptReceiptHash(
             Digests.computeDigest(Digests.Domain.RECEIPT, lastReceipt.toByteArray()));
+      }
+      if (rules.isAtLeast(RulesVersion.V3)) {
+        restore.setKeptEpoch(lastReceipt.getEpoch());
       }
       updateProgress().clear().setKeptTimestamp(lastTimestamp);
     }
@@ -94,7 +98,11 @@ final class RestoreState {
     for (int index = 0; index < restores.size(); index++) {
       if (restores.get(index).getRestartEpoch() == restartEpoch) {
         restores.set(
-            index, restores.get(index).toBuilder().setOperatorSignature(signature).build());
+            index,
+            restores.get(index).toBuilder()
+                .setOperatorSignature(signature)
+                .clearKeptEpoch()
+                .build());
         return;
       }
     }
@@ -143,7 +151,11 @@ final class RestoreState {
       RestoreRow.VoidedBlocks voided =
           RestoreRow.VoidedBlocks.newBuilder()
               .setGroup(head.getGroup())
-              .setRestore(restore.toBuilder().clearKeptReceiptHash().clearOperatorSignature())
+              .setRestore(
+                  restore.toBuilder()
+                      .clearKeptReceiptHash()
+                      .clearOperatorSignature()
+                      .clearKeptEpoch())
               .setAwaitsAcceptance(
                   rules.isAtLeast(RulesVersion.V3) && restore.getOperatorSignature().isEmpty())
               .build();

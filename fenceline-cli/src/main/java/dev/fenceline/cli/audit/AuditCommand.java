@@ -61,7 +61,9 @@ public final class AuditCommand implements Callable<Integer> {
         new Auditor(
             directory, warning -> spec.commandLine().getErr().println("warning: " + warning));
     searchFiles(auditor);
-    if (!isOffline) {
+    if (isOffline) {
+      auditor.finishOffline();
+    } else {
       auditor.searchCluster(principalOption.selectPrincipal(directory));
     }
     for (Fork fork : auditor.listForks()) {

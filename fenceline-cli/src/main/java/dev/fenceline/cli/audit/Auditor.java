@@ -1,5 +1,6 @@
 package dev.fenceline.cli.audit;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.protocol.Principal;
@@ -15,9 +16,11 @@ import dev.fenceline.protocol.evidence.EvidenceFiles;
 import dev.fenceline.protocol.evidence.EvidenceVerifier;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.evidence.ForkDetector;
+import dev.fenceline.protocol.evidence.OmittedRestoresException;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ReplicaStatus;
@@ -27,20 +30,24 @@ import dev.fenceline.transport.NettyNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -61,6 +68,7 @@ final class Auditor {
 
   private final Map<Integer, ChainComparison> comparisons = new HashMap<>();
   private final Set<Fork> savedForks = new HashSet<>();
+  private final Set<Evidence> incompleteEvidence = new LinkedHashSet<>();
   private final Set<Principal> answeringReplicas = new HashSet<>();
   private final List<String> failures = new ArrayList<>();
   private final Map<Integer, Restore> pendingRestores = new TreeMap<>();
@@ -84,6 +92,7 @@ final class Auditor {
     membership = new Membership(config);
     verifier = new CertificateVerifier(membership, Ed25519Keyring.createVerifier(config));
     detector = new ForkDetector(verifier, _ -> {}, RECEIPT_WINDOW, OUTCOME_WINDOW);
+    detector.setIncompleteEvidenceListener(incompleteEvidence::add);
   }
 
   List<Fork> listForks() {
@@ -186,6 +195,7 @@ final class Auditor {
       for (int group = 0; group < directory.getConfig().groupCount(); group++) {
         searchGroup(probe, group);
       }
+      completeEvidence(new KeptReceipts(probe)::findReceipt);
       for (Fork fork : detector.listForks()) {
         listReplicas(fork.group()).forEach(replica -> probe.sendEvidence(replica, fork.evidence()));
       }
@@ -197,6 +207,35 @@ final class Auditor {
         }
       }
     }
+  }
+
+  /** Reports the conflicts of outcomes that only the cluster's receipts can decide. */
+  void finishOffline() {
+    completeEvidence((_, _) -> Optional.empty());
+  }
+
+  /** Adds the kept receipts that decide a conflict of outcomes across 8 or more restores. */
+  private void completeEvidence(BiFunction<Integer, Restore, Optional<ByteString>> keptReceipts) {
+    Set<String> causes = new LinkedHashSet<>();
+    for (Queue<Evidence> queue = new ArrayDeque<>(incompleteEvidence); !queue.isEmpty(); ) {
+      Evidence evidence = queue.remove();
+      try {
+        detector.addFork(new EvidenceVerifier(verifier).verifyEvidence(evidence));
+      } catch (OmittedRestoresException exception) {
+        keptReceipts
+            .apply(exception.getGroup(), exception.getRestore())
+            .ifPresentOrElse(
+                receipt -> {
+                  Evidence.Builder extended = evidence.toBuilder();
+                  extended.getOutcomesBuilder().addKeptReceipts(receipt);
+                  queue.add(extended.build());
+                },
+                () -> causes.add(exception.getMessage() + "; no replica has served it"));
+      } catch (InvalidCertificateException _) {
+        // An omitted restore has lost one of the outcomes.
+      }
+    }
+    failures.addAll(causes);
   }
 
   /** Returns whether a restore has discarded the block of {@code receipt}. */
@@ -300,7 +339,8 @@ final class Auditor {
   }
 
   private ChainComparison getComparison(int group) {
-    return comparisons.computeIfAbsent(group, _ -> new ChainComparison(group, detector, warnings));
+    return comparisons.computeIfAbsent(
+        group, _ -> new ChainComparison(group, detector, new EvidenceVerifier(verifier), warnings));
   }
 
   /** Returns the head that the replica proves. */

@@ -2,8 +2,10 @@ package dev.fenceline.cli.audit;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.evidence.EvidenceVerifier;
 import dev.fenceline.protocol.evidence.ForkDetector;
+import dev.fenceline.protocol.evidence.NoConflictException;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -39,6 +41,7 @@ final class ChainComparison {
 
   private final int group;
   private final ForkDetector detector;
+  private final EvidenceVerifier verifier;
   private final Consumer<String> warnings;
 
   /** By receipt. A later one vouches for an earlier one only on the same chain, so all are kept. */
@@ -47,7 +50,9 @@ final class ChainComparison {
   private final Set<ByteString> comparedReceipts = new HashSet<>();
   private final Set<ByteString> prunedReceipts = new HashSet<>();
 
-  ChainComparison(int group, ForkDetector detector, Consumer<String> warnings) {
+  ChainComparison(
+      int group, ForkDetector detector, EvidenceVerifier verifier, Consumer<String> warnings) {
+    this.verifier = verifier;
     this.group = group;
     this.detector = detector;
     this.warnings = warnings;
@@ -57,11 +62,10 @@ final class ChainComparison {
     anchors.putIfAbsent(anchor.getReceiptBytes(), anchor);
   }
 
-  /** Lists the anchors in ascending sequence, without those that a restore may have lost. */
+  /** Lists the anchors in ascending sequence, without those that {@code head} declares as lost. */
   private Stream<Anchor> listAnchors(Receipt head) {
     return anchors.values().stream()
         .filter(anchor -> Restores.findLoss(head, anchor.epoch(), anchor.sequence()) == null)
-        .filter(anchor -> !Restores.mayOmitRestoreAfter(head, anchor.epoch()))
         .sorted(Comparator.comparingLong(Anchor::sequence));
   }
 
@@ -90,7 +94,7 @@ final class ChainComparison {
       Finding finding =
           servedReceipts.contains(receipt) || receipt.equals(replicaHead.getReceiptBytes())
               ? Finding.COMPARED
-              : compareChain(probe, replica, anchor, servedReceipts);
+              : compareChain(probe, replica, anchor, head, servedReceipts);
       if (finding == Finding.NOT_SERVED) {
         warnings.accept(replica + " does not serve its blocks from sequence=" + anchor.sequence());
         return;
@@ -99,9 +103,27 @@ final class ChainComparison {
     }
   }
 
+  /** Judges an anchor whose block is not in a proven chain, although the two prove no fork. */
+  private Finding explainDifference(Anchor anchor, Receipt head, boolean isProvisional) {
+    if (Restores.mayOmitRestoreAfter(head, anchor.epoch())) {
+      return Finding.COMPARED;
+    }
+    if (!isProvisional) {
+      return Finding.NOT_SERVED;
+    }
+    warnings.accept(
+        "the restore of group=%d has kept another block at sequence=%d than %s proves; restore it again without --keep-prepared-blocks"
+            .formatted(group, anchor.sequence(), anchor.source()));
+    return Finding.COMPARED;
+  }
+
   /** Follows a replica's receipts from the anchor's block to a proof. */
   private Finding compareChain(
-      ReplicaProbe probe, Principal replica, Anchor anchor, Set<ByteString> servedReceipts) {
+      ReplicaProbe probe,
+      Principal replica,
+      Anchor anchor,
+      Receipt head,
+      Set<ByteString> servedReceipts) {
     List<ByteString> receipts = new ArrayList<>();
     while (receipts.size() < MAX_ANCESTOR_COUNT) {
       StreamPage page =
@@ -124,7 +146,19 @@ final class ChainComparison {
         Evidence evidence =
             EvidenceVerifier.createEvidence(
                 anchor.proof(), receipts.subList(0, receipts.size() - 1), page.getProof());
-        return detector.observeEvidence(evidence) ? Finding.COMPARED : Finding.NOT_SERVED;
+        try {
+          detector.addFork(verifier.verifyEvidence(evidence));
+          return Finding.COMPARED;
+        } catch (NoConflictException exception) {
+          boolean isProvisional =
+              Restores.isProvisional(Restores.parseSignedReceipt(page.getProof()));
+          // The proof of a later page decides once the restore is accepted.
+          if (!isProvisional || Restores.isProvisional(head)) {
+            return explainDifference(anchor, head, isProvisional);
+          }
+        } catch (InvalidCertificateException exception) {
+          return Finding.NOT_SERVED;
+        }
       }
     }
     return Finding.NOT_SERVED;

@@ -16,6 +16,8 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.evidence.EvidenceFiles;
 import dev.fenceline.protocol.evidence.Fork;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.Fragment;
 import dev.fenceline.protocol.wire.ReceiptPin;
@@ -27,9 +29,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AuditIT extends ScriptedReplicasFixture {
   @Test
@@ -92,6 +97,30 @@ class AuditIT extends ScriptedReplicasFixture {
 
     assertThat(audit.exitCode()).isEqualTo(1);
     assertThat(audit.errors()).contains("sequence=2 from", "highest proven head is sequence=1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"lost, false, 0", "kept, false, 1", "kept, true, 1"})
+  void comparesCertificatesFromBeforeTheOldestDeclaredRestore(
+      String name, boolean isRivalBlock, int forkCount) throws Exception {
+    SigningGroup rival = group.createFork(0);
+    Map<String, Certificate> certificates =
+        Map.of("kept", commitDecision(group, "kept"), "lost", commitDecision(group, "lost"));
+    for (int index = 0; index <= 2 * Restores.MAX_RESTORES_PER_RECEIPT; index++) {
+      group.restoreInPlace(index == 0 ? 1 : group.getHeadSequence());
+    }
+    var auditor = new Auditor(directory, _ -> {});
+    if (isRivalBlock) {
+      auditor.addCertificate("history", commitDecision(rival, "rival"));
+    } else {
+      auditor.addCertificate("history", certificates.get(name));
+      auditor.addCertificate("history", commitDecision(group, name));
+    }
+
+    auditor.searchCluster(Principal.OPERATOR);
+
+    assertThat(auditor.listForks()).hasSize(forkCount);
+    assertThat(auditor.listFailures()).isEmpty();
   }
 
   @Test

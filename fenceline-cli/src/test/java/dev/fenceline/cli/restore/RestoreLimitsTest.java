@@ -49,9 +49,6 @@ class RestoreLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A suspended group certifies its cut before the acceptance has checked it",
-      withExceptions = AssertionError.class)
   void raisesNoForkAlarmBeforeTheAcceptanceOfAReplacedBlock() throws InvalidCertificateException {
     planner.commitEffects(0, false, Planner.createLine(0));
     EngineGroup deposedLeader = cluster.groups.get(0);

@@ -404,7 +404,7 @@ public final class GroupStream {
     Receipt first = blocks.get(0).receipt();
     Receipt last = blocks.get(blocks.size() - 1).receipt();
     context.observeBlocks(position.proof(), blocks, proof);
-    if (isClosed || !checkHistory(last)) {
+    if (isClosed || !checkHistory(last, Restores.parseSignedReceipt(proof))) {
       return;
     }
     StreamPosition next = new StreamPosition(last.getSequence(), proof);
@@ -427,8 +427,9 @@ public final class GroupStream {
   }
 
   /** Returns whether the blocks up to the proven receipt {@code last} can be delivered now. */
-  private boolean checkHistory(Receipt last) {
-    context.observeReceipt(last);
+  private boolean checkHistory(Receipt last, Receipt signed) {
+    boolean isProvisional = mode.isSubscription() && Restores.isProvisional(signed);
+    context.observeReceipt(isProvisional ? signed : last);
     if (positionCheck.isSuspended(getHead())) {
       // Only a poll can tell whether the group has resumed since.
       pollHeads();
@@ -437,6 +438,10 @@ public final class GroupStream {
     positionCheck.checkRestores(getHead());
     if (isLost(last.getEpoch(), last.getSequence())) {
       changeSource("it sent blocks that a restore has discarded");
+      return false;
+    }
+    if (isProvisional && !Restores.mayShareCut(getHead(), signed)) {
+      changeSource("its proof is from a restore that was never accepted");
       return false;
     }
     return true;

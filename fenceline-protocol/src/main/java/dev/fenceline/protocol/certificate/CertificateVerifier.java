@@ -165,18 +165,20 @@ public final class CertificateVerifier {
           "unsupported format_version=" + certificate.getFormatVersion());
     }
     Receipt receipt = verifyProof(certificate.getProof());
-    return new CertifiedResult(receipt, verifyResult(receipt, certificate.getIncluded()));
+    return new CertifiedResult(
+        receipt, verifyResult(certificate.getProof(), receipt, certificate.getIncluded()));
   }
 
-  /** Verifies one result under a receipt that {@link #verifyProof} returned. */
-  public Result verifyResult(Receipt receipt, IncludedResult included)
+  /** Verifies one result under the receipt that {@link #verifyProof} returned for {@code proof}. */
+  public Result verifyResult(CommitProof proof, Receipt receipt, IncludedResult included)
       throws InvalidCertificateException {
     if (!MerkleTree.isIncluded(included, receipt.getResultCount(), receipt.getResultsRoot())) {
       throw new InvalidCertificateException("the Merkle path does not lead to results_root");
     }
     try {
       Result result = Result.parseFrom(included.getResult());
-      Restores.checkResult(receipt, result.getKindCase());
+      Receipt signed = proof.getReceiptsCount() == 1 ? receipt : Restores.parseSignedReceipt(proof);
+      Restores.checkResult(Restores.isProvisional(signed) ? signed : receipt, result.getKindCase());
       checkHomeGroup(receipt, result);
       return result;
     } catch (InvalidProtocolBufferException | IllegalArgumentException exception) {

@@ -70,13 +70,19 @@ public final class EvidenceVerifier {
           "the proofs are of group=%d and group=%d"
               .formatted(firstReceipt.getGroup(), secondReceipt.getGroup()));
     }
+    if (RestoreExemption.mayReplaceKeptBlocks(
+        Restores.parseSignedReceipt(first), Restores.parseSignedReceipt(second))) {
+      throw new NoConflictException("a proof is provisional, and certifies no kept block");
+    }
     Map<Long, ReceiptLink> firstLinks = new HashMap<>();
     ReceiptLink.listLinks(first, firstReceipt)
         .forEach(link -> firstLinks.put(link.sequence(), link));
     List<ReceiptLink> links = ReceiptLink.listLinks(second, secondReceipt);
     addAncestorLinks(links, evidence.getReceipts().getSecondAncestorsList());
-    NavigableMap<Long, Receipt> firstCertifying = listCertifyingReceipts(first);
-    NavigableMap<Long, Receipt> secondCertifying = listCertifyingReceipts(second);
+    NavigableMap<Long, Receipt> firstCertifying = listCertifyingReceipts(first.getReceiptsList());
+    NavigableMap<Long, Receipt> secondCertifying = listCertifyingReceipts(second.getReceiptsList());
+    secondCertifying.putAll(
+        listCertifyingReceipts(evidence.getReceipts().getSecondAncestorsList()));
     for (ReceiptLink link : links) {
       ReceiptLink firstLink = firstLinks.get(link.sequence());
       if (firstLink != null
@@ -95,11 +101,11 @@ public final class EvidenceVerifier {
     throw new NoConflictException("the two proofs do not conflict within one history of the group");
   }
 
-  /** Returns, by sequence, the receipts of {@code proof} that can certify any kind of result. */
-  private static NavigableMap<Long, Receipt> listCertifyingReceipts(CommitProof proof)
+  /** Returns, by sequence, the receipts of {@code chain} that can certify any kind of result. */
+  private static NavigableMap<Long, Receipt> listCertifyingReceipts(List<ByteString> chain)
       throws InvalidCertificateException {
     NavigableMap<Long, Receipt> receipts = new TreeMap<>();
-    for (ByteString bytes : proof.getReceiptsList()) {
+    for (ByteString bytes : chain) {
       Receipt receipt = parseReceipt(bytes);
       if (!Restores.awaitsAcceptance(receipt)) {
         receipts.put(receipt.getSequence(), receipt);
@@ -156,14 +162,20 @@ public final class EvidenceVerifier {
     if (first.getOutcome().equals(second.getOutcome())) {
       throw new InvalidCertificateException("the two certificates hold the same outcome");
     }
-    if (exemption.isSeparated(
-            secondCertified.receipt(),
-            certified.receipt(),
-            getRecordingBound(outcomes.getFirst(), certified))
-        || exemption.isSeparated(
-            certified.receipt(),
-            secondCertified.receipt(),
-            getRecordingBound(outcomes.getSecond(), secondCertified))) {
+    Map<ByteString, Receipt> keptReceipts = new HashMap<>();
+    for (ByteString bytes : outcomes.getKeptReceiptsList()) {
+      keptReceipts.put(Digests.computeDigest(Digests.Domain.RECEIPT, bytes), parseReceipt(bytes));
+    }
+    Receipt firstReceipt = certified.receipt();
+    Receipt secondReceipt = secondCertified.receipt();
+    long firstBound = getRecordingBound(outcomes.getFirst(), certified);
+    long secondBound = getRecordingBound(outcomes.getSecond(), secondCertified);
+    if (exemption.isSeparated(secondReceipt, firstReceipt, firstBound)
+        || exemption.isSeparated(firstReceipt, secondReceipt, secondBound)
+        || exemption.isSeparatedByOmittedRestore(
+            secondReceipt, firstReceipt, firstBound, keptReceipts)
+        || exemption.isSeparatedByOmittedRestore(
+            firstReceipt, secondReceipt, secondBound, keptReceipts)) {
       throw new NoConflictException(
           "an accepted restore discarded the block that recorded one of the two outcomes");
     }

@@ -49,6 +49,7 @@ public final class ForkDetector {
 
   private final Map<Integer, Fork> forks = new TreeMap<>();
   private final Map<Integer, Fork> unattributedForks = new TreeMap<>();
+  private Consumer<Evidence> onIncompleteEvidence = evidence -> {};
 
   /** Calls {@code onFork} at most once for each group, inside the call that finds the fork. */
   public ForkDetector(CertificateVerifier verifier, Consumer<Fork> onFork) {
@@ -63,26 +64,37 @@ public final class ForkDetector {
     this.outcomeWindow = outcomeWindow;
   }
 
+  /** Sets the receiver of evidence that fails with {@link OmittedRestoresException}. */
+  public void setIncompleteEvidenceListener(Consumer<Evidence> listener) {
+    onIncompleteEvidence = listener;
+  }
+
   /** Observes a verified proof; {@code first} is what {@code verifyProof} returned for it. */
   public void observeProof(CommitProof proof, Receipt first) {
     @Nullable ReceiptLink[] links =
         linksByGroup.computeIfAbsent(first.getGroup(), group -> new ReceiptLink[receiptWindow]);
     List<ReceiptLink> observed = ReceiptLink.listLinks(proof, first);
+    // A provisional proof excuses conflicts, so it must not take the slot of one that does not.
+    boolean isRetained =
+        !Restores.isProvisional(
+            proof.getReceiptsCount() == 1 ? first : Restores.parseSignedReceipt(proof));
     // The signed receipt goes first: a conflict there can identify the double signers.
     for (int index = observed.size() - 1; index >= 0; index--) {
       ReceiptLink link = observed.get(index);
       int slot = Math.floorMod(link.sequence(), receiptWindow);
       ReceiptLink known = links[slot];
+      boolean replacesKnown;
       if (known == null || known.sequence() != link.sequence()) {
-        links[slot] = link;
-      } else if (!known.hash().equals(link.hash())) {
-        if (observeEvidence(EvidenceVerifier.createEvidence(known.proof(), List.of(), proof))) {
-          return;
-        }
-        if (isInLaterHistory(link.witness(), known.witness())) {
-          links[slot] = link;
-        }
-      } else if (index == observed.size() - 1) {
+        replacesKnown = true;
+      } else if (known.hash().equals(link.hash())) {
+        replacesKnown = index == observed.size() - 1;
+      } else if (observeEvidence(
+          EvidenceVerifier.createEvidence(known.proof(), List.of(), proof))) {
+        return;
+      } else {
+        replacesKnown = isInLaterHistory(link.witness(), known.witness());
+      }
+      if (replacesKnown && isRetained) {
         links[slot] = link;
       }
     }
@@ -144,6 +156,9 @@ public final class ForkDetector {
     Fork fork;
     try {
       fork = evidenceVerifier.verifyEvidence(evidence);
+    } catch (OmittedRestoresException exception) {
+      onIncompleteEvidence.accept(evidence);
+      return false;
     } catch (InvalidCertificateException exception) {
       return false;
     }

@@ -1,9 +1,11 @@
 package dev.fenceline.protocol.evidence;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Restore;
+import java.util.Map;
 
 /** Decides whether a restore of the group explains a conflict between two certified receipts. */
 final class RestoreExemption {
@@ -20,23 +22,59 @@ final class RestoreExemption {
   }
 
   /**
+   * Returns whether one of two signed receipts is provisional, and the other is from an epoch that
+   * may have replaced the kept blocks. The acceptance refuses such a restore.
+   */
+  static boolean mayReplaceKeptBlocks(Receipt first, Receipt second) {
+    return followsKeptEpoch(first, second) || followsKeptEpoch(second, first);
+  }
+
+  private static boolean followsKeptEpoch(Receipt restored, Receipt other) {
+    return Restores.isProvisional(restored)
+        && other.getEpoch() > Restores.getLastRestore(restored).getKeptEpoch();
+  }
+
+  /**
    * Returns whether {@code restored} declares a restore that did not keep {@code sequence}, and
-   * {@code other} is outside the history which that restore began. A restore that it no longer
-   * declares may have kept nothing.
+   * {@code other} is outside the history which that restore began.
    */
   boolean isSeparated(Receipt restored, Receipt other, long sequence) {
-    if (Restores.mayOmitRestoreAfter(restored, other.getEpoch())
-        && restored.getRestoresList().stream().allMatch(restore -> isValid(restored, restore))) {
-      return true;
+    return restored.getRestoresList().stream()
+        .anyMatch(restore -> isDiscarded(restore, other, sequence) && isValid(restored, restore));
+  }
+
+  /**
+   * Like {@link #isSeparated}, for the restores that {@code restored} omits. The operator's
+   * signature of its oldest restore covers the hash of the receipt that declares the earlier ones.
+   *
+   * @param keptReceipts by hash
+   * @throws OmittedRestoresException if the answer depends on a receipt that is absent
+   */
+  boolean isSeparatedByOmittedRestore(
+      Receipt restored, Receipt other, long sequence, Map<ByteString, Receipt> keptReceipts)
+      throws OmittedRestoresException {
+    if (!Restores.mayOmitRestoreAfter(restored, other.getEpoch())
+        || !isValid(restored, restored.getRestores(0))) {
+      return false;
     }
-    for (Restore restore : restored.getRestoresList()) {
-      if (sequence > restore.getKeptSequence()
-          && (other.getEpoch() < restore.getRestartEpoch() || isDiscardedBy(other, restore))
-          && isValid(restored, restore)) {
+    Receipt receipt = restored;
+    while (Restores.mayOmitRestoreAfter(receipt, other.getEpoch())) {
+      Restore oldest = receipt.getRestores(0);
+      receipt = keptReceipts.get(oldest.getKeptReceiptHash());
+      if (receipt == null) {
+        throw new OmittedRestoresException(restored.getGroup(), oldest);
+      }
+      if (receipt.getRestoresList().stream()
+          .anyMatch(restore -> isDiscarded(restore, other, sequence))) {
         return true;
       }
     }
     return false;
+  }
+
+  private boolean isDiscarded(Restore restore, Receipt other, long sequence) {
+    return sequence > restore.getKeptSequence()
+        && (other.getEpoch() < restore.getRestartEpoch() || isDiscardedBy(other, restore));
   }
 
   /**

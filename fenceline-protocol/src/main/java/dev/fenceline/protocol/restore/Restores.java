@@ -1,6 +1,7 @@
 package dev.fenceline.protocol.restore;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.batch.ParsedAttempt;
@@ -9,6 +10,7 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.Candidate;
+import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.OutcomeKind;
@@ -128,6 +130,31 @@ public final class Restores {
   public static boolean awaitsAcceptance(Receipt receipt) {
     return receipt.getRestoresCount() > 0
         && getLastRestore(receipt).getOperatorSignature().isEmpty();
+  }
+
+  /**
+   * Returns whether the signatures of {@code receipt} certify no earlier block's results either,
+   * because the acceptance has yet to check that the group has not replaced the kept blocks.
+   */
+  public static boolean isProvisional(Receipt receipt) {
+    return awaitsAcceptance(receipt) && getLastRestore(receipt).hasKeptEpoch();
+  }
+
+  /** Returns whether {@code head} declares, or may omit, the last cut of {@code receipt}. */
+  public static boolean mayShareCut(Receipt head, Receipt receipt) {
+    ByteString keptHash = getLastRestore(receipt).getKeptReceiptHash();
+    return mayOmitRestoreAfter(head, receipt.getEpoch())
+        || head.getRestoresList().stream()
+            .anyMatch(restore -> restore.getKeptReceiptHash().equals(keptHash));
+  }
+
+  /** Returns the receipt that the signatures of a verified {@code proof} cover. */
+  public static Receipt parseSignedReceipt(CommitProof proof) {
+    try {
+      return Receipt.parseFrom(proof.getReceipts(proof.getReceiptsCount() - 1));
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IllegalStateException("a verified receipt is malformed", exception);
+    }
   }
 
   /**

@@ -281,7 +281,7 @@ final class Resolver {
           results.getVerdictsCount() + results.getVotesCount(), byteCount)) {
         break;
       }
-      Result result = verifier.verifyResult(receipt, included);
+      Result result = verifier.verifyResult(reply.getProof(), receipt, included);
       Certificate certificate = CertificateVerifier.createCertificate(included, reply.getProof());
       if (result.getVerdict().getStateCase() != Verdict.StateCase.STATE_NOT_SET) {
         isResultWithheld |= result.getVerdict().hasOutcome();

@@ -257,7 +257,7 @@ final class CallChecker {
         part -> {
           Receipt receipt = VoteCertificates.parseAnyFormat(part).receipt();
           return new CertificateVerifier.CertifiedResult(
-              receipt, verifier.verifyResult(receipt, part.getIncluded()));
+              receipt, verifier.verifyResult(part.getProof(), receipt, part.getIncluded()));
         });
   }
 

@@ -63,7 +63,7 @@ final class BatchAuthenticator {
     }
     List<Result> results = new ArrayList<>(submissions.size());
     for (int index = 0; index < submissions.size(); index++) {
-      Result result = verifier.verifyResult(receipt, reply.getResults(index));
+      Result result = verifier.verifyResult(reply.getProof(), receipt, reply.getResults(index));
       if (!submissions.get(index).isAnsweredBy(result, batch.signed.digest(), index)) {
         throw new InvalidCertificateException(
             "the result at index " + index + " names another request");
