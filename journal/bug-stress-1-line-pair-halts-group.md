@@ -10,12 +10,13 @@ encoder, which pairs only the amount 2^63 − 1, so it could have twice the size
 
 **Fix.** `PartCodec.encodeSubset` keeps the canonical encoding where it is valid, and otherwise pairs any amount, so stored
 parts are readable. An ordered read of rules version 2 keeps the bytes that it was certified with. Rules version 3 refuses
-a line pair outside a compensation, because its reversal takes two records and may not fit in a part.
+a line pair outside a compensation, because its reversal takes two records and may not fit in a part. For such a part of
+rules version 2, `Reversal` reverses each pair with one line of the negated sum, which always fits in 64 bits
+(`compensatesLinePairsOfVersion2`). The first fix lacked that, and refused the compensation.
 
 **Test.** `WirePartTest` writes parts byte by byte, and passes each accepted one through both kinds of read, the stream's
-decoder, restarts, a compensation and an import. `compensatesLinePairsOfVersion2` is expected to fail, for the cost below.
+decoder, restarts, a compensation and an import.
 On real processes, a group of `834f8e4` that this bug had halted twice started after the upgrade without a repair. It
-committed, answered both kinds of read with the balance of 240, and refused the compensation with `INVALID_ARGUMENT`.
+committed, and answered both kinds of read with the balance of 240.
 
-**Cost.** A program with its own encoder can no longer use line pairs in ordinary branches. A part of rules version 2 whose
-reversal exceeds the limits of a part still cannot be compensated in one decision; the call fails and changes nothing.
+**Cost.** A program with its own encoder can no longer use line pairs in ordinary branches.

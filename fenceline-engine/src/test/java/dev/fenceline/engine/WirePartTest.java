@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Passes each accepted part through every later path. {@link TestGroup} adds the restarts: its
@@ -70,13 +69,11 @@ class WirePartTest {
         .isEqualTo(PartCodec.encodePart(PartCodec.decodePart(part)));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The reversal of 129 line pairs has more records than a part may have",
-      withExceptions = AssertionError.class)
-  void compensatesLinePairsOfVersion2() {
+  @ParameterizedTest
+  @CsvSource({"1, 0", "40, 1000", "129, 0", "256, 200"})
+  void compensatesLinePairsOfVersion2(int pairCount, int memoLength) {
     cluster.getGroup(0).rules = RulesVersion.V2;
-    commitPart(cluster.createDecision(), createLinePairs(129, 0), List.of());
+    commitPart(cluster.createDecision(), createLinePairs(pairCount, memoLength), List.of());
 
     cluster.getGroup(0).rules = RulesVersion.CURRENT;
     checkCompensation(cluster.getGroup(0).appliedResults.getLast());
@@ -163,7 +160,7 @@ class WirePartTest {
       acceptedCount++;
       effects.forEach(effect -> resources.add(effect.resource()));
       checkReads(applied);
-      if (rules == RulesVersion.CURRENT && !applied.getDecision().getIsCompensation()) {
+      if (!applied.getDecision().getIsCompensation()) {
         checkCompensation(applied);
       }
     }

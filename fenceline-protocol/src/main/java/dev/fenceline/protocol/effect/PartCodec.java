@@ -27,8 +27,17 @@ public final class PartCodec {
    */
   public static byte[] encodeSubset(List<? extends Effect> effects, int maxRecordCount) {
     PartWriter writer = writeCanonicalPart(effects);
-    boolean isValid = !writer.exceedsSizeLimit() && writer.getRecordCount() <= maxRecordCount;
-    return (isValid ? writer : writeEffects(effects, amount -> true)).createPart();
+    return (isWithinLimits(writer, maxRecordCount) ? writer : writeEffects(effects, amount -> true))
+        .createPart();
+  }
+
+  /** Returns whether {@link #encodePart} keeps {@code effects} within the limits of a part. */
+  public static boolean fitsInPart(List<? extends Effect> effects) {
+    return isWithinLimits(writeCanonicalPart(effects), Limits.MAX_EFFECTS_PER_BRANCH);
+  }
+
+  private static boolean isWithinLimits(PartWriter writer, int maxRecordCount) {
+    return !writer.exceedsSizeLimit() && writer.getRecordCount() <= maxRecordCount;
   }
 
   private static PartWriter writeCanonicalPart(List<? extends Effect> effects) {

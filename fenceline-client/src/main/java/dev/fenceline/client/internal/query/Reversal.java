@@ -1,6 +1,7 @@
 package dev.fenceline.client.internal.query;
 
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.Applied;
 import java.util.ArrayList;
@@ -21,12 +22,22 @@ public record Reversal(int group, List<Step> steps, List<Effect.ExternalCommand>
 
   /** {@code applied} covers all effects of the part. */
   public static Reversal createReversal(int group, Applied applied) {
+    Reversal reversal = createReversal(group, applied, false);
+    return PartCodec.fitsInPart(reversal.listEffects())
+        ? reversal
+        : createReversal(group, applied, true);
+  }
+
+  /** With {@code mergesLinePairs}, the reversal has no more records than the original. */
+  private static Reversal createReversal(int group, Applied applied, boolean mergesLinePairs) {
     List<Step> steps = new ArrayList<>();
     List<Effect.ExternalCommand> commands = new ArrayList<>();
     Iterator<Long> versions = applied.getVersionsList().iterator();
     Iterator<Long> releasedEnds = applied.getReleasedLeaseEndsList().iterator();
     Iterator<Long> origins = PartCodec.decodeLeaseOrigins(applied).iterator();
-    for (Effect effect : PartCodec.decodePart(applied.getPart().toByteArray())) {
+    var cursor = new EffectCursor(applied.getPart().toByteArray());
+    while (cursor.advance()) {
+      Effect effect = PartCodec.decodeEffect(cursor);
       String resource = effect.resource();
       long version = versions.next();
       long origin = isLeaseEffect(effect) && origins.hasNext() ? origins.next() : 0;
@@ -43,10 +54,15 @@ public record Reversal(int group, List<Step> steps, List<Effect.ExternalCommand>
         }
       } else if (effect instanceof Effect.PostLedgerLine line) {
         // The negation of Long.MIN_VALUE does not fit in one line.
-        for (long amount :
-            line.amount() == Long.MIN_VALUE
-                ? List.of(1L, Long.MAX_VALUE)
-                : List.of(-line.amount())) {
+        List<Long> amounts =
+            line.amount() == Long.MIN_VALUE ? List.of(1L, Long.MAX_VALUE) : List.of(-line.amount());
+        if (mergesLinePairs && cursor.isPairStart()) {
+          // The pair's second line has the amount 1, and -(amount + 1) always fits.
+          amounts = List.of(~line.amount());
+          cursor.advance();
+          versions.next();
+        }
+        for (long amount : amounts) {
           var inverse =
               new Effect.PostLedgerLine(
                   resource, amount, Effect.PostLedgerLine.NO_MINIMUM, line.memo());
