@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The gateway, the client commands and the Python example, on 2 groups of real processes. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -305,6 +306,27 @@ class GatewayIT {
     commit.putArray("branch_ids").addAll(remaining.findValues("branch_id"));
     assertThat(gateway.postJson("/v1/decisions/commit", commit, 200).get("branch_id"))
         .isEqualTo(launched.getFirst().at("/branches/0/branch_id"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without launch_id, these are also the requests of one planner that repeats a launch",
+      withExceptions = AssertionError.class)
+  void separatesEqualLaunchesOfTwoPlannersThatPassNoLaunchId() throws Exception {
+    ObjectNode launch =
+        addBranch(createDecision("twins"), createLease("T01/quay-1/berth-twin", 0, 1));
+    gateway.postJson("/v1/decisions/launch", launch, 200);
+    gateway.postJson("/v1/decisions/launch", launch, 200);
+    List<JsonNode> responses = new ArrayList<>();
+    for (String berth : List.of("T01/quay-1/added-by-first", "T01/quay-1/added-by-second")) {
+      ObjectNode addition = createDecision("twins");
+      addition.putObject("branch").putArray("effects").add(createLease(berth, 0, 1));
+      responses.add(gateway.postJson("/v1/decisions/add-branch", addition, 200));
+    }
+    gateway.postJson("/v1/decisions/abort", createDecision("twins"), 200);
+
+    assertThat(responses.getLast().get("branches").findValues("branch_id"))
+        .doesNotContain(responses.getFirst().get("branch_id"));
   }
 
   @Test
