@@ -7,6 +7,7 @@ import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.RowCache;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.engine.state.WriteBuffer;
+import dev.fenceline.protocol.AmbiguousNames;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
@@ -22,6 +23,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,10 +90,41 @@ final class ResourceTable {
     budget.addCost(
         (long) (part.effects.size() - Limits.MAX_EFFECTS_PER_BRANCH) * BlockBudget.EFFECT_COST);
     budget.addCost((long) part.countPageLookups() * BlockBudget.PAGE_COST);
-    if (rules.isAtLeast(RulesVersion.V3) && !attempt.isCompensation()) {
-      checkNoLinePair(part);
+    if (rules.isAtLeast(RulesVersion.V3)) {
+      if (!attempt.isCompensation()) {
+        checkNoLinePair(part);
+      }
+      checkNewNames(part);
     }
     return part;
+  }
+
+  /** Refuses a part that would create a resource whose name looks like another. */
+  private static void checkNewNames(ResolvedPart part) throws RefusalException {
+    for (ResolvedEffect effect : part.effects) {
+      Resource resource = effect.resource;
+      if (effect.previous == null
+          && resource.getCommittedVersion() == 0
+          && canCreateResource(effect)) {
+        Optional<String> error = AmbiguousNames.describeNewResource(resource.getName());
+        if (error.isPresent()) {
+          throw new RefusalException(ErrorCode.INVALID_ARGUMENT, error.get());
+        }
+      }
+    }
+  }
+
+  /** A chain that needs a stored resource is infeasible instead, which clients rely on. */
+  private static boolean canCreateResource(ResolvedEffect chain) {
+    boolean hasWrite = false;
+    for (ResolvedEffect effect = chain; effect != null; effect = effect.next) {
+      if (effect.operation != EffectCursor.EXPECT_VERSION) {
+        hasWrite |= !effect.isRelease();
+      } else if (effect.first > 0) {
+        return false;
+      }
+    }
+    return hasWrite;
   }
 
   /** The reversal of a line pair takes two records, so it may exceed the limits of a part. */
@@ -109,6 +142,9 @@ final class ResourceTable {
   ResolvedPart[] resolveTransientParts(Principal coordinator, List<byte[]> parts)
       throws RefusalException {
     ResolvedPart[] resolved = bindParts(coordinator, parts, true);
+    for (ResolvedPart part : resolved) {
+      checkNewNames(part);
+    }
     resolver.findFreeWindows();
     resolver.searchCalendars(false);
     return resolved;

@@ -1,32 +1,98 @@
 package dev.fenceline.engine;
 
+import static dev.fenceline.engine.TestCluster.acquireLease;
+import static dev.fenceline.engine.TestCluster.postLine;
+import static dev.fenceline.engine.TestCluster.releaseLease;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fenceline.engine.TestGroup.Reply;
+import dev.fenceline.protocol.AmbiguousNames;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.ReleaseReason;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A faulty coordinator encodes its parts without the client's name rules. */
 class LookAlikeNameTest {
+  private static final String LOOK_ALIKE = "T01/z0/b\u0435rth";
+
   private final TestCluster cluster = new TestCluster();
 
-  @Test
-  @ExpectedToFail(
-      value = "Replicas compare names byte for byte, and resources need no declaration",
-      withExceptions = AssertionError.class)
-  void refusesLookAlikesOfABookedBerth() {
-    assertThat(bookBerth("T01/z0/berth")).isEqualTo(OutcomeKind.COMMITTED);
+  @ParameterizedTest
+  @ValueSource(strings = {"berth ", "b\u0435rth", "ber\u200bth", "\ud835\udc1berth", "be\u0301rth"})
+  void refusesLookAlikesOfABookedBerth(String name) {
+    assertThat(bookBerth("T01/z0/berth", 0).getOutcome().getKind())
+        .isEqualTo(OutcomeKind.COMMITTED);
 
-    assertThat(List.of(bookBerth("T01/z0/berth "), bookBerth("T01/z0/b\u0435rth")))
-        .doesNotContain(OutcomeKind.COMMITTED);
+    Reply reply = bookBerth("T01/z0/" + name, 0);
+
+    assertThat(reply.getReleaseReason()).isEqualTo(ReleaseReason.INVALID_ATTEMPT);
+    assertThat(reply.result().getVerdict().getRelease().getMessage()).contains("is ambiguous");
   }
 
-  private OutcomeKind bookBerth(String resource) {
-    return cluster
-        .commitAttempt(cluster.createAttempt(new Effect.AcquireLease(resource, 0, 10, "vessel")))
-        .getOutcome()
-        .getKind();
+  @ParameterizedTest
+  @ValueSource(strings = {"причал-A1", "А-1", "IT-отдел", "kΩ", "rıhtım", "kaj-ö", "泊位A", "선석 1"})
+  void createsResourcesInEveryScript(String name) {
+    assertThat(bookBerth("T01/z0/" + name, 0).getOutcome().getKind())
+        .isEqualTo(OutcomeKind.COMMITTED);
+  }
+
+  @Test
+  void refusesALookAlikeAtItsLaunchAndInAParticipant() {
+    List<byte[]> parts = List.of(PartCodec.encodePart(List.of(postLine(LOOK_ALIKE, 1))));
+    Attempt attempt = cluster.createAttempt(postLine("T01/z1/b\u0435rth", 1));
+
+    assertThatThrownBy(
+            () -> cluster.getGroup(0).engine.speculateParts(Principal.ofCoordinator(0), parts))
+        .hasMessageContaining("U+0435 at index 8");
+    assertThat(cluster.reserveAttempt(1, attempt).getReleaseReason())
+        .isEqualTo(ReleaseReason.INVALID_ATTEMPT);
+  }
+
+  @Test
+  void keepsUsingALookAlikeOfVersion2() {
+    cluster.getGroup(0).rules = RulesVersion.V2;
+    bookBerth(LOOK_ALIKE, 0);
+    cluster.getGroup(0).rules = RulesVersion.CURRENT;
+
+    assertThat(bookBerth(LOOK_ALIKE, 10).getOutcome().getKind()).isEqualTo(OutcomeKind.COMMITTED);
+  }
+
+  @Test
+  void findsEffectsThatNeedAStoredLookAlikeInfeasible() {
+    assertThat(cluster.commitEffects(releaseLease(LOOK_ALIKE, 0)).getKind())
+        .isEqualTo(OutcomeKind.REJECTED);
+    assertThat(
+            cluster
+                .commitEffects(postLine(LOOK_ALIKE, 1), new Effect.ExpectVersion(LOOK_ALIKE, 1))
+                .getKind())
+        .isEqualTo(OutcomeKind.REJECTED);
+  }
+
+  /** Stored blocks replay with these results, whatever the JDK or a later edit changes. */
+  @Test
+  void keepsTheRulesOfVersion3ForEveryCodePoint() {
+    CRC32 checksum = new CRC32();
+    for (int codePoint = 0; codePoint <= Character.MAX_CODE_POINT; codePoint++) {
+      String name = "a" + Character.toString(codePoint) + "\u0301";
+      AmbiguousNames.describeNewResource(name)
+          .ifPresent(error -> checksum.update(error.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    assertThat(checksum.getValue()).isEqualTo(1_803_225_390L);
+  }
+
+  private Reply bookBerth(String resource, long start) {
+    return cluster.commitAttempt(cluster.createAttempt(acquireLease(resource, start, start + 10)));
   }
 }

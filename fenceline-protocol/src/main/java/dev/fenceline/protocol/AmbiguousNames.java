@@ -1,13 +1,15 @@
 package dev.fenceline.protocol;
 
 import java.text.Normalizer;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Finds what makes a name look like another name with different bytes. Only clients may use this
- * class: normalization depends on the JDK's Unicode version, and stored names can be ambiguous.
+ * Finds what makes a name look like another name with different bytes. Stored names can be
+ * ambiguous. Certified results depend on {@link #describeNewResource}, so a change of its
+ * characters or messages needs a rules version.
  */
 public final class AmbiguousNames {
   private static final String SPACES =
@@ -50,7 +52,49 @@ public final class AmbiguousNames {
     "a typographic form of ASCII text"
   };
 
+  /**
+   * The Greek, Cyrillic and Armenian letters with the shape of an ASCII letter, and the blocks of
+   * Cherokee, Coptic, Lisu and mathematical letters.
+   */
+  private static final String HOMOGLYPHS =
+      "\\x{37f}\\x{391}\\x{392}\\x{395}-\\x{397}\\x{399}\\x{39a}\\x{39c}\\x{39d}\\x{39f}\\x{3a1}"
+          + "\\x{3a4}\\x{3a5}\\x{3a7}\\x{3bd}\\x{3bf}\\x{3f2}\\x{3f3}\\x{3f9}"
+          + "\\x{405}\\x{406}\\x{408}\\x{410}\\x{412}\\x{415}\\x{41a}\\x{41c}-\\x{41e}\\x{420}-\\x{423}"
+          + "\\x{425}\\x{430}\\x{435}\\x{43e}\\x{440}\\x{441}\\x{443}\\x{445}\\x{455}\\x{456}\\x{458}"
+          + "\\x{474}\\x{475}\\x{4ae}\\x{4af}\\x{4bb}\\x{4c0}\\x{4cf}\\x{501}\\x{51a}-\\x{51d}"
+          + "\\x{54d}\\x{54f}\\x{555}\\x{570}\\x{578}\\x{57d}\\x{581}\\x{585}"
+          + "\\x{13a0}-\\x{13ff}\\x{ab70}-\\x{abbf}\\x{2c80}-\\x{2cff}\\x{a4d0}-\\x{a4ff}"
+          + "\\x{1d400}-\\x{1d7ff}";
+
+  private static final Pattern HOMOGLYPH_IN_LATIN_WORD =
+      Pattern.compile("(?<=[A-Za-z])[%1$s]|[%1$s](?=[A-Za-z])".formatted(HOMOGLYPHS));
+
+  /**
+   * Ranges that Unicode 16, and so JDK 25, has fully assigned. Unicode never changes the
+   * normalization of assigned characters, so every later JDK agrees on a run of them.
+   */
+  private static final Pattern ASSIGNED_RUN =
+      Pattern.compile(
+          "[\\x{20}-\\x{377}\\x{37a}-\\x{37f}\\x{384}-\\x{38a}\\x{38c}\\x{38e}-\\x{3a1}\\x{3a3}-\\x{52f}"
+              + "\\x{600}-\\x{6ff}\\x{900}-\\x{97f}\\x{1100}-\\x{11ff}\\x{1e00}-\\x{1eff}"
+              + "\\x{1f5f}-\\x{1f7d}\\x{2100}-\\x{214f}\\x{3041}-\\x{3096}\\x{3099}-\\x{30ff}"
+              + "\\x{ac00}-\\x{d7a3}\\x{f900}-\\x{fa6d}]+");
+
   private AmbiguousNames() {}
+
+  /**
+   * Describes why replicas create no resource with this name. Unlike the other methods, it does not
+   * depend on the JDK's Unicode version.
+   */
+  public static Optional<String> describeNewResource(String resource) {
+    String field = "new resource";
+    return Names.isGraphicAscii(resource)
+        ? Optional.empty()
+        : describeSpaces(field, resource, true)
+            .or(() -> describeCharacter(field, resource))
+            .or(() -> describeHomoglyph(field, resource))
+            .or(() -> describeAssignedRuns(field, resource));
+  }
 
   /** Describes the ambiguity of a decision name or a holder, if it has one. */
   public static Optional<String> describeName(String field, String name) {
@@ -65,7 +109,9 @@ public final class AmbiguousNames {
   private static Optional<String> describeAmbiguity(String field, String name, boolean isPath) {
     return Names.isGraphicAscii(name)
         ? Optional.empty()
-        : describeSpaces(field, name, isPath).or(() -> describeUnicode(field, name));
+        : describeSpaces(field, name, isPath)
+            .or(() -> describeCharacter(field, name))
+            .or(() -> describeNormalization(field, name, 0, name.length()));
   }
 
   private static Optional<String> describeSpaces(String field, String name, boolean isPath) {
@@ -79,7 +125,7 @@ public final class AmbiguousNames {
     return Optional.empty();
   }
 
-  private static Optional<String> describeUnicode(String field, String name) {
+  private static Optional<String> describeCharacter(String field, String name) {
     Matcher matcher = AMBIGUOUS_CHARACTER.matcher(name);
     if (matcher.find()) {
       int causeIndex = 0;
@@ -88,25 +134,48 @@ public final class AmbiguousNames {
       }
       return formatCause(field, name, matcher.start(), CAUSES[causeIndex]);
     }
-    if (Normalizer.isNormalized(name, Normalizer.Form.NFC)) {
-      return Optional.empty();
+    return Optional.empty();
+  }
+
+  /** Skips the terminal, which the cluster file declares. */
+  private static Optional<String> describeHomoglyph(String field, String resource) {
+    Matcher matcher = HOMOGLYPH_IN_LATIN_WORD.matcher(resource);
+    return matcher.find(resource.indexOf('/') + 1)
+        ? formatCause(
+            field, resource, matcher.start(), "a letter of another script in a Latin word")
+        : Optional.empty();
+  }
+
+  private static Optional<String> describeAssignedRuns(String field, String name) {
+    return ASSIGNED_RUN
+        .matcher(name)
+        .results()
+        .flatMap(run -> describeNormalization(field, name, run.start(), run.end()).stream())
+        .findFirst();
+  }
+
+  private static Optional<String> describeNormalization(
+      String field, String name, int startIndex, int endIndex) {
+    int prefixEndIndex = endIndex;
+    while (!Normalizer.isNormalized(
+        name.substring(startIndex, prefixEndIndex), Normalizer.Form.NFC)) {
+      prefixEndIndex = name.offsetByCodePoints(prefixEndIndex, -1);
     }
-    int prefixLength = name.length();
-    do {
-      prefixLength = name.offsetByCodePoints(prefixLength, -1);
-    } while (!Normalizer.isNormalized(name.substring(0, prefixLength), Normalizer.Form.NFC));
-    return formatCause(field, name, prefixLength, "not in Unicode normalization form NFC");
+    return prefixEndIndex == endIndex
+        ? Optional.empty()
+        : formatCause(field, name, prefixEndIndex, "not in Unicode normalization form NFC");
   }
 
   private static Optional<String> formatCause(
       String field, String name, int charIndex, String cause) {
     return Optional.of(
-        "%s %s is ambiguous: U+%04X at index %d is %s"
-            .formatted(
-                field,
-                Names.quote(name),
-                name.codePointAt(charIndex),
-                name.codePointCount(0, charIndex),
-                cause));
+        String.format(
+            Locale.ROOT,
+            "%s %s is ambiguous: U+%04X at index %d is %s",
+            field,
+            Names.quote(name),
+            name.codePointAt(charIndex),
+            name.codePointCount(0, charIndex),
+            cause));
   }
 }

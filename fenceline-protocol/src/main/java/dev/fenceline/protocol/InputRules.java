@@ -8,8 +8,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The names and times that a client refuses to write. Replicas do not apply these rules, because
- * stored state can break them. Each check throws {@link IllegalArgumentException}.
+ * The names and times that a client refuses to write. Stored state can break these rules, so
+ * replicas check only the name of a new resource. Each check throws {@link
+ * IllegalArgumentException}.
  */
 public final class InputRules {
   /** The end of the year 9999, in Unix seconds. */
