@@ -91,8 +91,8 @@ final class OperatorSession implements AutoCloseable {
   /**
    * Adopts the changes that the groups know, so that no generation is signed twice.
    *
-   * @param isExclusive whether to acquire the lock of 5 replicas in each group that answers. It
-   *     keeps a command in a copy of this directory from signing until this session closes.
+   * @param isExclusive whether to acquire the replicas' lock. It keeps a command in a copy of this
+   *     directory from signing until this session closes.
    */
   void fetchChanges(boolean isExclusive) throws IOException, InterruptedException {
     var request = StatusRequest.newBuilder().setAcquireMembershipLock(isExclusive).build();
@@ -104,13 +104,13 @@ final class OperatorSession implements AutoCloseable {
               () -> "no group has 5 replicas that answer, so the cluster file may lack changes");
       groups.forEach(this::checkSameLog);
       directory = directory.withConfig(node.getEnvironment().config());
-      if (!isExclusive || groups.stream().allMatch(OperatorSession::hasLock)) {
+      if (!isExclusive || hasLock(groups)) {
         directory.saveClusterFile();
         return;
       }
       if (System.nanoTime() - deadlineNanos > 0) {
         throw new IOException(
-            "a command in another directory is changing the members of this cluster; nothing is signed");
+            "too few replicas grant the membership lock, so a command in another directory may be changing the members of this cluster; nothing is signed");
       }
       // Two commands may each hold a part of the locks, which only closing releases.
       node.close();
@@ -131,9 +131,18 @@ final class OperatorSession implements AutoCloseable {
         .toList();
   }
 
-  private static boolean hasLock(Map<Integer, ReplicaStatus> statuses) {
-    return statuses.values().stream().filter(ReplicaStatus::getHasMembershipLock).count()
-        >= Quorums.QUORUM;
+  /**
+   * Only 3 refusals prove a rival command. A group with fewer, and without 5 grants, counts like
+   * one that does not answer, which its faulty members could also cause by silence.
+   */
+  static boolean hasLock(List<Map<Integer, ReplicaStatus>> groups) {
+    return groups.stream().anyMatch(group -> countGrants(group) >= Quorums.QUORUM)
+        && groups.stream()
+            .allMatch(group -> group.size() - countGrants(group) < Quorums.WEAK_QUORUM);
+  }
+
+  private static long countGrants(Map<Integer, ReplicaStatus> statuses) {
+    return statuses.values().stream().filter(ReplicaStatus::getHasMembershipLock).count();
   }
 
   /** Throws if an honest replica of a group has applied a change that this session's log lacks. */
