@@ -13,11 +13,12 @@ import { encodeBranch, findWinner } from "./votes.mjs";
  * @property {string} cluster_id
  * @property {{bytes: string}[]} [changes]
  * @property {(group: number) => Iterable<Buffer>} [readReceipts] The caller adds it, if it has any.
+ * @property {(digest: string) => Iterable<string>} [readLostReceipts] Likewise.
  * @property {{group: number, index: number, public_key: string}[]} replicas
  * @property {Record<string, {groups: number[], zone_overrides?: Record<string, number>}>} terminals
  */
 
-const TAG = { LEAF: 0, NODE: 1, RECEIPT: 2, BRANCH: 4, ATTEMPT: 5 };
+const TAG = { LEAF: 0, NODE: 1, RECEIPT: 2, BRANCH: 4, ATTEMPT: 5, LOST_RECEIPTS: 22 };
 const RESULTS = ["VERDICT", "VOTE", "APPLIED", "READ", "WATERMARK", "ACKNOWLEDGED", "REFUSED"];
 const OUTCOMES = ["COMMITTED", "REJECTED", "ABORTED"];
 
@@ -195,7 +196,7 @@ function verifySignatures(cluster, group, proof) {
     Buffer.from(cluster.cluster_id, "hex"),
     ...proof.listBytes(1).slice(-1),
   ]);
-  const replacements = verifyKeySet(cluster, group, proof.getBytes(1));
+  const replacements = verifyKeySet(cluster, group, proof);
   for (const [position, index] of signers.entries()) {
     const replica = cluster.replicas.find((each) => each.group === group && each.index === index);
     checkCondition(replica !== undefined, `replica-${group}-${index} is not in the cluster file`);
@@ -214,9 +215,10 @@ function verifySignatures(cluster, group, proof) {
 
 /**
  * Checks that the keys of the signed receipt's epoch count for it, and lists their replacements.
- * @type {(cluster: Cluster, group: number, signed: Buffer) => import("./membership.mjs").Replacement[]}
+ * @type {(cluster: Cluster, group: number, proof: Message) => import("./membership.mjs").Replacement[]}
  */
-function verifyKeySet(cluster, group, signed) {
+function verifyKeySet(cluster, group, proof) {
+  const signed = proof.getBytes(1);
   const receipt = new Message(signed);
   const replacements = listReplacements(cluster.changes ?? [], group);
   const epoch = BigInt.asUintN(64, receipt.getInt64(4));
@@ -230,7 +232,7 @@ function verifyKeySet(cluster, group, signed) {
   );
   if (new Set(later.map(({ index }) => index)).size >= 3) {
     checkCondition(
-      linksToPin(cluster, group, signed),
+      isListedAsLost(cluster, group, proof.listBytes(1)[0]) || linksToPin(cluster, group, signed),
       `the keys of epoch=${epoch} have expired, and no receipts lead to a pinned one`,
     );
     return later;
@@ -246,6 +248,23 @@ function verifyKeySet(cluster, group, signed) {
     );
   }
   return later;
+}
+
+/** @type {(cluster: Cluster, group: number, receipt: Buffer) => boolean} */
+function isListedAsLost(cluster, group, receipt) {
+  const receiptHash = computeHash(TAG.RECEIPT, receipt).toString("hex");
+  const digests = listReplacements(cluster.changes ?? [], group).map(({ lostReceiptsDigest }) =>
+    lostReceiptsDigest.toString("hex"),
+  );
+  return [...new Set(digests)].some((digest) => {
+    const listHash = createHash("sha256").update(Buffer.of(TAG.LOST_RECEIPTS));
+    let isListed = false;
+    for (const line of cluster.readLostReceipts?.(digest) ?? []) {
+      listHash.update(line, "latin1");
+      isListed ||= line.trimEnd() === receiptHash;
+    }
+    return isListed && listHash.digest("hex") === digest;
+  });
 }
 
 /** @type {(cluster: Cluster, group: number, receipt: Buffer) => boolean} */

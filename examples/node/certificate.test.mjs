@@ -154,13 +154,38 @@ test("follows the saved receipts past a lost history", () => {
   const [certificate] = Object.values(
     readVectorFile("replaced-keys/vectors.json").valid_with_receipts,
   );
-  const receipts = [...readReceipts(directory, certificate.group)];
-  const lost = [receipts[certificate.sequence - 1]];
-  for (let index = 0; index < 40; index++) {
-    lost.push(encodeField(8, createHash("sha256").update("\x02").update(lost[index]).digest()));
-  }
-  receipts.splice(certificate.sequence, 0, ...lost.slice(1));
+  // A lost history of 40 blocks branches off after each receipt.
+  const receipts = [...readReceipts(directory, certificate.group)].flatMap((receipt) => {
+    const lost = [receipt];
+    for (let index = 0; index < 40; index++) {
+      lost.push(encodeField(8, createHash("sha256").update("\x02").update(lost[index]).digest()));
+    }
+    return lost;
+  });
   verifyCertificate({ ...changed, readReceipts: () => receipts }, certificate);
+});
+
+test("accepts an expired receipt only from a list of lost ones that a replacement names", () => {
+  const changed = readVectorFile("replaced-keys/cluster.json");
+  const [certificate] = Object.values(
+    readVectorFile("replaced-keys/vectors.json").valid_with_receipts,
+  );
+  const proof = new Message(Buffer.from(certificate.bytes, "base64")).getMessage(3);
+  const line = createHash("sha256").update("\x02").update(proof.listBytes(1)[0]).digest("hex");
+  /** @type {(namedLines: string[], savedLines: string[]) => unknown} */
+  const verifyWithList = (namedLines, savedLines) => {
+    const digest = createHash("sha256").update("\x16").update(namedLines.join("")).digest();
+    const [first, ...later] = changed.changes;
+    const change = new Message(Buffer.from(first.bytes, "base64")).getBytes(1);
+    const bytes = encodeField(1, change, encodeField(3, encodeField(5, digest))).toString("base64");
+    return verifyCertificate(
+      { ...changed, changes: [{ bytes }, ...later], readLostReceipts: () => savedLines },
+      certificate,
+    );
+  };
+  verifyWithList(["\n", line], ["\n", line]);
+  assert.throws(() => verifyWithList(["\n"], ["\n"]), /expired/);
+  assert.throws(() => verifyWithList(["\n"], ["\n", line]), /expired/);
 });
 
 test("applies a pin's sequence only from its restart epoch on", () => {

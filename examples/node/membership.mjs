@@ -1,7 +1,7 @@
 // The replicas' keys over time, from the `changes` of a cluster file. See docs/membership.md.
 import { Message } from "./protobuf.mjs";
 
-/** @typedef {{index: number, retiredKey: Buffer, startEpoch: bigint, pin?: Message}} Replacement */
+/** @typedef {{index: number, retiredKey: Buffer, startEpoch: bigint, lostReceiptsDigest: Buffer, pin?: Message}} Replacement */
 
 /**
  * Lists the replacements of keys in `group`, in ascending `startEpoch`.
@@ -18,6 +18,7 @@ export function listReplacements(changes, group) {
         index: member.getUint32(1) & 0x3fff,
         retiredKey: member.getBytes(3),
         startEpoch: member.getInt64(4),
+        lostReceiptsDigest: member.getBytes(5),
       });
     } else if (change.listBytes(4).length > 0 && change.getMessage(4).getUint32(1) === group) {
       replacements[replacements.length - 1].pin = change.getMessage(4);

@@ -3,7 +3,7 @@ import { readFileSync } from "node:fs";
 import { dirname } from "node:path";
 import { verifyDocument } from "./certificate.mjs";
 import { parseJson } from "./json.mjs";
-import { readReceipts } from "./receipts.mjs";
+import { readLostReceipts, readReceipts } from "./receipts.mjs";
 
 /** @type {(file: string) => any} */
 const readJson = (file) => parseJson(new TextDecoder().decode(readFileSync(file)));
@@ -15,6 +15,7 @@ if (process.argv.length !== 4) {
 try {
   const cluster = readJson(process.argv[2]);
   cluster.readReceipts = readReceipts.bind(null, dirname(process.argv[2]));
+  cluster.readLostReceipts = readLostReceipts.bind(null, dirname(process.argv[2]));
   const fields = verifyDocument(cluster, readJson(process.argv[3]));
   console.log(
     "VALID",

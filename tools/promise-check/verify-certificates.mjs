@@ -2,10 +2,13 @@
 import { readFileSync } from "node:fs";
 import { verifyCertificate } from "../../examples/node/certificate.mjs";
 import { parseJson } from "../../examples/node/json.mjs";
-import { readReceipts } from "../../examples/node/receipts.mjs";
+import { readLostReceipts, readReceipts } from "../../examples/node/receipts.mjs";
 
 const { cluster, certificates, directory } = parseJson(readFileSync(0, "utf8"));
-if (directory) cluster.readReceipts = readReceipts.bind(null, directory);
+if (directory) {
+  cluster.readReceipts = readReceipts.bind(null, directory);
+  cluster.readLostReceipts = readLostReceipts.bind(null, directory);
+}
 const errors = [];
 for (const certificate of certificates) {
   try {

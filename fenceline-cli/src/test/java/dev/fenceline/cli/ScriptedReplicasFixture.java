@@ -9,6 +9,7 @@ import dev.fenceline.protocol.config.ClusterGenerator;
 import dev.fenceline.protocol.config.ClusterLayout;
 import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Ed25519Keyring;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.effect.Effect;
@@ -85,6 +86,11 @@ public abstract class ScriptedReplicasFixture {
 
   /** Returns {@code config} after the two changes that replace a key. It informs no replica. */
   protected ClusterConfig replaceKey(ClusterConfig config, int index, ReceiptPin.Builder pin) {
+    return replaceKey(config, index, pin, ByteString.EMPTY);
+  }
+
+  protected ClusterConfig replaceKey(
+      ClusterConfig config, int index, ReceiptPin.Builder pin, ByteString lostReceiptsDigest) {
     Keyring operator = directory.loadKeyring(Principal.OPERATOR);
     Principal replica = Principal.ofReplica(0, index);
     ByteString key = Ed25519Keyring.encodePublicKey(Ed25519Keyring.generateKeyPair().getPublic());
@@ -92,7 +98,7 @@ public abstract class ScriptedReplicasFixture {
         MembershipChanges.createMemberChange(
             config, replica, config.getMember(replica).withPublicKey(key));
     long startEpoch = config.log().getKeyEpoch(0) + 1;
-    change.getMemberBuilder().setStartEpoch(startEpoch);
+    change.getMemberBuilder().setStartEpoch(startEpoch).setLostReceiptsDigest(lostReceiptsDigest);
     var membership = new Membership(config);
     for (MembershipChange.Builder step :
         List.of(change, MembershipChange.newBuilder().setPin(pin.setStartEpoch(startEpoch)))) {
@@ -100,6 +106,14 @@ public abstract class ScriptedReplicasFixture {
           MembershipChanges.signChange(membership.getConfig(), operator, step), operator);
     }
     return membership.getConfig();
+  }
+
+  protected static ReceiptPin.Builder createPin(SigningGroup history, long sequence) {
+    return ReceiptPin.newBuilder()
+        .setSequence(sequence)
+        .setReceiptHash(
+            Digests.computeDigest(
+                Digests.Domain.RECEIPT, history.getBlock(sequence).receiptBytes()));
   }
 
   protected CommandResult runOnCluster(Object... arguments) {

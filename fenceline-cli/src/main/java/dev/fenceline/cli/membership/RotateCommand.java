@@ -2,6 +2,7 @@ package dev.fenceline.cli.membership;
 
 import dev.fenceline.cli.cluster.LocalCluster;
 import dev.fenceline.cli.verify.ExpiringReceipts;
+import dev.fenceline.cli.verify.LostReceipts;
 import dev.fenceline.cli.verify.ReceiptDownload;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
@@ -114,6 +115,12 @@ final class RotateCommand extends MemberChangeCommand {
                 session.readStatuses(principal.group()).join(),
                 System.currentTimeMillis())
             : MembershipChanges.createMemberChange(config, principal, member);
+    if (principal.role() == Principal.Role.REPLICA) {
+      change
+          .getMemberBuilder()
+          .setLostReceiptsDigest(
+              LostReceipts.publishRecord(session.getDirectory().getRoot(), principal.group()));
+    }
     session.checkChange(change);
     try (LocalCluster cluster = LocalCluster.openDetached(session.getDirectory())) {
       wasRunning = cluster.getProcess(principal).isPresent();

@@ -3,8 +3,11 @@ package dev.fenceline.cli.restore;
 import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.cli.restore.RestoreSession.Inspection;
 import dev.fenceline.cli.verify.CertificateFiles;
+import dev.fenceline.cli.verify.LostReceipts;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Restore;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -76,10 +79,31 @@ public final class AcceptRestoreCommand implements Callable<Integer> {
                   "warning: the files are not imported, because the group has already resumed");
         }
         acceptance.repeatAcceptance();
+        recordLostCertificates(directory, access, restored.receipt());
         output.printf("The restore is already accepted, and group %d has resumed.%n", group);
       }
     }
     return 0;
+  }
+
+  /** Keeps the given certificates of lost blocks verifiable after their key set expires. */
+  private void recordLostCertificates(ClusterDirectory directory, HolderAccess access, Receipt head)
+      throws IOException {
+    try (var lostReceipts = new LostReceipts(directory.getRoot(), group)) {
+      files.visitCertificates(
+          (source, certificate) -> {
+            try {
+              access.verifySavedCertificate(certificate);
+              lostReceipts.addCertificate(head, certificate);
+            } catch (InvalidCertificateException exception) {
+              spec.commandLine()
+                  .getErr()
+                  .printf(
+                      "warning: %s has an invalid certificate: %s%n",
+                      source, exception.getMessage());
+            }
+          });
+    }
   }
 
   private void acceptLoss(ClusterDirectory directory, RestoreAcceptance acceptance, Restore restore)

@@ -29,16 +29,20 @@ final class LedgerHistory {
   /**
    * The results of one block, or the applied effects of one entry that release 0.1.0 recorded.
    *
+   * @param receiptHash null for an entry of release 0.1.0, which has no receipts
    * @param isLost false for a block of the group's new history
-   * @param isCertified false for an entry of release 0.1.0, which has no receipts
    * @param isContiguous false after a gap in the record; {@code results} then has only verdicts
    */
   record RecordedBlock(
       ResultOrigin origin,
       List<Result> results,
+      @Nullable ByteString receiptHash,
       boolean isLost,
-      boolean isCertified,
-      boolean isContiguous) {}
+      boolean isContiguous) {
+    boolean isCertified() {
+      return receiptHash != null;
+    }
+  }
 
   /** Receives the blocks in order. */
   interface Visitor {
@@ -244,7 +248,7 @@ final class LedgerHistory {
                 .setSequenceUncertainty(newBlockCount - 1)
                 .setEpoch(restore.getRestartEpoch() - 1)
                 .build();
-        visitBlock(origin, entry.getResultsList(), true, false);
+        visitBlock(origin, entry.getResultsList(), null, true);
         sequence = entry.getSequence();
         receiptHash = null;
         return;
@@ -286,11 +290,14 @@ final class LedgerHistory {
               .setSequence(sequence)
               .build();
       visitBlock(
-          origin, block.results(), Restores.isLost(restore, receipt.getEpoch(), sequence), true);
+          origin,
+          block.results(),
+          receiptHash,
+          Restores.isLost(restore, receipt.getEpoch(), sequence));
     }
 
     private void visitBlock(
-        ResultOrigin origin, List<ByteString> results, boolean isLost, boolean isCertified)
+        ResultOrigin origin, List<ByteString> results, @Nullable ByteString hash, boolean isLost)
         throws IOException {
       boolean isContiguous = prunedSequence == 0;
       List<Result> parsed =
@@ -298,7 +305,7 @@ final class LedgerHistory {
               .map(StreamBlock::parseResult)
               .filter(result -> isContiguous || result.hasVerdict())
               .toList();
-      visitor.visitBlock(new RecordedBlock(origin, parsed, isLost, isCertified, isContiguous));
+      visitor.visitBlock(new RecordedBlock(origin, parsed, hash, isLost, isContiguous));
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.fenceline.cli.restore;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
+import dev.fenceline.cli.verify.LostReceipts;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.restore.Restores;
@@ -44,6 +45,8 @@ final class LossReport implements Closeable {
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_PRINTED_DECISIONS = 20;
 
+  final LostReceipts lostReceipts;
+
   private final Path file;
   private final Writer writer;
 
@@ -61,6 +64,7 @@ final class LossReport implements Closeable {
         Files.createDirectories(clusterRoot.resolve("restores"))
             .resolve("group-%d-%d-%s.jsonl".formatted(group, restore.getRestartEpoch(), command));
     writer = Files.newBufferedWriter(file);
+    lostReceipts = new LostReceipts(clusterRoot, group);
     writeLine(
         createLine("restore")
             .put("format_version", FORMAT_VERSION)
@@ -186,13 +190,16 @@ final class LossReport implements Closeable {
 
   @Override
   public void close() throws IOException {
-    writer.close();
+    try (lostReceipts) {
+      writer.close();
+    }
   }
 
   /** Makes the lines so far durable. */
   void syncFile() throws IOException {
     writer.flush();
     DurableFiles.syncFile(file);
+    lostReceipts.syncFile();
   }
 
   private boolean markListed(String holder, Finding finding, DecisionKey decision) {

@@ -224,8 +224,11 @@ public final class LossSurvey {
     }
   }
 
-  private void addRecordedBlock(LedgerHistory.RecordedBlock block) {
+  private void addRecordedBlock(LedgerHistory.RecordedBlock block) throws IOException {
     lost.addRecordedBlock(LEDGER, block);
+    if (block.isLost() && block.receiptHash() != null) {
+      report.lostReceipts.addHash(block.receiptHash());
+    }
     completeRecordedAttempts(LEDGER, group, block);
   }
 
@@ -282,6 +285,7 @@ public final class LossSurvey {
       report.addUnreachable(source, "it has an invalid certificate: " + exception.getMessage());
       return;
     }
+    report.lostReceipts.addCertificate(restored.receipt(), certificate);
     Verdict verdict = certified.result().getVerdict();
     Receipt receipt = certified.receipt();
     boolean isSharedHistory =

@@ -21,12 +21,13 @@ public final class LinkedCertificates {
         verifier.withExpiredKeys().verifyAnyFormat(certificate);
     for (Certificate part : VoteCertificates.splitCertificate(certificate)) {
       CommitProof proof = part.getProof();
-      if (verifier.hasExpiredKeys(proof)
-          && !new ReceiptFile(
-                  directory.withConfig(verifier.getConfig()),
-                  verifier.withExpiredKeys().verifyProof(proof).getGroup())
-              .linksToPin(proof.getReceiptsList().getLast())) {
-        verifier.verifyProof(proof);
+      if (verifier.hasExpiredKeys(proof)) {
+        ClusterDirectory current = directory.withConfig(verifier.getConfig());
+        int group = verifier.withExpiredKeys().verifyProof(proof).getGroup();
+        if (!LostReceipts.isListed(current, group, proof.getReceipts(0))
+            && !new ReceiptFile(current, group).linksToPin(proof.getReceiptsList().getLast())) {
+          verifier.verifyProof(proof);
+        }
       }
     }
     return certified;

@@ -89,8 +89,12 @@ public final class ReceiptDownload {
       if (failure.getCode() == DeliveryException.Code.COMMITS_LOST) {
         return saveThrough(findCut(start, resumed, head), head);
       }
-      return saveThrough(resumed, head)
-          + " It has a gap of pruned blocks, through sequence=%d.".formatted(resumed.getSequence());
+      String summary = saveThrough(resumed, head);
+      return file.hasSavedChild(resumed.getSequence())
+          ? summary
+          : summary
+              + " It has a gap of pruned blocks, through sequence=%d."
+                  .formatted(resumed.getSequence());
     }
   }
 

@@ -12,6 +12,8 @@ import dev.fenceline.server.storage.DurableFiles;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * trusted, because only a hash chain that ends at a pin counts.
  */
 final class ReceiptFile {
+  static final String DIRECTORY_NAME = "receipts";
+
   private static final String HEADER = "fenceline-receipts 1";
 
   /** Holds two lines of the largest receipt. */
@@ -46,13 +50,16 @@ final class ReceiptFile {
   private final ClusterDirectory directory;
   private final int group;
 
+  /** The line after the position that {@link #prepareAppending} returned. It is not repeated. */
+  private ByteString savedChild = ByteString.EMPTY;
+
   ReceiptFile(ClusterDirectory directory, int group) {
     this.directory = directory;
     this.group = group;
   }
 
   Path getPath() {
-    return directory.getRoot().resolve("receipts").resolve("group-" + group + ".txt");
+    return directory.getRoot().resolve(DIRECTORY_NAME).resolve("group-" + group + ".txt");
   }
 
   /** Returns whether the saved receipts lead from {@code receipt} to a pinned one. */
@@ -162,30 +169,64 @@ final class ReceiptFile {
     }
   }
 
-  /** Creates the file or removes an incomplete last line, and returns the last saved block. */
+  /**
+   * Creates the file or ends an incomplete last line, and returns the block after which to append.
+   * A damaged line may still parse, so that is the last receipt whose hash the next one confirms.
+   */
   Position prepareAppending() throws IOException {
-    if (!Files.exists(getPath())) {
+    if (!DurableFiles.isPresent(getPath())) {
       DurableFiles.replaceFile(getPath(), (HEADER + "\n").getBytes(StandardCharsets.US_ASCII));
     }
     openReader().close();
+    long offset;
     try (var file = new RandomAccessFile(getPath().toFile(), "rw")) {
-      byte[] tail = new byte[(int) Math.min(TAIL_BYTES, file.length())];
-      long tailOffset = file.length() - tail.length;
-      file.seek(tailOffset);
-      file.readFully(tail);
-      String text = new String(tail, StandardCharsets.US_ASCII);
-      int end = text.lastIndexOf('\n');
-      file.setLength(tailOffset + end + 1);
-      String line = text.substring(text.lastIndexOf('\n', end - 1) + 1, end);
-      return line.equals(HEADER)
-          ? Position.createStart(group)
-          : Position.parseReceipt(Base64.getDecoder().decode(line));
+      file.seek(file.length() - 1);
+      if (file.read() != '\n') {
+        file.write('\n');
+      }
+      offset = file.length();
     }
+    for (long stepBytes = TAIL_BYTES; offset > 0; stepBytes *= 2) {
+      offset = Math.max(0, offset - stepBytes);
+      SavedReceipt confirmed = scanTail(offset);
+      if (confirmed != null) {
+        return Position.parseReceipt(confirmed.bytes().toByteArray());
+      }
+    }
+    return Position.createStart(group);
+  }
+
+  /** Returns the last receipt that directly precedes its child, and sets {@link #savedChild}. */
+  private @Nullable SavedReceipt scanTail(long offset) throws IOException {
+    SavedReceipt confirmed = null;
+    SavedReceipt previous = null;
+    try (FileChannel channel = FileChannel.open(getPath());
+        var reader =
+            new BufferedReader(
+                Channels.newReader(channel.position(offset), StandardCharsets.ISO_8859_1))) {
+      for (SavedReceipt next = readReceipt(reader); next != null; next = readReceipt(reader)) {
+        if (previous != null
+            && next.receipt().getParentReceiptHash().equals(previous.computeHash())) {
+          confirmed = previous;
+          savedChild = next.bytes();
+        }
+        previous = next;
+      }
+    }
+    return confirmed;
+  }
+
+  /**
+   * Returns whether the line after the position of {@link #prepareAppending} has {@code sequence}.
+   */
+  boolean hasSavedChild(long sequence) throws IOException {
+    return Receipt.parseFrom(savedChild).getSequence() == sequence;
   }
 
   void appendReceipts(List<ByteString> receipts) throws IOException {
     List<String> lines =
         receipts.stream()
+            .filter(receipt -> !receipt.equals(savedChild))
             .map(receipt -> Base64.getEncoder().encodeToString(receipt.toByteArray()))
             .toList();
     Files.write(getPath(), lines, StandardOpenOption.APPEND, StandardOpenOption.DSYNC);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.fenceline.cli.CommandResult;
 import dev.fenceline.cli.ScriptedReplicasFixture;
+import dev.fenceline.cli.verify.LostReceipts;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.crypto.Digests;
@@ -53,18 +54,33 @@ class ReplacementChecksIT extends ScriptedReplicasFixture {
   @Test
   void refusesToExpireAKeySetWhoseFirstReceiptIsNotSaved() throws IOException {
     group.appendBlock();
+    ByteString parent = group.getBlock(group.appendBlock()).receiptBytes();
     ByteString pinned = group.getBlock(group.appendBlock()).receiptBytes();
-    ReceiptPin.Builder pin =
-        ReceiptPin.newBuilder()
-            .setSequence(2)
-            .setReceiptHash(Digests.computeDigest(Digests.Domain.RECEIPT, pinned));
+    ReceiptPin.Builder pin = createPin(group, 3);
     directory = directory.withConfig(replaceKey(replaceKey(directory.getConfig(), 5, pin), 6, pin));
     directory.saveClusterFile();
     Files.write(
         Files.createDirectory(root.resolve("receipts")).resolve("group-0.txt"),
-        List.of("fenceline-receipts 1", Base64.getEncoder().encodeToString(pinned.toByteArray())));
+        List.of(
+            "fenceline-receipts 1",
+            Base64.getEncoder().encodeToString(parent.toByteArray()),
+            Base64.getEncoder().encodeToString(pinned.toByteArray())));
 
     assertRefused("has a gap after sequence=0", "member", "rotate", "replica-0-0");
+  }
+
+  @Test
+  void namesTheRecordedLostReceiptsInTheReplacement() throws IOException {
+    try (var lostReceipts = new LostReceipts(root, 0)) {
+      lostReceipts.addHash(ByteString.copyFrom(new byte[Digests.SIZE]));
+    }
+
+    // The scripted replicas report no pin.
+    assertThat(runOnCluster("member", "rotate", "replica-0-0", "--timeout-ms=1000").errors())
+        .contains("is retired");
+
+    assertThat(directory.reloadFiles().getConfig().log().collectLostReceiptsDigests(0))
+        .containsExactly(LostReceipts.publishRecord(root, 0));
   }
 
   private void assertRefused(String expectedError, Object... arguments) {

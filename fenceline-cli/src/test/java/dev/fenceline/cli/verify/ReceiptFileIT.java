@@ -7,10 +7,8 @@ import dev.fenceline.cli.ScriptedReplicasFixture;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateJson;
 import dev.fenceline.protocol.config.ClusterConfig;
-import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.Receipt;
-import dev.fenceline.protocol.wire.ReceiptPin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,10 +16,22 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReceiptFileIT extends ScriptedReplicasFixture {
+  enum Damage {
+    INVALID_BASE64,
+    ALTERED_HASH,
+    ALTERED_SEQUENCE,
+    TRUNCATED_LINE,
+    ZEROED_PAGES,
+    PREVIOUS_LINE
+  }
+
   @Test
   void writesNothingWhileAnotherCommandSavesReceipts() throws Exception {
     group.appendBlock();
@@ -51,6 +61,53 @@ class ReceiptFileIT extends ScriptedReplicasFixture {
 
     assertThat(file.linksToPin(group.getBlock(1).receiptBytes())).isTrue();
     assertThat(file.linksToPin(spliced.toByteString())).isFalse();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void repairsADamagedEndAtTheNextSave(Damage damage) throws Exception {
+    IntStream.range(0, 4).forEach(_ -> group.appendBlock());
+    saveReceipts(Duration.ofMinutes(1));
+    Path path = new ReceiptFile(directory, 0).getPath();
+    String text = Files.readString(path);
+    Receipt.Builder last = group.getBlock(4).receipt().toBuilder();
+    String lastLine = formatLine(last.build());
+    String thirdLine = formatLine(group.getBlock(3).receipt());
+    Files.writeString(
+        path,
+        switch (damage) {
+          case INVALID_BASE64 -> text.replace(lastLine, "not Base64\n");
+          case ALTERED_HASH -> text.replace(lastLine, formatLine(last.clearBlockHash().build()));
+          case ALTERED_SEQUENCE -> text.replace(lastLine, formatLine(last.setSequence(99).build()));
+          case TRUNCATED_LINE -> text.substring(0, text.length() - 9);
+          case ZEROED_PAGES -> text.replace(lastLine, "\0".repeat(20_000));
+          case PREVIOUS_LINE -> text.replace(thirdLine, "AAAA\n");
+        });
+    group.appendBlock();
+
+    assertThat(saveReceipts(Duration.ofMinutes(1))).endsWith("through sequence=5.");
+    var file = new ReceiptFile(directory.withConfig(pinReceipt(5)), 0);
+    assertThat(file.linksToPin(group.getBlock(1).receiptBytes())).isTrue();
+    String repaired = Files.readString(path);
+    saveReceipts(Duration.ofMinutes(1));
+    assertThat(Files.readString(path)).isEqualTo(repaired);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without receipts, 3 retired keys and 2 faulty members could have signed it",
+      withExceptions = AssertionError.class)
+  void verifiesACertificateOfAnExpiredKeySetWithoutSavedReceipts() throws Exception {
+    Certificate kept = commitDecision(group, "kept");
+    group.appendBlock();
+    group.appendBlock();
+    ClusterConfig config = directory.getConfig();
+    for (int index = 0; index < 3; index++) {
+      config = replaceKey(config, index, createPin(group, 3));
+    }
+    directory.withConfig(config).saveClusterFile();
+
+    assertThat(verifyCertificate(kept)).startsWith("VALID");
   }
 
   @Test
@@ -84,18 +141,15 @@ class ReceiptFileIT extends ScriptedReplicasFixture {
     return runOnCluster("certificate", "verify", file).output();
   }
 
+  private static String formatLine(Receipt receipt) {
+    return Base64.getEncoder().encodeToString(receipt.toByteArray()) + "\n";
+  }
+
   private String saveReceipts(Duration timeout) throws IOException, InterruptedException {
     return ReceiptDownload.saveReceipts(directory, Principal.OPERATOR, 0, timeout);
   }
 
   private ClusterConfig pinReceipt(long sequence) {
-    return replaceKey(
-        directory.getConfig(),
-        0,
-        ReceiptPin.newBuilder()
-            .setSequence(sequence)
-            .setReceiptHash(
-                Digests.computeDigest(
-                    Digests.Domain.RECEIPT, group.getBlock(sequence).receiptBytes())));
+    return replaceKey(directory.getConfig(), 0, createPin(group, sequence));
   }
 }

@@ -1,5 +1,6 @@
 package dev.fenceline.cli.verify;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,18 +11,20 @@ import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
-import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.ReceiptPin;
+import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.testkit.fixture.SigningGroup;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore has cut 40 blocks back to 2, and a key is replaced afterward. */
 class RestoredReceiptsIT extends ScriptedReplicasFixture {
@@ -79,23 +82,34 @@ class RestoredReceiptsIT extends ScriptedReplicasFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No chain of receipts leads from a lost block to a pin.",
-      withExceptions = InvalidCertificateException.class)
   void verifiesALostCertificateAfterThreeOfItsKeysAreRetired() throws Exception {
     Certificate lost = commitDecision(group, "imported");
-    ReceiptDownload.saveReceipts(directory, Principal.OPERATOR, 0, Duration.ofMinutes(1));
+    Certificate forged = commitDecision(group.createFork(40), "forged");
+    recordCertificate(lost);
     ReceiptPin.Builder pin =
         createPin(restored, restored.getHeadSequence())
             .setRestartEpoch(restored.getBlock(3).receipt().getEpoch());
     ClusterConfig config = directory.getConfig();
     for (int index = 0; index < 3; index++) {
-      config = replaceKey(config, index, pin);
+      config = replaceKey(config, index, pin, LostReceipts.publishRecord(root, 0));
     }
     var verifier = new CertificateVerifier(config, directory.loadKeyring(Principal.OPERATOR));
     assertThat(
             LinkedCertificates.verifyCertificate(directory, verifier, lost).receipt().getSequence())
         .isEqualTo(41);
+
+    // The attacker extends the list that the replacements name.
+    Path list = DurableFiles.listFiles(root.resolve("receipts")).getFirst();
+    recordCertificate(forged);
+    Files.copy(root.resolve("restores/group-0-lost-receipts.txt"), list, REPLACE_EXISTING);
+    assertThatThrownBy(() -> LinkedCertificates.verifyCertificate(directory, verifier, forged))
+        .isInstanceOf(InvalidCertificateException.class);
+  }
+
+  private void recordCertificate(Certificate certificate) throws IOException {
+    try (var lostReceipts = new LostReceipts(root, 0)) {
+      lostReceipts.addCertificate(restored.getBlock(3).receipt(), certificate);
+    }
   }
 
   private ReceiptFile openFile(ReceiptPin.Builder pin) {
@@ -105,13 +119,5 @@ class RestoredReceiptsIT extends ScriptedReplicasFixture {
   private CertificateVerifier createVerifier(ReceiptPin.Builder pin) {
     return new CertificateVerifier(
         replaceKey(directory.getConfig(), 6, pin), directory.loadKeyring(Principal.OPERATOR));
-  }
-
-  private static ReceiptPin.Builder createPin(SigningGroup history, long sequence) {
-    return ReceiptPin.newBuilder()
-        .setSequence(sequence)
-        .setReceiptHash(
-            Digests.computeDigest(
-                Digests.Domain.RECEIPT, history.getBlock(sequence).receiptBytes()));
   }
 }

@@ -122,6 +122,16 @@ public final class MembershipLog {
         .collect(Collectors.toSet());
   }
 
+  /** Returns each {@code lost_receipts_digest} of the replacements in {@code group}. */
+  public Set<ByteString> collectLostReceiptsDigests(int group) {
+    return changes.stream()
+        .map(signed -> parseChange(signed).getMember())
+        .filter(change -> !change.getLostReceiptsDigest().isEmpty())
+        .filter(change -> Principal.decode(change.getPrincipal()).isReplicaOf(group))
+        .map(MemberChange::getLostReceiptsDigest)
+        .collect(Collectors.toSet());
+  }
+
   /** Returns the first epoch of the group's current key set. */
   public long getKeyEpoch(int group) {
     KeyReplacement last = findLastReplacement(group);

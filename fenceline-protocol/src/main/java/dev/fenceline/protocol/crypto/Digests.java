@@ -33,6 +33,7 @@ public final class Digests {
     REPLICA_KEYS(12),
     TLS_KEY(20),
     MEMBERSHIP_CHANGE(21),
+    LOST_RECEIPTS(22),
     SIGNED_STATEMENT(25),
     RELAYED_FRAME(13);
 
