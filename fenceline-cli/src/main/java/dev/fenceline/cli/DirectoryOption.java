@@ -33,11 +33,15 @@ public final class DirectoryOption {
           "The directory of the log files. Default: $" + LOG_ROOT_VARIABLE + ", or D/logs.")
   @Nullable Path logRoot;
 
+  /** The data root of the directory that {@link #open} has returned. */
+  @Nullable Path openedDataRoot;
+
   public ClusterDirectory open() {
     ClusterDirectory directory = ClusterDirectory.open(root);
     if (dataRoot != null) {
       directory = directory.withDataRoot(dataRoot);
     }
+    openedDataRoot = directory.getDataRoot();
     return logRoot == null ? directory : directory.withLogRoot(logRoot);
   }
 }

@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
@@ -89,8 +90,35 @@ public final class Main {
     return commandLine
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionStrategy(Main::executeCommand)
         .setParameterExceptionHandler(Main::reportUsageError)
         .setExecutionExceptionHandler(Main::reportFailure);
+  }
+
+  /** A command that fails may have written files too. */
+  private static int executeCommand(ParseResult parseResult) {
+    try {
+      return new CommandLine.RunLast().execute(parseResult);
+    } finally {
+      parseResult.asCommandLineList().forEach(Main::transferDataFiles);
+    }
+  }
+
+  private static void transferDataFiles(CommandLine command) {
+    for (CommandSpec mixin : command.getCommandSpec().mixins().values()) {
+      if (mixin.userObject() instanceof DirectoryOption option && option.openedDataRoot != null) {
+        try {
+          DataOwnership.transferFiles(option.openedDataRoot);
+        } catch (IOException exception) {
+          throw new CommandLine.ExecutionException(
+              command,
+              "cannot change the owner of a file",
+              new IOException(
+                  "cannot give the files in %s to its owner: %s"
+                      .formatted(option.openedDataRoot, exception)));
+        }
+      }
+    }
   }
 
   private static int reportUsageError(ParameterException exception, String[] arguments) {

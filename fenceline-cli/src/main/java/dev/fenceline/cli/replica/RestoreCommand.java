@@ -8,14 +8,10 @@ import dev.fenceline.server.storage.DataDirectory;
 import dev.fenceline.server.storage.backup.BackupManifest;
 import dev.fenceline.server.storage.backup.Backups;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.attribute.UserPrincipal;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -46,14 +42,7 @@ public final class RestoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClusterDirectory directory = directoryOption.open();
-    List<Principal> replicas = replicasOption.listReplicas(directory);
-    try {
-      restoreReplicas(directory, replicas);
-    } finally {
-      for (Principal replica : replicas) {
-        inheritOwner(directory.getDataRoot(), directory.getDataDirectory(replica));
-      }
-    }
+    restoreReplicas(directory, replicasOption.listReplicas(directory));
     return 0;
   }
 
@@ -98,20 +87,6 @@ public final class RestoreCommand implements Callable<Integer> {
           .printf(
               "Once started, the group is suspended until you run: fenceline group accept-restore --group %d%n",
               backup.group());
-    }
-  }
-
-  /** Gives what root has restored to the service's user, which is the owner of {@code dataRoot}. */
-  private static void inheritOwner(Path dataRoot, Path dataDirectory) throws IOException {
-    if (!"root".equals(System.getProperty("user.name")) || !Files.isDirectory(dataDirectory)) {
-      return;
-    }
-    UserPrincipal owner = Files.getOwner(dataRoot);
-    try (Stream<Path> paths = Files.walk(dataDirectory)) {
-      // A directory follows its content, so that its new owner cannot redirect the walk.
-      for (Path path : paths.toList().reversed()) {
-        Files.setAttribute(path, "posix:owner", owner, LinkOption.NOFOLLOW_LINKS);
-      }
     }
   }
 
