@@ -1,13 +1,15 @@
 /*
- * A group of 7 that replaces the keys of its replicas in turn. Each key set has one epoch, with
- * one pair of rival blocks. Replicas 5 and 6 and every leader are Byzantine, and they get each
- * retired key once its replacement is pinned. Epochs run one after another, since a replica that has
- * reported for an epoch signs nothing in earlier ones.
+ * A group of 7 that replaces the keys of its replicas in turn. Each epoch has one pair of rival
+ * blocks. The first key set has two epochs, so a block can be dropped below its pin, and each other
+ * set has one. Replicas 5 and 6 and every leader are Byzantine, and they get each retired key once
+ * its replacement is pinned. Epochs run one after another: no honest replica remains in an epoch
+ * until a key of it is stolen.
  *
  * The properties are those of a verifier with the current membership log: the receipts that it
  * accepts are on one chain, and it accepts none without an honest signer.
  *
- * Broken variants: RETIRED_KEY_COUNTS, IGNORE_PIN, NO_EXPIRY, REPLACE_BEFORE_PIN.
+ * Broken variants: RETIRED_KEY_COUNTS, IGNORE_PIN, NO_EXPIRY, REPLACE_BEFORE_PIN, and
+ * UNCONFIRMED_CERTIFICATE, in which a commit vote needs only the voter's own sync.
  */
 
 #ifndef SET_COUNT
@@ -19,17 +21,19 @@
 #define EXPIRY_KEY_COUNT 3
 
 /* Block 0 is the genesis, and epoch e has blocks 2e + 1 and 2e + 2, so numbers order the ranks. */
-#define BLOCK_COUNT (2 * SET_COUNT + 1)
+#define BLOCK_COUNT (2 * SET_COUNT + 3)
 #define get_epoch(block) (((block) - 1) / 2)
+#define get_set(e) ((e) > 0 -> (e) - 1 : 0)
+#define get_block_set(block) get_set(get_epoch(block))
 #define get_rank(block) (((block) + 1) / 2)
 
 byte parent[BLOCK_COUNT], sequence[BLOCK_COUNT];
 byte prepare_count[BLOCK_COUNT], commit_count[BLOCK_COUNT];
 
 /* The number of honest replicas whose highest certificate has each rank. */
-byte lock_count[SET_COUNT + 1];
+byte lock_count[SET_COUNT + 2];
 
-/* pin[e] is the last block under key set e, for e < pinned_count. */
+/* pin[k] is the last block under key set k, for k < pinned_count. */
 byte pin[SET_COUNT];
 byte pinned_count, stolen_count, epoch;
 byte block, other, ancestor, rank, count, moved_count;
@@ -38,7 +42,7 @@ byte block, other, ancestor, rank, count, moved_count;
 #ifdef RETIRED_KEY_COUNTS
 #define count_forged(e) (FAULTY_COUNT + stolen_count)
 #else
-#define count_forged(e) (FAULTY_COUNT + (stolen_count > (e) -> stolen_count - (e) : 0))
+#define count_forged(e) (FAULTY_COUNT + (stolen_count > get_set(e) -> stolen_count - get_set(e) : 0))
 #endif
 
 #define is_certified(b) ((b) == 0 || prepare_count[b] + count_forged(get_epoch(b)) >= QUORUM)
@@ -47,16 +51,23 @@ byte block, other, ancestor, rank, count, moved_count;
 #ifdef NO_EXPIRY
 #define is_expired(e) false
 #else
-#define is_expired(e) (epoch - (e) >= EXPIRY_KEY_COUNT)
+#define is_expired(e) (get_set(epoch) - get_set(e) >= EXPIRY_KEY_COUNT)
 #endif
 
 #ifdef IGNORE_PIN
 #define is_before_pin(e, s) true
 #else
-#define is_before_pin(e, s) ((e) >= pinned_count || (s) < sequence[pin[e]])
+#define is_before_pin(e, s) (get_set(e) >= pinned_count || (s) < sequence[pin[get_set(e)]])
 #endif
 
-#define is_pinned(b) (get_epoch(b) < pinned_count && pin[get_epoch(b)] == (b))
+/* In a key set's last epoch the pin suffices, so votes there wait for no confirmations. */
+#ifdef UNCONFIRMED_CERTIFICATE
+#define is_confirmed(synced_count) true
+#else
+#define is_confirmed(synced_count) (epoch > 0 || (synced_count) + FAULTY_COUNT >= QUORUM)
+#endif
+
+#define is_pinned(b) (get_block_set(b) < pinned_count && pin[get_block_set(b)] == (b))
 #define is_admitted(e, s) (is_before_pin(e, s) && !is_expired(e))
 #define is_accepted(b) (is_signed(b) && (is_pinned(b) || is_admitted(get_epoch(b), sequence[b])))
 
@@ -75,10 +86,11 @@ inline propose_block(b) {
   :: else -> skip
   fi;
   parent[b] = (prepare_count[b] > 0 -> other : 0);
-  sequence[b] = sequence[parent[b]] + 1
+  /* A block of epoch 1 stands for two, so that the pin can be above a dropped block of epoch 0. */
+  sequence[b] = sequence[parent[b]] + (epoch == 1 -> 2 : 1)
 }
 
-/* Any honest replicas that have not done so in this epoch adopt the certificate and vote. */
+/* Any honest replicas that have not done so in this epoch sync the certificate, and vote. */
 inline cast_commit_votes(b) {
   for (rank : 0 .. epoch) {
     if
@@ -86,16 +98,17 @@ inline cast_commit_votes(b) {
       select (moved_count : 0 .. lock_count[rank]);
       lock_count[rank] = lock_count[rank] - moved_count;
       lock_count[epoch + 1] = lock_count[epoch + 1] + moved_count;
-      commit_count[b] = commit_count[b] + moved_count
+      count = count + moved_count
     :: else
     fi
   }
+  commit_count[b] = (is_confirmed(count) -> count : 0);
   if
-  :: is_signed(b) && pinned_count < epoch ->
-    for (rank : pinned_count .. epoch - 1) {
+  :: is_signed(b) && pinned_count < get_set(epoch) ->
+    for (rank : pinned_count .. get_set(epoch) - 1) {
       pin[rank] = parent[b]
     }
-    pinned_count = epoch
+    pinned_count = get_set(epoch)
   :: else
   fi
 }
@@ -124,7 +137,7 @@ inline normalize_counts() {
   for (block : 1 .. 2 * epoch + 2) {
     count = QUORUM - FAULTY_COUNT;
     commit_count[block] = (commit_count[block] > count -> count : commit_count[block]);
-    prepare_count[block] = (get_epoch(block) >= pinned_count && is_certified(block) -> count : 0)
+    prepare_count[block] = (get_block_set(block) >= pinned_count && is_certified(block) -> count : 0)
   }
 }
 
@@ -147,9 +160,9 @@ active proctype group() {
     }
     if
 #ifdef REPLACE_BEFORE_PIN
-    :: epoch + 1 < SET_COUNT -> epoch++; stolen_count = epoch
+    :: epoch < SET_COUNT -> epoch++; stolen_count = get_set(epoch)
 #else
-    :: epoch + 1 < SET_COUNT && pinned_count == epoch -> epoch++
+    :: epoch < SET_COUNT && pinned_count == get_set(epoch) -> epoch++
 #endif
     :: else -> break
     fi

@@ -1,5 +1,7 @@
 package dev.fenceline.consensus;
 
+import java.util.Set;
+import java.util.HashSet;
 import static dev.fenceline.consensus.EventQueue.MILLISECOND;
 import static dev.fenceline.consensus.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -165,6 +167,41 @@ final class ForgottenSignatureTests {
     group.healNetwork();
     group.commitRequest(10 * SECOND);
     group.waitUntilAllActive();
+  }
+
+  /** With one honest vote, the 2 liars and 2 keys that are retired later would be a quorum. */
+  @Test
+  void castsNoHonestCommitVoteForDroppedBlock() {
+    List<TestReplica> twins = List.of(createTwin(0), createTwin(1));
+    List<TestReplica> oldSide = Stream.of(0, 1, 5, 6).map(group::getReplica).toList();
+    long sequence = group.checker.getCommittedSequence();
+    Set<Integer> commitVoters = new HashSet<>();
+    group.checker.faultyIndexes.addAll(List.of(0, 1));
+    group.filter =
+        (senderIndex, recipientIndex, message) -> {
+          if (message.getEpoch() == 0 && message.getCommitVotesCount() > 0) {
+            commitVoters.add(senderIndex);
+          }
+          return message.getPrepareCertificate().getBlock().getSequence() > sequence
+                  && message.getEpoch() == 0
+                  && recipientIndex >= 2
+                  && recipientIndex <= 4
+              ? null
+              : message;
+        };
+    group.getReplica(0).application.addRequest(-1);
+    group.runFor(150 * MILLISECOND);
+    assertThat(oldSide)
+        .allMatch(replica -> replica.application.getExecutedHead().getSequence() == sequence + 1);
+
+    oldSide.forEach(TestReplica::pause);
+    group.links = (sender, recipient) -> oldSide.contains(sender) == oldSide.contains(recipient);
+    Stream.of(2, 3, 4).map(group::getReplica).forEach(replica -> replica.restartOn(replica.disk));
+    twins.forEach(TestReplica::start);
+    group.commitRequest(10 * SECOND);
+
+    assertThat(group.checker.isCommitted(-1)).isFalse();
+    assertThat(commitVoters).doesNotContain(2, 3, 4, 5, 6);
   }
 
   private TestReplica createTwin(int index) {
