@@ -1,7 +1,5 @@
 package dev.fenceline.consensus;
 
-import java.util.Set;
-import java.util.HashSet;
 import static dev.fenceline.consensus.EventQueue.MILLISECOND;
 import static dev.fenceline.consensus.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.EpochProof;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

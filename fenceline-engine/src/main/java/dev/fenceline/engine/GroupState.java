@@ -18,7 +18,6 @@ import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.crypto.Digests;
-import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.EngineRow;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupConfig;
@@ -211,7 +210,8 @@ final class GroupState {
       pin.setReceiptHash(Digests.computeDigest(Digests.Domain.RECEIPT, lastReceipt.toByteArray()));
     }
     if (rules.isAtLeast(RulesVersion.V3)) {
-      pin.setRestartEpoch(Restores.getRestartEpoch(lastReceipt));
+      // If this block restarts the group, the last receipt is the cut, and declares no such epoch.
+      pin.setRestartEpoch(restores.getRestartEpoch());
     }
     groupConfig = groupConfig.toBuilder().setPin(pin).build();
     isConfigChanged = true;

@@ -67,6 +67,11 @@ final class RestoreState {
     isSuspended = true;
   }
 
+  /** Returns the restart epoch of the executing block's history, or 0 for the original one. */
+  long getRestartEpoch() {
+    return restores.isEmpty() ? 0 : restores.getLast().getRestartEpoch();
+  }
+
   boolean isSuspended() {
     return isSuspended;
   }

@@ -6,6 +6,7 @@ import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.KeyReplacement;
 import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ReceiptPin;
 import dev.fenceline.protocol.wire.Restore;
 import java.io.IOException;
@@ -49,11 +50,14 @@ public final class ExpiringReceipts {
   /** If a restore has dropped the block of {@code previous}, the chain starts at its cut. */
   private static boolean linksPins(ReceiptFile file, ReceiptPin previous, ReceiptPin pin)
       throws IOException {
-    Restore loss =
-        Restores.findLoss(
-            file.findReceipt(pin.getReceiptHash()),
-            previous.getStartEpoch(),
-            previous.getSequence());
+    Receipt pinned = file.findReceipt(pin.getReceiptHash());
+    Restore loss = Restores.findLoss(pinned, previous.getStartEpoch(), previous.getSequence());
+    if (loss == null
+        && pinned.getSequence() == pin.getSequence()
+        && pin.getSequence() < previous.getSequence()) {
+      // The pinned receipt is itself the cut, so the key set has no kept block.
+      return true;
+    }
     ByteString startHash = loss == null ? previous.getReceiptHash() : loss.getKeptReceiptHash();
     return file.linksHashes(startHash, Set.of(pin.getReceiptHash()));
   }

@@ -63,14 +63,17 @@ class RestoredReceiptsIT extends ScriptedReplicasFixture {
         .isTrue();
   }
 
-  @Test
-  void findsNoGapAfterAPinThatTheRestoreHasDropped() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsNoGapAfterAPinThatTheRestoreHasDropped(boolean isCutPinned) throws Exception {
     ReceiptDownload.saveReceipts(directory, Principal.OPERATOR, 0, Duration.ofMinutes(1));
     sources.forEach(source -> source.setGroup(restored));
     ReceiptDownload.saveReceipts(directory, Principal.OPERATOR, 0, Duration.ofMinutes(1));
     ClusterConfig config = replaceKey(directory.getConfig(), 0, createPin(group, 40));
     for (int index = 1; index <= 2; index++) {
-      config = replaceKey(config, index, createPin(restored, restored.getHeadSequence()));
+      config =
+          replaceKey(
+              config, index, createPin(restored, isCutPinned ? 2 : restored.getHeadSequence()));
     }
     ClusterDirectory rotated = directory.withConfig(config);
 
