@@ -150,7 +150,7 @@ final class AttemptResolution {
    * its group have done so. Three include an honest one.
    */
   private int addReport() throws RefusalException {
-    int owner = ExpiringRecords.NO_OWNER - 1 - sender.encode();
+    int owner = ExpiringRecords.getSenderOwner(sender);
     int reportCount = 1;
     for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
       if (index != sender.index() && state.recentRecords.getValue(createReportKey(index)) != null) {

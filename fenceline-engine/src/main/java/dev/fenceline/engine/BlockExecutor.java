@@ -287,8 +287,8 @@ final class BlockExecutor {
         (!request.hasCertifiedResults() && !request.hasMembershipChange())
             || state.rules.isAtLeast(RulesVersion.V2);
     switch (isKnownKind ? request.getKindCase() : Request.KindCase.KIND_NOT_SET) {
-      case CERTIFIED_RESULTS -> foreignResults.applyVerdicts(request.getCertifiedResults());
-      case FINALIZE -> settlements.finalizeVerdict(request.getFinalize().getVerdict());
+      case CERTIFIED_RESULTS -> foreignResults.applyVerdicts(sender, request.getCertifiedResults());
+      case FINALIZE -> settlements.finalizeVerdict(sender, request.getFinalize().getVerdict());
       case ACKNOWLEDGE -> recordAcknowledgement(sender, request.getAcknowledge());
       case REPORT_WATERMARK -> recordWatermark(request.getReportWatermark().getWatermark());
       case ADVANCE_CLOCK -> recordTimeReport(sender, request.getAdvanceClock());

@@ -65,12 +65,13 @@ final class ForeignResults {
   }
 
   /** Applies every valid verdict, and then throws the last refusal of any other. */
-  void applyVerdicts(CertifiedResults results) throws RefusalException {
+  void applyVerdicts(Principal sender, CertifiedResults results) throws RefusalException {
     Receipt receipt = parseFirstReceipt(results.getProof());
     RefusalException refusal = null;
     for (IncludedResult included : results.getVerdictsList()) {
       try {
         settlements.settleVerdict(
+            sender,
             receipt,
             state.authorizer.verifyResult(results.getProof(), receipt, included).getVerdict());
       } catch (RefusalException exception) {

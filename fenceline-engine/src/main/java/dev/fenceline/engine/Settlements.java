@@ -3,6 +3,7 @@ package dev.fenceline.engine;
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.state.ExpiringRecords;
 import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
@@ -28,29 +29,41 @@ final class Settlements {
 
   private static final int MAX_TOMBSTONES = 1 << 17;
 
+  /**
+   * A verdict that replicas forward names no coordinator, so all share its owner. Beyond this count
+   * tombstones are short-lived, so that one coordinator's verdicts do not accumulate to the limit.
+   */
+  private static final int MAX_LONG_LIVED_TOMBSTONES = 1 << 13;
+
+  private static final long SHORT_TOMBSTONE_LIFETIME_MS = 1_000;
+
   private final GroupState state;
 
   Settlements(GroupState state) {
     this.state = state;
   }
 
-  void finalizeVerdict(Certificate certificate) throws RefusalException {
+  void finalizeVerdict(Principal sender, Certificate certificate) throws RefusalException {
     CertificateVerifier.CertifiedResult certified =
         state.authorizer.verifyCertificate("verdict", certificate);
-    settleVerdict(certified.receipt(), certified.result().getVerdict());
+    settleVerdict(sender, certified.receipt(), certified.result().getVerdict());
   }
 
-  void settleVerdict(Receipt receipt, Verdict verdict) throws RefusalException {
+  void settleVerdict(Principal sender, Receipt receipt, Verdict verdict) throws RefusalException {
     if (!verdict.hasOutcome() && !verdict.hasRelease()) {
       throw new RefusalException(
           ErrorCode.INVALID_ARGUMENT, "the certificate shows neither an outcome nor a release");
     }
     if (receipt.getGroup() != state.group) {
       RowKey decisionId = DecisionIndex.createDecisionId(verdict.getDecision());
+      int owner =
+          state.rules.isAtLeast(RulesVersion.V3) && !sender.isReplicaOf(state.group)
+              ? ExpiringRecords.getSenderOwner(sender)
+              : ExpiringRecords.NO_OWNER;
       if (verdict.hasOutcome()) {
-        settleDecision(decisionId, identifyAttempt(decisionId, verdict.getOutcome()));
+        settleDecision(decisionId, identifyAttempt(decisionId, verdict.getOutcome()), owner);
       } else {
-        releaseAttempt(decisionId, verdict);
+        releaseAttempt(decisionId, verdict, owner);
       }
     }
   }
@@ -100,7 +113,8 @@ final class Settlements {
     return winner != null && findWinningPart(winner, outcome) != null;
   }
 
-  private void settleDecision(RowKey decisionId, DecisionOutcome outcome) throws RefusalException {
+  private void settleDecision(RowKey decisionId, DecisionOutcome outcome, int owner)
+      throws RefusalException {
     ReservedAttempt winner = state.reservations.findAttempt(decisionId, outcome.getAttemptId());
     if (commitsReservedPart(decisionId, outcome)) {
       state.restores.checkNotSuspended();
@@ -113,7 +127,7 @@ final class Settlements {
       GroupFence fence = Objects.requireNonNull(winner.attempt().findFence(state.group));
       tombstoneExpiryMs = Math.max(fence.getExpiryMs(), state.clock.getNowMs() + 1);
     }
-    addTombstone(decisionId, ByteString.EMPTY, tombstoneExpiryMs);
+    addTombstone(decisionId, ByteString.EMPTY, tombstoneExpiryMs, owner);
   }
 
   /** Ends every reservation and the claim of a decision, and commits the winner's part. */
@@ -151,6 +165,10 @@ final class Settlements {
   }
 
   void releaseAttempt(RowKey decisionId, Verdict verdict) {
+    releaseAttempt(decisionId, verdict, ExpiringRecords.NO_OWNER);
+  }
+
+  private void releaseAttempt(RowKey decisionId, Verdict verdict, int owner) {
     state.clock.observeTimestamp(verdict.getRelease().getTimestamp());
     ReservedAttempt reserved = state.reservations.findAttempt(decisionId, verdict.getAttemptId());
     if (reserved != null) {
@@ -159,7 +177,8 @@ final class Settlements {
       addTombstone(
           new RowKey(verdict.getAttemptId().toByteArray()),
           Results.encodeDeclinedVote(verdict.getDecision(), verdict.getAttemptId(), CANCELLED),
-          state.getMaximumExpiryMs());
+          state.getMaximumExpiryMs(),
+          owner);
     }
   }
 
@@ -173,10 +192,14 @@ final class Settlements {
   }
 
   /** Without a tombstone a late attempt is reserved, and then released by its own verdict. */
-  private void addTombstone(RowKey key, ByteString value, long expiryMs) {
-    if (state.recentRecords.getRecordCount(ExpiringRecords.NO_OWNER) < MAX_TOMBSTONES
-        && !state.lacksRecordMemory(ExpiringRecords.NO_OWNER)) {
-      state.recentRecords.addRecord(key, value, expiryMs, ExpiringRecords.NO_OWNER);
+  private void addTombstone(RowKey key, ByteString value, long expiryMs, int owner) {
+    int recordCount = state.recentRecords.getRecordCount(owner);
+    if (recordCount < MAX_TOMBSTONES && !state.lacksRecordMemory(owner)) {
+      long maxExpiryMs =
+          recordCount >= MAX_LONG_LIVED_TOMBSTONES && state.rules.isAtLeast(RulesVersion.V3)
+              ? state.clock.getNowMs() + SHORT_TOMBSTONE_LIFETIME_MS
+              : Long.MAX_VALUE;
+      state.recentRecords.addRecord(key, value, Math.min(expiryMs, maxExpiryMs), owner);
     }
   }
 }

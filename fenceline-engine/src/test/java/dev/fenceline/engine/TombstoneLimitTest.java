@@ -12,7 +12,6 @@ import dev.fenceline.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TombstoneLimitTest {
   private final TestCluster cluster = new TestCluster();
@@ -21,7 +20,7 @@ class TombstoneLimitTest {
   void storesNoTombstonePastTheLimitAndStillReleasesALateAttempt() {
     assertThat(reserveAfterAbort(createAttempt()).getReleaseReason())
         .isEqualTo(ReleaseReason.CANCELLED);
-    fillTombstones(Principal.ofCoordinator(0));
+    fillTombstones(Principal.ofReplica(1, 0));
     Attempt attempt = createAttempt();
     assertThat(reserveAfterAbort(attempt).listStatuses()).containsExactly(CandidateStatus.RESERVED);
     cluster.timeMs = attempt.getFences(0).getExpiryMs();
@@ -30,9 +29,6 @@ class TombstoneLimitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "All coordinators share one limit on tombstones",
-      withExceptions = AssertionError.class)
   void declinesALateAttemptAfterAnotherCoordinatorHasFilledTheLimit() {
     fillTombstones(Principal.ofCoordinator(1));
 
@@ -40,8 +36,21 @@ class TombstoneLimitTest {
         .doesNotContain(CandidateStatus.RESERVED);
   }
 
+  @Test
+  void declinesALateAttemptBeside16384ForwardedVerdictsASecond() {
+    fillTombstones(Principal.ofReplica(1, 0), 1_000);
+
+    assertThat(reserveAfterAbort(createAttempt()).getReleaseReason())
+        .isEqualTo(ReleaseReason.CANCELLED);
+  }
+
   private void fillTombstones(Principal sender) {
+    fillTombstones(sender, 0);
+  }
+
+  private void fillTombstones(Principal sender, long intervalMs) {
     for (int blockIndex = 0; blockIndex < 8; blockIndex++) {
+      cluster.timeMs += intervalMs;
       List<Request> aborts = new ArrayList<>();
       for (int index = 0; index < 1 << 14; index++) {
         aborts.add(TestCluster.createAbort(cluster.createDecision()));
@@ -49,7 +58,9 @@ class TombstoneLimitTest {
       executeRequests(
           1,
           sender,
-          executeRequests(0, sender, aborts).stream().map(TestCluster::createFinalize).toList());
+          executeRequests(0, Principal.ofCoordinator(1), aborts).stream()
+              .map(TestCluster::createFinalize)
+              .toList());
     }
   }
 

@@ -2,6 +2,7 @@ package dev.fenceline.engine.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.SharedCapacity;
 import dev.fenceline.protocol.wire.ExpiringRecord;
 import dev.fenceline.protocol.wire.ExpiringRecordsRow;
@@ -46,6 +47,11 @@ public final class ExpiringRecords {
     KeySpace.EXPIRING_RECORDS
         .loadRows(reader, ExpiringRecordsRow.parser())
         .forEach((sequence, row) -> restoreRow(sequence, row, nowMs));
+  }
+
+  /** Returns the owner of the records other than votes that {@code sender} has caused. */
+  public static int getSenderOwner(Principal sender) {
+    return NO_OWNER - 1 - sender.encode();
   }
 
   public @Nullable ByteString getValue(RowKey key) {
