@@ -41,7 +41,7 @@ final class SubmitService {
   private final Consensus consensus;
   private final RequestPool pool;
   private final ExecutionChain chain;
-  private final StateStore store;
+  private final DiskReserve diskReserve;
   private final RequestForwarder forwarder;
   private final OrderTimer orderTimer;
 
@@ -71,7 +71,7 @@ final class SubmitService {
     this.consensus = consensus;
     this.pool = pool;
     this.chain = chain;
-    this.store = store;
+    this.diskReserve = new DiskReserve(environment, store);
     this.forwarder = new RequestForwarder(environment, consensus, pool, chain);
   }
 
@@ -197,6 +197,7 @@ final class SubmitService {
   }
 
   void onBlockCommitted(CommittedBlock block) {
+    diskReserve.onBlockCommitted(block);
     for (CommittedBlock.BatchRange range : block.batches()) {
       PendingBatch pending = pool.removeBatch(range.digest());
       if (pending != null) {
@@ -253,9 +254,7 @@ final class SubmitService {
     PendingBatch pending =
         new PendingBatch(
             batch, source, environment.scheduler().getMonotonicNanos(), indexParts(submit));
-    if (store.isNearlyFull() && pending.hasNewWork()) {
-      throw new RefusalException(ErrorCode.DISK_FULL, "the disk of " + self + " is nearly full");
-    }
+    diskReserve.checkBatch(pending, isForwarded);
     if (!chain.canExecute(batch)) {
       throw new RefusalException(
           ErrorCode.UNAVAILABLE, self + " is still fetching the history that the batch reads");
