@@ -46,7 +46,7 @@ final class AttemptEvaluation {
     this.decisionId = decisionId;
     this.votes = verifyVotes(state, request.getVotes(), attempt);
     this.ageProof = request.getAgeProof();
-    this.age = state.claims.determineAge(attempt, decisionId, ageProof);
+    this.age = state.claims.determineAge(attempt, decisionId, ageProof, state.budget);
   }
 
   /** Returns an outcome or a release. Throws, with nothing committed, if the attempt is invalid. */
@@ -233,9 +233,8 @@ final class AttemptEvaluation {
       throws RefusalException {
     Map<Integer, Vote> votes = new HashMap<>();
     for (Certificate certificate : certificates) {
-      state.budget.addCertificate(certificate);
       CertificateVerifier.CertifiedResult certified =
-          state.authorizer.verifyCertificate("a vote", certificate);
+          state.budget.verifyCertificate(state.authorizer, "a vote", certificate);
       int group = certified.receipt().getGroup();
       Vote vote = certified.result().getVote();
       if (!vote.getAttemptId().equals(attempt.id()) || votes.put(group, vote) != null) {

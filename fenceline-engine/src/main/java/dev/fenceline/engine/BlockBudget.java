@@ -5,6 +5,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.SharedCapacity;
+import dev.fenceline.protocol.certificate.CertificateVerifier.CertifiedResult;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -35,7 +36,9 @@ final class BlockBudget {
   static final int STEP_COST = 8;
 
   /** Verifying five signatures. */
-  static final int PROOF_COST = 16 << 10;
+  static final int PROOF_COST = 128 << 10;
+
+  private static final int VERSION_2_PROOF_COST = 16 << 10;
 
   /** This leaves one sender 1 MiB of answers to ordered reads. */
   static final int ANSWER_BYTE_COST = 24;
@@ -80,10 +83,20 @@ final class BlockBudget {
     requestCost += cost;
   }
 
-  /** The proof of a vote counts once in a block, since the verifier remembers it. */
-  void addCertificate(Certificate certificate) {
+  /** A valid proof counts once in a block, since the verifier remembers it. */
+  CertifiedResult verifyCertificate(Authorizer authorizer, String field, Certificate certificate)
+      throws RefusalException {
+    boolean isVersion3 = rules.isAtLeast(RulesVersion.V3);
     if (chargedProofs.add(certificate.getProof())) {
-      requestCost += PROOF_COST;
+      requestCost += isVersion3 ? PROOF_COST : VERSION_2_PROOF_COST;
+    }
+    try {
+      return authorizer.verifyCertificate(field, certificate);
+    } catch (RefusalException exception) {
+      if (isVersion3) {
+        chargedProofs.remove(certificate.getProof());
+      }
+      throw exception;
     }
   }
 

@@ -24,7 +24,7 @@ final class CandidateVoter {
   /** Throws, with nothing reserved, if the attempt is invalid. */
   Vote castVote(ParsedAttempt attempt, RowKey decisionId, Certificate ageProof, byte[][] parts)
       throws RefusalException {
-    long age = state.claims.determineAge(attempt, decisionId, ageProof);
+    long age = state.claims.determineAge(attempt, decisionId, ageProof, state.budget);
     int coordinator = attempt.attempt().getCoordinator();
     DecisionKey decision = attempt.attempt().getDecision();
     Vote.Builder vote = Vote.newBuilder().setDecision(decision).setAttemptId(attempt.id());

@@ -89,7 +89,7 @@ final class Claims {
    *
    * @param proof the default instance if the request has none
    */
-  long determineAge(ParsedAttempt attempt, RowKey decisionId, Certificate proof)
+  long determineAge(ParsedAttempt attempt, RowKey decisionId, Certificate proof, BlockBudget budget)
       throws RefusalException {
     Claim claim = claims.get(decisionId);
     if (claim != null && (!proof.hasProof() || !claim.belongsToCall(attempt.attempt()))) {
@@ -98,7 +98,7 @@ final class Claims {
       markChanged(claim);
     }
     if (proof.hasProof() && !authorizer.hasExpiredKeys(proof)) {
-      long provenAge = verifyAge(attempt.attempt().getDecision(), proof);
+      long provenAge = verifyAge(attempt.attempt().getDecision(), proof, budget);
       clock.observeTimestamp(provenAge);
       if (isLive(provenAge, claim)) {
         return provenAge;
@@ -297,8 +297,12 @@ final class Claims {
         : Math.max(hybridWait, (clock.getNowMs() - blockedAtMs) * 1000);
   }
 
-  private long verifyAge(DecisionKey decision, Certificate proof) throws RefusalException {
-    Result result = authorizer.verifyCertificate("age_proof", proof).result();
+  private long verifyAge(DecisionKey decision, Certificate proof, BlockBudget budget)
+      throws RefusalException {
+    Result result =
+        rules.isAtLeast(RulesVersion.V3)
+            ? budget.verifyCertificate(authorizer, "age_proof", proof).result()
+            : authorizer.verifyCertificate("age_proof", proof).result();
     Vote vote = result.getVote();
     if (vote.getDecision().equals(decision)
         && vote.getCandidatesList().stream()

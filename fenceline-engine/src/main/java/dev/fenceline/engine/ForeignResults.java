@@ -93,12 +93,18 @@ final class ForeignResults {
         || !state.rules.isAtLeast(RulesVersion.V2)) {
       return;
     }
+    // The budget releases every attempt of this batch, so none needs the order.
+    if (state.rules.isAtLeast(RulesVersion.V3) && !state.budget.hasRoom(sender)) {
+      state.authorizer.setTimestampProofUnknown(true);
+      return;
+    }
     state.budget.startRequest();
-    state.budget.addCertificate(proof.getVerdict());
-    state.budget.finishRequest(sender);
     try {
       Result result =
-          state.authorizer.verifyCertificate("timestamp_proof", proof.getVerdict()).result();
+          state
+              .budget
+              .verifyCertificate(state.authorizer, "timestamp_proof", proof.getVerdict())
+              .result();
       state.clock.observeTimestamp(IssuedTimestamps.getIssuedTimestamp(result));
       state.clock.observeTimestamp(result.getVerdict().getRelease().getTimestamp());
     } catch (RefusalException _) {
@@ -107,6 +113,7 @@ final class ForeignResults {
           state.rules.isAtLeast(RulesVersion.V3)
               && !state.authorizer.hasKnownSigners(proof.getVerdict()));
     }
+    state.budget.finishRequest(sender);
   }
 
   private static Receipt parseFirstReceipt(CommitProof proof) {

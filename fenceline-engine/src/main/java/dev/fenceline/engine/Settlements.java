@@ -45,8 +45,21 @@ final class Settlements {
 
   void finalizeVerdict(Principal sender, Certificate certificate) throws RefusalException {
     CertificateVerifier.CertifiedResult certified =
-        state.authorizer.verifyCertificate("verdict", certificate);
+        state.rules.isAtLeast(RulesVersion.V3)
+            ? verifyWithinBudget(sender, certificate)
+            : state.authorizer.verifyCertificate("verdict", certificate);
     settleVerdict(sender, certified.receipt(), certified.result().getVerdict());
+  }
+
+  /** A refusal strands no reservation, since the group's replicas order the same verdict. */
+  private CertificateVerifier.CertifiedResult verifyWithinBudget(
+      Principal sender, Certificate certificate) throws RefusalException {
+    state.budget.checkRoom(sender);
+    try {
+      return state.budget.verifyCertificate(state.authorizer, "verdict", certificate);
+    } finally {
+      state.budget.finishRequest(sender);
+    }
   }
 
   void settleVerdict(Principal sender, Receipt receipt, Verdict verdict) throws RefusalException {

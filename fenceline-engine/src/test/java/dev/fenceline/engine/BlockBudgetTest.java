@@ -21,6 +21,7 @@ import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.CandidateStatus;
+import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.ReleaseReason;
@@ -32,6 +33,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Legal workloads at the limits. The second replica of each group shows that they are
@@ -231,6 +234,38 @@ class BlockBudgetTest {
                 .commitAttempt(createLocalAttempt(1, List.of(acquireLease(ACCOUNT, -5, 0))))
                 .getReleaseReason())
         .isEqualTo(ReleaseReason.CONTENDED);
+  }
+
+  /** An invalid proof is not cached, so each repetition is verified again. */
+  @ParameterizedTest
+  @EnumSource(names = {"FINALIZE", "COMMIT"})
+  void limitsTheProofsThatOneSenderHasVerifiedInABlock(Request.KindCase kind) {
+    Certificate.Builder forged =
+        cluster.abortDecision(cluster.createDecision()).certificate().toBuilder();
+    forged.getProofBuilder().getSignaturesBuilder(4).setSignature(ByteString.EMPTY);
+    Request[] requests = new Request[Limits.MAX_REQUESTS_PER_BATCH];
+    for (int index = 0; index < requests.length; index++) {
+      Request.Builder request =
+          createCommit(createLocalAttempt(0, List.of(postLine(ACCOUNT, 1))), null, List.of())
+              .toBuilder();
+      if (kind == Request.KindCase.FINALIZE) {
+        request.getFinalizeBuilder().setVerdict(forged);
+      } else {
+        request.getCommitBuilder().setAgeProof(forged);
+      }
+      requests[index] = request.build();
+    }
+
+    List<Reply> replies =
+        group.executeBlock(
+            List.of(
+                group.createBatch(Principal.ofCoordinator(0), requests),
+                createCommits(List.of(createLocalAttempt(1, createNewResources())))));
+
+    assertThat(replies)
+        .filteredOn(reply -> reply.result().toString().contains("invalid signature"))
+        .hasSize(BlockBudget.LIMIT / 2 / BlockBudget.PROOF_COST);
+    assertThat(isCommitted(replies.getLast())).isTrue();
   }
 
   @Test

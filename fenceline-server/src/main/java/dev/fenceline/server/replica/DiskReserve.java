@@ -9,9 +9,9 @@ import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.server.storage.StateStore;
 
 /**
- * Guards the space below {@code min_free_disk_bytes}. It admits no new work. The coordinators' other
- * requests leave results too, so they share a part of it, and the rest stays for the settlements
- * and acknowledgements after which the group can prune.
+ * Guards the space below {@code min_free_disk_bytes}. It admits no new work. The coordinators'
+ * other requests leave results too, so they share a part of it, and the rest stays for the
+ * settlements and acknowledgements after which the group can prune.
  */
 final class DiskReserve {
   private static final int COORDINATOR_SHARE_DIVISOR = 4;

@@ -28,12 +28,12 @@ final class DiskReserveScenarioTest {
     scenario.commitCommands(0, 1, Duration.ofSeconds(1));
     setNearlyFull(true);
     for (int index = 0; index < 50; index++) {
-      runCommit(1);
+      assertThat(runCommit(1)).isDone();
     }
     long sequence = getCommittedSequence();
 
     for (int index = 0; index < 50; index++) {
-      runCommit(1);
+      assertThat(runCommit(1)).isDone();
     }
 
     assertThat(getCommittedSequence() - sequence).isLessThan(10);
@@ -52,7 +52,7 @@ final class DiskReserveScenarioTest {
       withExceptions = AssertionError.class)
   void commitsAfterAnotherCoordinatorHasOfferedADiskOfDecisions() {
     for (int index = 0; index < 60; index++) {
-      runCommit(1);
+      assertThat(runCommit(1)).isDone();
       setNearlyFull(scenario.cluster.getLeader(0).getStatus().getCommittedDecisionCount() >= 50);
     }
 
