@@ -110,10 +110,11 @@ function verifyResult(cluster, included, proof) {
   const signers = verifySignatures(cluster, group, proof);
   verifyMerklePath(included, receipt);
   const result = new Message(included.getBytes(1));
-  const restore = receipt.listBytes(9).at(-1);
+  const lastRestore = new Message(proof.listBytes(1).at(-1) ?? Buffer.alloc(0)).listBytes(9).at(-1);
+  const isProvisional = lastRestore !== undefined && new Message(lastRestore).hasInteger(5);
+  const restores = [receipt.listBytes(9).at(-1), isProvisional ? lastRestore : undefined];
   checkCondition(
-    restore === undefined ||
-      new Message(restore).getBytes(4).length > 0 ||
+    restores.every((restore) => !restore || new Message(restore).getBytes(4).length > 0) ||
       [1, 2, 3, 4, 5].every((number) => result.listBytes(number).length === 0),
     "the receipt declares a restore without operator_signature",
   );

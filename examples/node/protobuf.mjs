@@ -75,6 +75,11 @@ export class Message {
     return Number(BigInt.asUintN(32, this.getInt64(number)));
   }
 
+  /** @type {(number: number) => boolean} */
+  hasInteger(number) {
+    return this.#integers.has(number);
+  }
+
   /** @type {(number: number) => bigint} */
   getInt64(number) {
     return BigInt.asIntN(64, this.#integers.get(number) ?? 0n);

@@ -69,6 +69,7 @@ final class RestoreInspector {
     if (state.rules.isAtLeast(RulesVersion.V3)) {
       addBounds(inspection, answer);
       inspection.getPartsList().forEach(part -> answer.addBranches(findBranch(part)));
+      inspection.getPartsList().forEach(part -> answer.addNeedsNoMark(needsNoMark(part)));
     }
     if (inspection.getListsReservations()) {
       addReservations(inspection.getAfterTimestamp(), answer);
@@ -87,6 +88,12 @@ final class RestoreInspector {
                 .min()
                 .orElse(0))
         .addAllVoidedRestores(state.restores.listAcceptedRestores(inspection.getHomeGroup()));
+  }
+
+  private boolean needsNoMark(WinnerPart part) {
+    DecisionKey decision = part.getDecision();
+    return state.retention.isPruned(decision.getDate())
+        || state.decisions.getRow(DecisionIndex.createDecisionId(decision)).getIsPartMissing();
   }
 
   private Candidate findBranch(WinnerPart part) {

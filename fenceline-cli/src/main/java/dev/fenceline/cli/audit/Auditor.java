@@ -285,6 +285,13 @@ final class Auditor {
       Thread.sleep(RETRY_INTERVAL);
       uncompared = compareReplicas(probe, group);
     }
+    Receipt head = heads.get(group);
+    long restartEpoch = membership.getConfig().log().getRestartEpoch(group);
+    if (head != null && head.getEpoch() < restartEpoch) {
+      failures.add(
+          "the replicas of group=%d serve only epoch=%d, whose history the accepted restore with restart_epoch=%d has ended"
+              .formatted(group, head.getEpoch(), restartEpoch));
+    }
     long prunedCount = getComparison(group).countPrunedAnchors();
     if (prunedCount > 0) {
       warnings.accept(
@@ -293,7 +300,6 @@ final class Auditor {
     }
     if (!uncompared.isEmpty()) {
       ChainComparison.Anchor last = uncompared.getLast();
-      Receipt head = heads.get(group);
       failures.add(
           "no replica of group=%d serves the blocks of %d proofs, such as sequence=%d from %s; %s"
               .formatted(

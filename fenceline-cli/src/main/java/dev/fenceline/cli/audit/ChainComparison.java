@@ -131,6 +131,11 @@ final class ChainComparison {
               .readPage(replica, anchor.sequence() + receipts.size())
               .join()
               .orElse(StreamPage.getDefaultInstance());
+      if (page.getRefusal().getCode() == ErrorCode.PERMISSION_DENIED) {
+        warnings.accept(
+            "a coordinator without a grant in group=%d cannot read its blocks; run the audit with the operator's keys"
+                .formatted(group));
+      }
       if (page.getBlocksCount() == 0) {
         return page.getRefusal().getCode() == ErrorCode.DATE_OUT_OF_RETENTION
             ? Finding.PRUNED

@@ -89,6 +89,12 @@ final class GroupRestart {
           "epoch=%d is not a Unix time in milliseconds of the last hour, above the backup's epoch=%d"
               .formatted(epoch, backup.epoch()));
     }
+    long acceptedEpoch = directory.getConfig().log().getRestartEpoch(backup.group());
+    if (epoch <= acceptedEpoch) {
+      throw new IOException(
+          "epoch=%d is not above restart_epoch=%d of an accepted restore of the group; correct the clock, and restore all 7 replicas with a new epoch"
+              .formatted(epoch, acceptedEpoch));
+    }
     for (Principal replica : replicas) {
       Path file = RestartMarker.getClaimPath(directory.getDataRoot(), replica);
       if (RestartMarker.readClaimedEpoch(file) >= epoch) {

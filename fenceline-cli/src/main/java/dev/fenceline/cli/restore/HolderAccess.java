@@ -7,6 +7,7 @@ import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import java.io.IOException;
 import java.util.List;
@@ -32,6 +33,12 @@ interface HolderAccess {
    * returns.
    */
   void awaitMembership(int group) throws IOException;
+
+  /** Lists the restores of {@code group} that the membership log has. */
+  List<Restore> listAcceptedRestores(int group);
+
+  /** Adds {@code restore} to the membership log, unless it is there. */
+  void publishRestore(int group, Restore restore) throws IOException;
 
   Page readPage(int group, long afterSequence) throws IOException;
 

@@ -110,6 +110,11 @@ public final class LossSurvey {
         report.addUnreachable(describeGroup(otherGroup), exception);
       }
     }
+    try {
+      lineage.checkRestores(session.access.listAcceptedRestores(group));
+    } catch (IOException exception) {
+      report.addUnreachable("the membership log", exception);
+    }
     files.visitCertificates(this::addCertificate);
     GroupScanner.scanResults(
         session,

@@ -77,6 +77,12 @@ final class LostDecisions {
   /** By commit timestamp, the absent parts whose effects a history has supplied. */
   private final Map<Long, Applied> suppliedParts = new HashMap<>();
 
+  /**
+   * The commits before the backup, with a part in the restored group, that another home may have
+   * imported: the verdict of an import does not name the winning attempt.
+   */
+  private final Map<DecisionKey, WinnerPart> earlierParts = new LinkedHashMap<>();
+
   private long highestTimestamp;
   private long recordedSequence;
 
@@ -147,6 +153,9 @@ final class LostDecisions {
     if (!isHome(verdict.getDecision())) {
       if (outcome.getCommitTimestamp() > keptTimestamp && mayHavePart(verdict)) {
         reportOutcome(holder, verdict);
+      } else if (!verdict.getAttemptId().equals(outcome.getAttemptId())
+          && Restores.findPart(outcome, group).isPresent()) {
+        earlierParts.put(verdict.getDecision(), Restores.describeCommit(verdict));
       }
     } else if (isLostOutcome(verdict)) {
       addLostOutcome(holder, verdict);
@@ -279,6 +288,11 @@ final class LostDecisions {
   /** Returns the winners' parts in the restored group whose effects no holder has. */
   List<WinnerPart> listAbsentParts() {
     return List.copyOf(absentParts.values());
+  }
+
+  /** Returns the parts that another group's acceptance may have marked in a lost block. */
+  List<WinnerPart> listEarlierParts() {
+    return List.copyOf(earlierParts.values());
   }
 
   /** Returns the commits among {@link #listOtherOutcomes} that have an unknown part. */

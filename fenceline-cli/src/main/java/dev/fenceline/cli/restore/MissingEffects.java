@@ -38,6 +38,14 @@ final class MissingEffects {
               ? "no holder has its effects in group=" + group
               : "no holder has all of its parts, so it may have had effects in group=" + group);
     }
+    List<WinnerPart> earlierParts = lost.listEarlierParts();
+    RestoreAnswer answer = session.inspectParts(group, earlierParts);
+    for (int index = 0; index < earlierParts.size(); index++) {
+      if (!answer.getHasPart(index) && !answer.getNeedsNoMark(index)) {
+        decisions.add(earlierParts.get(index).getDecision());
+        report.addMissingEffects(earlierParts.get(index), describeEarlierLoss(group));
+      }
+    }
     for (WinnerPart commit : lost.listIncompleteBranches()) {
       if (!decisions.contains(commit.getDecision())) {
         report.addMissingEffects(
@@ -66,10 +74,13 @@ final class MissingEffects {
     Set<DecisionKey> decisions = new LinkedHashSet<>();
     for (WinnerPart part : listMissingParts(otherGroup, parts)) {
       decisions.add(part.getDecision());
-      report.addMissingEffects(
-          part, "an earlier restore has lost its effects in group=" + otherGroup);
+      report.addMissingEffects(part, describeEarlierLoss(otherGroup));
     }
     return decisions;
+  }
+
+  private static String describeEarlierLoss(int partGroup) {
+    return "an earlier restore has lost its effects in group=" + partGroup;
   }
 
   /** If the backup holds the winner's reservation, it is applied once the group has resumed. */

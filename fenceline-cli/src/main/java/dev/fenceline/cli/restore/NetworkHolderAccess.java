@@ -1,6 +1,7 @@
 package dev.fenceline.cli.restore;
 
 import dev.fenceline.cli.cluster.GroupStatuses;
+import dev.fenceline.cli.membership.RestorePublisher;
 import dev.fenceline.cli.verify.LinkedCertificates;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
@@ -17,11 +18,14 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.transport.NettyNode;
 import java.io.IOException;
@@ -29,6 +33,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -39,6 +44,7 @@ final class NetworkHolderAccess implements HolderAccess, AutoCloseable {
   private final CertificateVerifier verifier;
   private final FencelineClient client;
   private final LedgerClient ledger;
+  private final NettyNode clientNode;
   private final NettyNode node;
   private final StreamConsumer consumer;
 
@@ -46,7 +52,7 @@ final class NetworkHolderAccess implements HolderAccess, AutoCloseable {
   NetworkHolderAccess(ClusterDirectory directory, Duration timeout) {
     this.directory = directory;
     this.timeout = timeout;
-    var clientNode = new NettyNode(directory, Principal.OPERATOR);
+    clientNode = new NettyNode(directory, Principal.OPERATOR);
     verifier = clientNode.getEnvironment().createVerifier();
     client =
         NettyClients.startClient(
@@ -86,6 +92,19 @@ final class NetworkHolderAccess implements HolderAccess, AutoCloseable {
       }
       LockSupport.parkNanos(GroupStatuses.POLL_INTERVAL.toNanos());
     }
+  }
+
+  @Override
+  public List<Restore> listAcceptedRestores(int group) {
+    return verifier.getConfig().log().listRestores(group);
+  }
+
+  @Override
+  public void publishRestore(int group, Restore restore) throws IOException {
+    ClusterConfig changed = RestorePublisher.publishRestore(directory, group, restore, timeout);
+    Membership membership = clientNode.getEnvironment().membership();
+    clientNode.call(
+        Executors.callable(() -> membership.restoreChanges(changed.log().listChangesAfter(0))));
   }
 
   @Override

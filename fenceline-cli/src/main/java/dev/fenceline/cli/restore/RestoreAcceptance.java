@@ -40,7 +40,6 @@ final class RestoreAcceptance {
       new MissingEffects(session, group, report).reportMissingParts(lost, otherHeads);
       return false;
     }
-    session.access.awaitMembership(group);
     signAndAnnounce(otherHeads.keySet());
     progress.println("Importing the lost decisions...");
     new LossImport(session, restored, report, otherHeads).runImport(lost);
@@ -54,8 +53,13 @@ final class RestoreAcceptance {
     signAndAnnounce(session.listOtherGroups(group));
   }
 
-  /** The other groups remember a signed restore, which exposes a later one that contradicts it. */
+  /**
+   * The membership log and the other groups remember a signed restore, which exposes a later one
+   * that contradicts it.
+   */
   private void signAndAnnounce(Collection<Integer> otherGroups) throws IOException {
+    session.access.publishRestore(group, restored.getRestore());
+    session.access.awaitMembership(group);
     Keyring keyring = session.verifier.getKeyring();
     for (Restore restore : restored.receipt().getRestoresList()) {
       if (!Restores.isAccepted(session.config, keyring, group, restore)) {

@@ -66,7 +66,7 @@ final class RestoreSession {
     return requestAnswer(group, RestoreRequest.newBuilder().setInspect(inspection));
   }
 
-  /** Returns {@code has_part} and {@code branches} for any number of {@code parts}. */
+  /** Returns the fields of each part, for any number of {@code parts}. */
   RestoreAnswer inspectParts(int group, List<WinnerPart> parts) throws IOException {
     RestoreAnswer.Builder merged = RestoreAnswer.newBuilder();
     for (int start = 0; start < parts.size(); start += Limits.MAX_REQUESTS_PER_BATCH) {
@@ -75,7 +75,10 @@ final class RestoreSession {
       RestoreInspection.Builder request =
           RestoreInspection.newBuilder().setAfterTimestamp(Long.MAX_VALUE).addAllParts(page);
       RestoreAnswer answer = inspectGroup(group, request).answer();
-      merged.addAllHasPart(answer.getHasPartList()).addAllBranches(answer.getBranchesList());
+      merged
+          .addAllHasPart(answer.getHasPartList())
+          .addAllBranches(answer.getBranchesList())
+          .addAllNeedsNoMark(answer.getNeedsNoMarkList());
     }
     return merged.build();
   }

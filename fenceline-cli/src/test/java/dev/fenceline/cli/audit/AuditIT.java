@@ -13,22 +13,30 @@ import dev.fenceline.protocol.Fragments;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateJson;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.evidence.EvidenceFiles;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.Fragment;
+import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.ReceiptPin;
+import dev.fenceline.protocol.wire.Refusal;
 import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.SignedChange;
+import dev.fenceline.protocol.wire.StreamPage;
 import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.testkit.fixture.SigningGroup;
 import dev.fenceline.testkit.fixture.StreamSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -121,6 +129,38 @@ class AuditIT extends ScriptedReplicasFixture {
 
     assertThat(auditor.listForks()).hasSize(forkCount);
     assertThat(auditor.listFailures()).isEmpty();
+  }
+
+  @Test
+  void distrustsReplicasThatContinueTheHistoryBeforeAnAcceptedRestore() throws IOException {
+    commitDecision(group, "lost");
+    MembershipChange.Builder change = MembershipChanges.createRestoreChange(0, 1_000, 0);
+    ClusterConfig config = directory.getConfig();
+    SignedChange signed =
+        MembershipChanges.signChange(config, directory.loadKeyring(Principal.OPERATOR), change);
+    directory.withConfig(MembershipChanges.applyChanges(config, List.of(signed))).saveClusterFile();
+
+    CommandResult audit = runOnCluster("audit");
+
+    assertThat(audit.exitCode()).isEqualTo(1);
+    assertThat(audit.errors()).contains("restart_epoch=1000 has ended");
+  }
+
+  @Test
+  void namesAMissingGrantThatPreventsAComparison() throws Exception {
+    var warnings = new ArrayList<String>();
+    var auditor = new Auditor(directory, warnings::add);
+    auditor.addCertificate("history", commitDecision(group, "first"));
+    group.appendBlock();
+    group.appendBlock();
+    Refusal denial = Refusal.newBuilder().setCode(ErrorCode.PERMISSION_DENIED).build();
+    sources.forEach(
+        source -> source.setPageFilter(_ -> StreamPage.newBuilder().setRefusal(denial).build()));
+
+    auditor.searchCluster(Principal.ofCoordinator(0));
+
+    assertThat(auditor.listFailures()).hasSize(1);
+    assertThat(warnings).anyMatch(warning -> warning.contains("without a grant in group=0"));
   }
 
   @Test

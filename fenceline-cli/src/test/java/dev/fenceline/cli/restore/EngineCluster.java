@@ -25,6 +25,7 @@ import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Refusal;
 import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreInspection;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.Result;
@@ -77,6 +78,9 @@ final class EngineCluster implements HolderAccess {
   boolean hasLegacyRecords;
 
   boolean ignoresUnreachable;
+
+  /** By group, the restores in the membership log of the operator's cluster file. */
+  private final Map<Integer, List<Restore>> acceptedRestores = new HashMap<>();
 
   private final CertificateVerifier verifier =
       new CertificateVerifier(config, new DigestKeyring(Principal.OPERATOR));
@@ -202,6 +206,16 @@ final class EngineCluster implements HolderAccess {
 
   @Override
   public void awaitMembership(int group) {}
+
+  @Override
+  public List<Restore> listAcceptedRestores(int group) {
+    return acceptedRestores.getOrDefault(group, List.of());
+  }
+
+  @Override
+  public void publishRestore(int group, Restore restore) {
+    acceptedRestores.computeIfAbsent(group, _ -> new ArrayList<>()).add(restore);
+  }
 
   @Override
   public Page readPage(int group, long afterSequence) throws IOException {

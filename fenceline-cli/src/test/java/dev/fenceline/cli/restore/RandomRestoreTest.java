@@ -42,8 +42,6 @@ class RandomRestoreTest {
     ALL_EFFECTS
   }
 
-  private record PartKey(int group, DecisionKey decision) {}
-
   private static final int ROUND_COUNT = 3;
 
   @TempDir Path directory;
@@ -54,12 +52,6 @@ class RandomRestoreTest {
 
   /** By group, the first block of a backup that is within retention. */
   private final Map<Integer, Integer> minimumSequences = new HashMap<>();
-
-  /** The sequence of the block in which another group's acceptance has marked a part as missing. */
-  private final Map<PartKey, Integer> remoteMarkSequences = new HashMap<>();
-
-  /** The keys of {@link #remoteMarkSequences} whose block a restore has dropped. */
-  private final Set<PartKey> droppedMarks = new HashSet<>();
 
   private SplittableRandom random;
   private Supply supply;
@@ -166,24 +158,9 @@ class RandomRestoreTest {
     int keptSequence =
         random.nextInt(minimumSequences.getOrDefault(group, 0), lost.blocks.size() + 1);
     cluster.restoreGroup(lost, keptSequence);
-    remoteMarkSequences.forEach(
-        (part, sequence) -> {
-          if (part.group() == group && sequence > keptSequence) {
-            droppedMarks.add(part);
-          }
-        });
   }
 
   private void acceptRestore(int group) throws IOException {
-    cluster.isStepLost =
-        (target, step) -> {
-          if (target != group && step.hasMarkMissingPart()) {
-            PartKey part = new PartKey(target, step.getMarkMissingPart());
-            remoteMarkSequences.put(part, cluster.groups.get(target).blocks.size() + 1);
-            droppedMarks.remove(part);
-          }
-          return false;
-        };
     EngineCluster.Acceptance acceptance =
         cluster.acceptRestore(
             group,
@@ -262,12 +239,11 @@ class RandomRestoreTest {
       if (appliedCount < effectCount) {
         assertThat(reportedNames).as(description).contains(decision.getName());
         Answer answer = group.readAnswer(Query.newBuilder().setAppliedEffects(decision));
-        // The home cannot tell which other group had a part that no holder names. A dropped mark
-        // is a known issue (RestoreLimitsTest). A client infers both losses from the outcome.
+        // The home cannot tell which other group had a part that no holder names.
+        // A client infers that loss from the outcome.
         boolean isInferred =
             group.group != run.attempt.homeGroup()
-                && (Restores.isBranchIncomplete(decision, outcome)
-                    || droppedMarks.contains(new PartKey(group.group, decision)));
+                && Restores.isBranchIncomplete(decision, outcome);
         assertThat(
                 answer.getRefusal().getCode() == ErrorCode.EFFECTS_LOST
                     || answer.getAppliedEffects().getIsRemainderMissing()

@@ -13,6 +13,7 @@ import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.LogRecord;
@@ -82,6 +83,7 @@ class ReplacedBlockIT {
         Files.move(cluster.getDirectory().getDataDirectory(replica), getOldDirectory(replica));
       }
 
+      String originalFile = Files.readString(cluster.getDirectory().getClusterFile());
       LogSummary log = LogSummary.readSummary(backup.resolve(DataDirectory.LOG_DIRECTORY));
       assertThat(restartGroup(backup, log.certified().getSequence()).exitCode()).isEqualTo(1);
       restartGroup(backup, log.committed().getSequence()).getOutput();
@@ -92,6 +94,9 @@ class ReplacedBlockIT {
       commitLine("new", 1_000);
       waitForBalance(1_101);
       assertThat(runCommand("audit").getOutput()).contains("No conflict");
+      Path oldHost = assertStopsOldDirectoryOnAnotherHost(replicas.getLast(), originalFile);
+      cluster.kill(replicas);
+      assertRefusesAcceptedEpoch(oldHost, backup, log.committed().getSequence());
     }
   }
 
@@ -103,6 +108,39 @@ class ReplacedBlockIT {
         .hasMessageContaining("is from before the group's restore");
     DurableFiles.deleteRecursively(data);
     Files.move(restored, data);
+  }
+
+  /** Returns the directory of a host that only another process can tell of the restore. */
+  private Path assertStopsOldDirectoryOnAnotherHost(Principal replica, String originalFile)
+      throws Exception {
+    cluster.kill(List.of(replica));
+    Path host = Files.createDirectory(root.resolve("old-host"));
+    Files.writeString(ClusterDirectory.getClusterFile(host), originalFile);
+    ClusterDirectory directory = ClusterDirectory.open(host);
+    Files.createSymbolicLink(directory.getKeyDirectory(), cluster.getDirectory().getKeyDirectory());
+    Files.createDirectory(directory.getDataRoot());
+    Files.move(getOldDirectory(replica), directory.getDataDirectory(replica));
+    try (LocalCluster oldHost = new LocalCluster(directory)) {
+      assertThatThrownBy(() -> oldHost.start(List.of(replica)))
+          .hasMessageContaining("is from before the group's restore");
+    }
+    return host;
+  }
+
+  /** The host has learned the accepted epoch, but has no file that claims it. */
+  private static void assertRefusesAcceptedEpoch(Path host, Path backup, long sequence) {
+    long epoch = ClusterDirectory.open(host).getConfig().log().getRestartEpoch(0);
+    CommandResult restore =
+        CommandResult.runCommand(
+            "restore",
+            "--directory=" + host,
+            "--group=0",
+            "--index=0",
+            "--input=" + backup,
+            "--restart-group",
+            "--accept-loss-after=" + sequence,
+            "--epoch=" + epoch);
+    assertThat(restore.errors()).contains("of an accepted restore of the group");
   }
 
   private Path getOldDirectory(Principal replica) {

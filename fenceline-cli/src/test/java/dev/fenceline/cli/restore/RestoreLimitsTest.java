@@ -16,9 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The known issues of restores. Each test has one assertion, so a failed setup is an error. */
+/** Restores with a slow clock, a replaced block or a dropped mark. */
 class RestoreLimitsTest {
   @TempDir Path directory;
 
@@ -26,9 +25,6 @@ class RestoreLimitsTest {
   private final Planner planner = new Planner(cluster);
 
   @Test
-  @ExpectedToFail(
-      value = "Only the wall clock orders two restart epochs if no holder knows the earlier one",
-      withExceptions = AssertionError.class)
   void declaresTheLossOfAnEarlierRestoreThatNoHolderKnows() throws IOException {
     planner.commitEffects(0, false, Planner.createLine(0));
     EngineGroup original = cluster.groups.get(0);
@@ -70,9 +66,6 @@ class RestoreLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An acceptance does not look for the missing parts of commits before the backup",
-      withExceptions = AssertionError.class)
   void remembersAMissingPartThatAnotherGroupsAcceptanceHasMarked() throws IOException {
     Planner.Run run = planner.commitEffects(0, false, Planner.createLine(0), Planner.createLine(1));
     cluster.restoreGroup(cluster.groups.get(0), 0);

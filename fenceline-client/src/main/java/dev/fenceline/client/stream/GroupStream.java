@@ -430,8 +430,9 @@ public final class GroupStream {
   private boolean checkHistory(Receipt last, Receipt signed) {
     boolean isProvisional = mode.isSubscription() && Restores.isProvisional(signed);
     context.observeReceipt(isProvisional ? signed : last);
-    if (positionCheck.isSuspended(getHead())) {
-      // Only a poll can tell whether the group has resumed since.
+    if (positionCheck.isSuspended(getHead())
+        || getHead().getEpoch() < context.verifier().getConfig().log().getRestartEpoch(group)) {
+      // Only a poll can tell whether the group has resumed since, and which blocks it has kept.
       pollHeads();
       return false;
     }

@@ -43,6 +43,7 @@ final class ChangeValidator {
       case MEMBER -> checkMemberChange(change.getMember());
       case TERMINAL -> checkTerminal(change.getTerminal());
       case PIN -> checkGroup(change.getPin().getGroup());
+      case RESTORE -> checkGroup(change.getRestore().getGroup());
       case KIND_NOT_SET -> checkCondition(false, "its kind is unknown to this release");
     }
   }

@@ -5,6 +5,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig.Member;
 import dev.fenceline.protocol.config.ClusterConfig.Terminal;
 import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.wire.AcceptedRestore;
 import dev.fenceline.protocol.wire.MemberChange;
 import dev.fenceline.protocol.wire.MemberEntry;
 import dev.fenceline.protocol.wire.MembershipChange;
@@ -43,6 +44,17 @@ public final class MembershipChanges {
       change.setRetiredPublicKey(previousKey);
     }
     return MembershipChange.newBuilder().setMember(change);
+  }
+
+  /** Returns the change that records an accepted restore of {@code group}. */
+  public static MembershipChange.Builder createRestoreChange(
+      int group, long restartEpoch, long keptSequence) {
+    return MembershipChange.newBuilder()
+        .setRestore(
+            AcceptedRestore.newBuilder()
+                .setGroup(group)
+                .setRestartEpoch(restartEpoch)
+                .setKeptSequence(keptSequence));
   }
 
   /** Signs {@code change} as the next one of {@code config}. */
@@ -101,6 +113,9 @@ public final class MembershipChanges {
           "pin sequence %d of group %d"
               .formatted(change.getPin().getSequence(), change.getPin().getGroup());
       case TERMINAL -> "add terminal " + change.getTerminal().getName();
+      case RESTORE ->
+          "accept the restore of group %d in epoch %d"
+              .formatted(change.getRestore().getGroup(), change.getRestore().getRestartEpoch());
       case KIND_NOT_SET -> "unknown";
     };
   }

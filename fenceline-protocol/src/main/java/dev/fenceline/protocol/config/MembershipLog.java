@@ -5,9 +5,11 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.wire.AcceptedRestore;
 import dev.fenceline.protocol.wire.MemberChange;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.ReceiptPin;
+import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.SignedChange;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,6 +32,7 @@ public final class MembershipLog {
   private final List<SignedChange> changes;
   private final Set<ByteString> retiredKeys;
   private final Map<Integer, List<KeyReplacement>> replacementsByGroup;
+  private final Map<Integer, List<Restore>> restoresByGroup = new HashMap<>();
 
   private MembershipLog(
       List<SignedChange> changes,
@@ -132,6 +135,20 @@ public final class MembershipLog {
         .collect(Collectors.toSet());
   }
 
+  /** Lists the accepted restores of {@code group}, without their hashes and signatures. */
+  public List<Restore> listRestores(int group) {
+    return restoresByGroup.getOrDefault(group, List.of());
+  }
+
+  /** Returns the highest restart epoch of the group's accepted restores, or 0. */
+  public long getRestartEpoch(int group) {
+    long restartEpoch = 0;
+    for (Restore restore : listRestores(group)) {
+      restartEpoch = Math.max(restartEpoch, restore.getRestartEpoch());
+    }
+    return restartEpoch;
+  }
+
   /** Returns the first epoch of the group's current key set. */
   public long getKeyEpoch(int group) {
     KeyReplacement last = findLastReplacement(group);
@@ -187,6 +204,7 @@ public final class MembershipLog {
             new ArrayList<>(changes),
             new HashSet<>(retiredKeys),
             new HashMap<>(replacementsByGroup));
+    log.restoresByGroup.putAll(restoresByGroup);
     appended.forEach(log::addChange);
     return log;
   }
@@ -210,7 +228,19 @@ public final class MembershipLog {
       }
     } else if (change.hasPin()) {
       addPin(change.getPin());
+    } else if (change.hasRestore()) {
+      addRestore(change.getRestore());
     }
+  }
+
+  private void addRestore(AcceptedRestore accepted) {
+    List<Restore> restores = new ArrayList<>(listRestores(accepted.getGroup()));
+    restores.add(
+        Restore.newBuilder()
+            .setRestartEpoch(accepted.getRestartEpoch())
+            .setKeptSequence(accepted.getKeptSequence())
+            .build());
+    restoresByGroup.put(accepted.getGroup(), List.copyOf(restores));
   }
 
   private void addReplacement(KeyReplacement replacement) {

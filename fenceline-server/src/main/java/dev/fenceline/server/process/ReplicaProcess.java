@@ -6,6 +6,7 @@ import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ConfigException;
+import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
@@ -26,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -121,6 +123,7 @@ public final class ReplicaProcess {
     }
     // The state may need changes that this host has lost, or a key may have been retired meanwhile.
     network.fetchChanges();
+    watchRestores(network, storage, principal.group());
     ReplicaMetrics metrics = new ReplicaMetrics(principal, storage);
     ReplicaProcess process =
         new ReplicaProcess(
@@ -142,6 +145,26 @@ public final class ReplicaProcess {
     }
     Runtime.getRuntime().addShutdownHook(new Thread(process::stopGracefully, "shutdown"));
     new CountDownLatch(1).await();
+  }
+
+  /** Halts as soon as the membership log has a restore that supersedes the data directory. */
+  private static void watchRestores(NettyNode network, ReplicaStorage storage, int group) {
+    Membership membership = network.getEnvironment().membership();
+    AtomicLong checkedEpoch = new AtomicLong();
+    Runnable check =
+        () -> {
+          long epoch = membership.getConfig().log().getRestartEpoch(group);
+          try {
+            if (checkedEpoch.getAndSet(epoch) != epoch && !storage.log().mayHaveLostRecords()) {
+              RestartMarker.checkNotSuperseded(storage.directory(), epoch);
+            }
+          } catch (IOException | ConfigException exception) {
+            haltProcess(exception);
+          }
+        };
+    // Each task follows the one that saves the change, so that the host remembers it.
+    membership.addListener(_ -> network.execute(check));
+    network.execute(check);
   }
 
   private static Replica startReplica(

@@ -1,6 +1,7 @@
 package dev.fenceline.server.storage;
 
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.server.storage.backup.LogSummary;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -50,16 +51,34 @@ public final class RestartMarker {
    */
   public static void checkNotSuperseded(DataDirectory data, Path claimPath) throws IOException {
     long claimedEpoch = readClaimedEpoch(claimPath);
-    if (claimedEpoch <= readEpoch(data)) {
-      return;
+    if (precedesEpoch(data, claimedEpoch)) {
+      throw new IOException(
+          "%s. Only if that restore was never accepted, delete %s instead"
+              .formatted(describeSuperseded(data, claimedEpoch), claimPath));
+    }
+  }
+
+  /** Like {@link #checkNotSuperseded(DataDirectory, Path)}, for a restore on any host. */
+  public static void checkNotSuperseded(DataDirectory data, long acceptedEpoch) throws IOException {
+    if (precedesEpoch(data, acceptedEpoch)) {
+      throw new ConfigException(
+          describeSuperseded(data, acceptedEpoch)
+              + ". If it was restored later, correct the clock and restore the group again");
+    }
+  }
+
+  private static boolean precedesEpoch(DataDirectory data, long restartEpoch) throws IOException {
+    if (restartEpoch <= readEpoch(data)) {
+      return false;
     }
     LogSummary log = LogSummary.readSummary(data.getLogPath());
-    if (log.certified().getSequence() > 0
-        && Math.max(log.epoch(), log.certified().getEpoch()) < claimedEpoch) {
-      throw new IOException(
-          "%s is from before the group's restore with restart_epoch=%d; start the replica on the restored directory or on an empty one. Only if that restore was never accepted, delete %s instead"
-              .formatted(data.getPath(), claimedEpoch, claimPath));
-    }
+    return log.certified().getSequence() > 0
+        && Math.max(log.epoch(), log.certified().getEpoch()) < restartEpoch;
+  }
+
+  private static String describeSuperseded(DataDirectory data, long restartEpoch) {
+    return "%s is from before the group's restore with restart_epoch=%d; start the replica on the restored directory or on an empty one"
+        .formatted(data.getPath(), restartEpoch);
   }
 
   /** Returns 0 if no restart of the group has filled this directory. */

@@ -6,6 +6,7 @@ import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.evidence.ForkDetector;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Request;
@@ -45,6 +46,12 @@ final class BatchAuthenticator {
     forkDetector.observeProof(reply.getProof(), receipt);
     if (receipt.getGroup() != group) {
       throw new InvalidCertificateException("the receipt is from group=" + receipt.getGroup());
+    }
+    long restartEpoch = verifier.getConfig().log().getRestartEpoch(group);
+    if (restartEpoch != 0
+        && Restores.parseSignedReceipt(reply.getProof()).getEpoch() < restartEpoch) {
+      throw new InvalidCertificateException(
+          "the proof is from before the group's restore with restart_epoch=" + restartEpoch);
     }
     return receipt;
   }

@@ -12,7 +12,10 @@ import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Outcome;
+import dev.fenceline.doubles.DigestKeyring;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -64,6 +67,28 @@ final class LyingReplicaTest extends ScriptedTestBase {
     }
     assertThat(home.takeBatches(3)).containsExactly(batch);
     home.reply(3, home.certify(batch, genuine));
+    assertThat(getResult(outcome)).isInstanceOf(Outcome.Committed.class);
+  }
+
+  @Test
+  void ignoresAReplyFromTheHistoryBeforeAnAcceptedRestore() {
+    var outcome = startCommit(createBranch("a", 0));
+    ParsedBatch batch = home.takeBatch();
+    Result committed = createCommitted(getAttempt(batch), 0);
+    cluster
+        .environment
+        .membership()
+        .restoreChanges(
+            List.of(
+                MembershipChanges.signChange(
+                    ScriptedCluster.CONFIG,
+                    new DigestKeyring(Principal.OPERATOR),
+                    MembershipChanges.createRestoreChange(0, 1_000, 0))));
+
+    home.reply(0, home.certify(batch, committed));
+    assertThat(outcome).isNotDone();
+    home.epoch = 1_000;
+    home.reply(3, home.certify(batch, committed));
     assertThat(getResult(outcome)).isInstanceOf(Outcome.Committed.class);
   }
 

@@ -41,16 +41,15 @@ final class ScriptedCluster {
 
   final ManualScheduler scheduler = new ManualScheduler();
   final List<ScriptedGroup> groups;
+  final Environment environment;
   final ClientEndpoint client;
 
   ScriptedCluster(ClientOptions options) {
     groups = IntStream.range(0, 3).mapToObj(group -> new ScriptedGroup(this, group)).toList();
     Network network = replica -> groups.get(replica.group()).connect(replica.index());
-    client =
-        ClientEndpoint.create(
-            new Environment(
-                CONFIG, new DigestKeyring(COORDINATOR), scheduler, network, new Random(1)),
-            options);
+    environment =
+        new Environment(CONFIG, new DigestKeyring(COORDINATOR), scheduler, network, new Random(1));
+    client = ClientEndpoint.create(environment, options);
   }
 
   /** Returns a branch with one lease in each of {@code groups}, in that order. */

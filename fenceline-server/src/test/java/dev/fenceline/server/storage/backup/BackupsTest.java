@@ -132,7 +132,8 @@ class BackupsTest {
 
   @Test
   @ExpectedToFail(
-      value = "Only a file on the replica's own host records that its group was restored",
+      value =
+          "A host that reaches no process which knows the restore cannot tell that there was one",
       withExceptions = AssertionError.class)
   void refusesADirectoryFromBeforeARestartOnAnotherHost() throws IOException {
     Path otherHost = Files.createDirectory(path.resolve("other-host"));
