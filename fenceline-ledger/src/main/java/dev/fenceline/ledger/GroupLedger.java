@@ -7,6 +7,7 @@ import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.ledger.state.Recoveries.CommandPolicy;
+import dev.fenceline.ledger.state.ResourceMap;
 import dev.fenceline.ledger.storage.Journal;
 import dev.fenceline.ledger.storage.JournalView;
 import dev.fenceline.ledger.storage.Segments;
@@ -41,19 +42,41 @@ import org.slf4j.LoggerFactory;
  */
 public final class GroupLedger implements Closeable {
   /**
-   * The journal's limits.
+   * The limits of the journal and the heap.
    *
    * @param recordRetention how long the record keeps an entry, in running time
    * @param segmentBytes the size at which the journal starts a new segment
    * @param monotonicNanos measures the running time, which no step of the wall clock affects
+   * @param maxHeapResources further resources are kept on disk
    */
-  public record Options(Duration recordRetention, long segmentBytes, LongSupplier monotonicNanos) {
+  public record Options(
+      Duration recordRetention,
+      long segmentBytes,
+      LongSupplier monotonicNanos,
+      int maxHeapResources) {
+    /** The heap limit divided by it leaves room for long names, a snapshot's copy and leases. */
+    private static final int HEAP_BYTES_PER_RESOURCE = 2048;
+
+    public Options(Duration recordRetention, long segmentBytes, LongSupplier monotonicNanos) {
+      this(
+          recordRetention,
+          segmentBytes,
+          monotonicNanos,
+          Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_RESOURCE, 1, 1 << 27));
+    }
+
     public Options(Duration recordRetention, long segmentBytes) {
       this(recordRetention, segmentBytes, System::nanoTime);
     }
 
     public Options(Duration recordRetention) {
       this(recordRetention, 8 << 20);
+    }
+
+    /** Returns the options for each of {@code groupCount} groups that share the heap. */
+    Options divideHeap(int groupCount) {
+      return new Options(
+          recordRetention, segmentBytes, monotonicNanos, maxHeapResources / groupCount);
     }
   }
 
@@ -80,15 +103,23 @@ public final class GroupLedger implements Closeable {
     this.options = options;
     this.snapshotExecutor = snapshotExecutor;
     snapshotFile = new SnapshotFile(directory);
-    state = snapshotFile.readState();
-    long firstKey = Segments.getNextKey(state);
-    snapshotEnd = CompletableFuture.completedFuture(firstKey);
-    Segments.checkListedSegments(directory, snapshotFile.readSegmentKeys());
-    journal = Journal.open(directory, firstKey, state::applyEntry);
+    state =
+        new GroupState(
+            new ResourceMap(options.maxHeapResources(), directory.resolve("spilled-resources")));
+    try {
+      snapshotFile.readState(state);
+      long firstKey = Segments.getNextKey(state);
+      snapshotEnd = CompletableFuture.completedFuture(firstKey);
+      Segments.checkListedSegments(directory, snapshotFile.readSegmentKeys());
+      journal = Journal.open(directory, firstKey, state::applyEntry);
+    } catch (IOException | RuntimeException exception) {
+      state.close();
+      throw exception;
+    }
     uptimeOffsetMicros = state.getUptimeMicros() - options.monotonicNanos().getAsLong() / 1_000;
     int recordedGroup = state.getPosition(group).getGroup();
     if (recordedGroup != group) {
-      journal.close();
+      close();
       throw new IOException(
           "%s holds the journal of group=%d; expected group=%d"
               .formatted(directory, recordedGroup, group));
@@ -184,9 +215,14 @@ public final class GroupLedger implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try (journal) {
-      journal.sync();
-      snapshotEnd.join();
+    try (state;
+        journal) {
+      try {
+        journal.sync();
+      } finally {
+        // The snapshot reads the state's resources on disk.
+        snapshotEnd.join();
+      }
     }
   }
 
@@ -270,7 +306,7 @@ public final class GroupLedger implements Closeable {
       snapshotEnd =
           CompletableFuture.supplyAsync(
               () -> {
-                try {
+                try (copy) {
                   snapshotFile.writeState(copy, segmentKeys);
                   return Segments.getNextKey(copy);
                 } catch (IOException exception) {

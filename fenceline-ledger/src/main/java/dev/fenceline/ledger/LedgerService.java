@@ -117,7 +117,8 @@ public final class LedgerService implements Closeable {
         workerExecutors.add(createExecutor("ledger-worker-" + workerExecutors.size()));
       }
       try {
-        var ledger = dataDirectory.openGroup(group, options, snapshotWriter);
+        var ledger =
+            dataDirectory.openGroup(group, options.divideHeap(groups.size()), snapshotWriter);
         ExecutorService executor = workerExecutors.get(workers.size() % threadCount);
         workers.put(group, new GroupWorker(group, ledger, executor, termination));
       } catch (IOException exception) {

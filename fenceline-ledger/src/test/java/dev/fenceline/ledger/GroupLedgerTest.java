@@ -38,10 +38,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -387,6 +390,44 @@ final class GroupLedgerTest {
     }
   }
 
+  /** Each snapshot is written only after later blocks have changed and evicted its resources. */
+  @Test
+  void keepsResourcesBeyondTheHeapLimitAcrossSnapshotsAndRestarts() throws IOException {
+    var options = new GroupLedger.Options(Duration.ofDays(1), 2_000, System::nanoTime, 3);
+    Path spillDirectory = directory.resolve("spilled-resources");
+    var random = new Random(1);
+    int[] versions = new int[20];
+    long sequence = 0;
+    for (int restartCount = 0; restartCount < 4; restartCount++) {
+      Queue<Runnable> snapshotTasks = new ArrayDeque<>();
+      try (var ledger = new GroupLedger(directory, 0, options, snapshotTasks::add)) {
+        for (int count = 0; count < 300; count++) {
+          int index = random.nextInt(versions.length);
+          int version = ++versions[index];
+          applyBlock(
+              ledger,
+              ++sequence,
+              version,
+              new Effect.AcquireLease(BERTH + index, version, version + 1, "holder"),
+              new Effect.PostLedgerLine(BERTH + index, 1, 0, ""));
+        }
+        snapshotTasks.remove().run();
+        assertThat(spillDirectory).isNotEmptyDirectory();
+        GroupState state = ledger.getDurableState();
+        assertThat(state.getViolationCount()).isZero();
+        for (int index = 0; index < versions.length; index++) {
+          ResourceAnswer answer = readResource(ledger, BERTH + index);
+          assertThat(
+                  List.of(answer.getVersion(), answer.getBalance(), (long) answer.getLeasesCount()))
+              .containsOnly((long) versions[index]);
+        }
+      }
+      assertThat(spillDirectory).doesNotExist();
+      // A killed process leaves files there.
+      Files.writeString(Files.createDirectory(spillDirectory).resolve("CURRENT"), "torn");
+    }
+  }
+
   @Test
   void prunesByRunningTimeAcrossRestartsWhateverTheWallClockSays() throws IOException {
     AtomicLong nanos = new AtomicLong();
@@ -561,11 +602,16 @@ final class GroupLedgerTest {
   }
 
   private static ResourceAnswer readBerth(GroupLedger ledger) throws IOException {
+    return readResource(ledger, BERTH);
+  }
+
+  private static ResourceAnswer readResource(GroupLedger ledger, String resource)
+      throws IOException {
     return ledger
         .getDurableState()
         .answerQuery(
             ResourceQuery.newBuilder()
-                .setResource(BERTH)
+                .setResource(resource)
                 .setTo(Long.MAX_VALUE)
                 .setLeaseLimit(10_000)
                 .build());

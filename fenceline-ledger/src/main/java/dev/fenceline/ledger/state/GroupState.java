@@ -35,11 +35,12 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The service's state for one group: a deterministic function of the journal's entries. */
-public final class GroupState {
+public final class GroupState implements AutoCloseable {
   private static final int MAX_VIOLATION_MESSAGES = 16;
   private static final int PREFETCHED_BRANCH_COUNT = 12;
   private static final int MAX_REFUSALS = 65_536;
 
+  private final ResourceMap resourceMap;
   private final ResourceTable resources;
   private final Map<String, Outage> outages = new TreeMap<>();
   private final Deque<CommandRefusal> refusals = new ArrayDeque<>();
@@ -52,11 +53,13 @@ public final class GroupState {
   private long evictedRefusalTimestamp;
 
   public GroupState() {
-    this(new ResourceTable(false));
+    this(new ResourceMap());
   }
 
-  private GroupState(ResourceTable resources) {
-    this.resources = resources;
+  /** Takes ownership of {@code resourceMap}. */
+  public GroupState(ResourceMap resourceMap) {
+    this.resourceMap = resourceMap;
+    this.resources = new ResourceTable(resourceMap);
   }
 
   /** Starts at {@code copy}. The state of each command that it may include is unknown. */
@@ -240,9 +243,12 @@ public final class GroupState {
     return CommandAnswer.newBuilder().setState(state).addAllRefusals(matches).build();
   }
 
-  /** Returns a copy that another thread may write out while this state changes. */
+  /**
+   * Returns a copy that another thread may write out while this state changes, and must close
+   * before this state is closed.
+   */
   public GroupState createCopy() {
-    GroupState copy = new GroupState(resources.createCopy());
+    GroupState copy = new GroupState(resourceMap.createCopy());
     copy.outages.putAll(outages);
     copy.refusals.addAll(refusals);
     recoveries.listRecoveries().forEach(copy.recoveries::addRecovery);
@@ -260,23 +266,31 @@ public final class GroupState {
         .build()
         .writeDelimitedTo(output);
     output.writeLong(evictedRefusalTimestamp);
-    resources.writeTo(output);
+    resourceMap.writeTo(output);
   }
 
-  public static GroupState readFrom(DataInputStream input) throws IOException {
-    GroupState state = new GroupState();
-    state.status.mergeDelimitedFrom(input);
-    state
-        .status
-        .getOutagesList()
-        .forEach(outage -> state.outages.put(outage.getResource(), outage));
-    state.status.getRecoveriesList().forEach(state.recoveries::addRecovery);
-    state.status.clearOutages().clearRecoveries();
-    state.refusals.addAll(
+  /**
+   * Reads the start of what {@link #writeTo} wrote: the position, the outages and the recoveries.
+   */
+  public void readStatusFrom(DataInputStream input) throws IOException {
+    status.mergeDelimitedFrom(input);
+    status.getOutagesList().forEach(outage -> outages.put(outage.getResource(), outage));
+    status.getRecoveriesList().forEach(recoveries::addRecovery);
+    status.clearOutages().clearRecoveries();
+  }
+
+  /** Requires the initial state. */
+  public void readFrom(DataInputStream input) throws IOException {
+    readStatusFrom(input);
+    refusals.addAll(
         CommandPacker.unpackEntry(LedgerEntry.parseDelimitedFrom(input)).getRefusalsList());
-    state.evictedRefusalTimestamp = input.readLong();
-    state.resources.readFrom(input);
-    return state;
+    evictedRefusalTimestamp = input.readLong();
+    resourceMap.readFrom(input);
+  }
+
+  @Override
+  public void close() {
+    resourceMap.close();
   }
 
   private void advancePosition(LedgerEntry entry) {

@@ -32,6 +32,12 @@ public final class LedgerResource {
   /** Whether versions before the first applied one are unknown. */
   boolean isPartial;
 
+  /** Whether an effect has changed it since it was last a candidate for eviction. */
+  boolean isReferenced;
+
+  /** Selects its slot in the cache of its {@link ResourceTable}. */
+  int nameHash;
+
   LedgerResource(String name, int index) {
     this.name = name;
     this.index = index;

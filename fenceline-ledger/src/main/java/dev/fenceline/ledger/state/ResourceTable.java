@@ -5,13 +5,8 @@ import dev.fenceline.client.stream.AppliedCursor;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.Applied;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +27,7 @@ public final class ResourceTable {
 
   private static final int MAX_RECENT_RESOURCES = 1 << 18;
 
-  private final Map<String, LedgerResource> resources = new HashMap<>();
+  private final ResourceMap resources;
 
   /** A direct-mapped cache of {@code resources}, which spares most effects a string. */
   private @Nullable LedgerResource[] recentResources = new LedgerResource[1 << 8];
@@ -43,11 +38,17 @@ public final class ResourceTable {
   /** If {@code isPrefixMissing}, a resource may start at any version, with an unknown state. */
   public ResourceTable(boolean isPrefixMissing) {
     this.isPrefixMissing = isPrefixMissing;
+    this.resources = new ResourceMap();
+  }
+
+  ResourceTable(ResourceMap resources) {
+    this.isPrefixMissing = false;
+    this.resources = resources;
   }
 
   /** Returns a resource's current state, which is empty if no branch has changed it. */
   public LedgerResource getResource(String name) {
-    LedgerResource resource = resources.get(name);
+    LedgerResource resource = resources.findResource(name);
     return resource == null ? LedgerResource.createEmpty(name) : resource;
   }
 
@@ -80,11 +81,12 @@ public final class ResourceTable {
         }
       }
     }
+    resources.evictResources(this::removeRecentResource);
     return effectCount;
   }
 
   void addCopiedResource(ResourceState state) {
-    LedgerResource resource = resources.computeIfAbsent(state.resource(), this::createResource);
+    LedgerResource resource = resources.openResource(state.resource());
     resource.version = state.version();
     resource.balance = state.balance();
     for (ResourceState.Lease lease : state.leases()) {
@@ -97,44 +99,26 @@ public final class ResourceTable {
     }
   }
 
-  /** Returns a copy that another thread may read while this table changes. */
-  public ResourceTable createCopy() {
-    ResourceTable copy = new ResourceTable(isPrefixMissing);
-    resources.forEach((name, resource) -> copy.resources.put(name, resource.createCopy()));
-    return copy;
-  }
-
-  public void writeTo(DataOutput output) throws IOException {
-    output.writeInt(resources.size());
-    for (LedgerResource resource : resources.values()) {
-      output.writeUTF(resource.getName());
-      resource.writeTo(output);
-    }
-  }
-
-  public void readFrom(DataInput input) throws IOException {
-    for (int count = input.readInt(); count > 0; count--) {
-      resources.computeIfAbsent(input.readUTF(), this::createResource).readFrom(input);
-    }
-  }
-
   private LedgerResource openResource(EffectCursor cursor) {
     int slot = (int) cursor.getResourceHash() & (recentResources.length - 1);
     LedgerResource resource = recentResources[slot];
     if (resource == null || !resource.isNamedBy(cursor)) {
-      resource = resources.computeIfAbsent(cursor.getResource(), this::createResource);
+      resource = resources.openResource(cursor.getResource());
+      resource.nameHash = (int) cursor.getResourceHash();
       resource.setNameWords(cursor);
-      if (recentResources.length < Math.min(MAX_RECENT_RESOURCES, 8 * resources.size())) {
+      if (recentResources.length < Math.min(MAX_RECENT_RESOURCES, 8 * resources.getHeapCount())) {
         recentResources = new LedgerResource[4 * recentResources.length];
       } else {
         recentResources[slot] = resource;
       }
     }
+    resource.isReferenced = true;
     return resource;
   }
 
-  private LedgerResource createResource(String name) {
-    return new LedgerResource(name, resources.size());
+  /** It may clear another resource's slot, which only costs that one a look-up. */
+  private void removeRecentResource(LedgerResource resource) {
+    recentResources[resource.nameHash & (recentResources.length - 1)] = null;
   }
 
   private static boolean advanceCursor(AppliedCursor cursor, Applied applied, Observer observer) {

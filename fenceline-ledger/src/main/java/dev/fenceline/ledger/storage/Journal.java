@@ -103,7 +103,7 @@ public final class Journal implements Closeable {
    */
   public static boolean copyIntactPrefix(Path source, Path target) throws IOException {
     Files.createDirectory(target);
-    long firstKey = Segments.getNextKey(new SnapshotFile(source).linkIfIntact(target));
+    long firstKey = new SnapshotFile(source).linkIfIntact(target);
     JournalScan scan = new JournalScan(source, firstKey, _ -> {});
     long missingKey =
         Segments.findLastMissingKey(scan.getSegments(), new SnapshotFile(target).readSegmentKeys());

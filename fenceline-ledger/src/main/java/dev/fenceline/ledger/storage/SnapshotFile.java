@@ -41,17 +41,17 @@ public final class SnapshotFile {
     return Files.notExists(file) ? 0 : Files.size(file);
   }
 
-  /** Returns the saved state, or the initial one if there is no snapshot. */
-  public GroupState readState() throws IOException {
+  /** Fills {@code state}, which stays the initial one if there is no snapshot. */
+  public void readState(GroupState state) throws IOException {
     if (Files.notExists(file)) {
-      return new GroupState();
+      return;
     }
     if (!hasValidChecksum()) {
       throw new IOException(file + " fails its checksum");
     }
     try (DataInputStream input = openInput()) {
       readHeader(input);
-      return GroupState.readFrom(input);
+      state.readFrom(input);
     }
   }
 
@@ -81,13 +81,20 @@ public final class SnapshotFile {
     return keys;
   }
 
-  /** Links the snapshot into {@code target} unless it is damaged, and returns the state there. */
-  GroupState linkIfIntact(Path target) throws IOException {
-    SnapshotFile link = new SnapshotFile(target);
+  /**
+   * Links the snapshot into {@code target} unless it is damaged, and returns the key of the segment
+   * at which a replay there starts.
+   */
+  long linkIfIntact(Path target) throws IOException {
+    GroupState state = new GroupState();
     if (!Files.notExists(file) && hasValidChecksum()) {
-      Files.createLink(link.file, file);
+      Files.createLink(new SnapshotFile(target).file, file);
+      try (DataInputStream input = openInput()) {
+        readHeader(input);
+        state.readStatusFrom(input);
+      }
     }
-    return link.readState();
+    return Segments.getNextKey(state);
   }
 
   private boolean hasValidChecksum() throws IOException {

@@ -8,11 +8,12 @@ import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.Applied;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.io.TempDir;
 
 final class ResourceTableTest {
   /** There are enough names for collisions in the table's cache. */
@@ -34,18 +35,17 @@ final class ResourceTableTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The table keeps every resource in the heap",
-      withExceptions = AssertionError.class)
-  void boundsTheHeapOfIdleResources() {
-    ResourceTable table = new ResourceTable(false);
-    long initialBytes = measureLiveHeapBytes();
-    for (int index = 0; index < 300_000; index++) {
-      table.applyBranch(createCommand("T01/yard/container-" + index, 1), _ -> {});
-    }
+  void boundsTheHeapOfIdleResources(@TempDir Path directory) {
+    try (var resources = new ResourceMap(10_000, directory.resolve("spilled"))) {
+      ResourceTable table = new ResourceTable(resources);
+      long initialBytes = measureLiveHeapBytes();
+      for (int index = 0; index < 300_000; index++) {
+        table.applyBranch(createCommand("T01/yard/container-" + index, 1), _ -> {});
+      }
 
-    assertThat(measureLiveHeapBytes() - initialBytes).isLessThan(16 << 20);
-    assertThat(table.getResource("T01/yard/container-0").getVersion()).isOne();
+      assertThat(measureLiveHeapBytes() - initialBytes).isLessThan(16 << 20);
+      assertThat(table.getResource("T01/yard/container-0").getVersion()).isOne();
+    }
   }
 
   private static long measureLiveHeapBytes() {
