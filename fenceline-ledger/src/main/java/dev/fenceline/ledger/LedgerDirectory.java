@@ -10,7 +10,9 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerRecovery;
+import dev.fenceline.protocol.wire.Outage;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -89,10 +91,7 @@ public final class LedgerDirectory {
     }
     long keptSequence;
     long overriddenSkipSequence;
-    // It applies no delivery, so it neither prunes nor writes a snapshot.
-    try (var ledger =
-        new GroupLedger(
-            replacement, group, new GroupLedger.Options(Duration.ZERO), Runnable::run)) {
+    try (GroupLedger ledger = openOffline(replacement, group)) {
       ledger.setAssignment(GroupAssignments.getAssignment(config, principal, group));
       Recoveries previous = ledger.getDurableState().getRecoveries();
       overriddenSkipSequence = recovery.getSkipsCommands() ? 0 : previous.getSkipEndSequence();
@@ -111,19 +110,44 @@ public final class LedgerDirectory {
   }
 
   /**
-   * Replaces a stopped shard's data of one group by {@code copy}. The previous directory stays
-   * under a new name.
+   * Replaces a stopped shard's data of one group by {@code copy}, and returns the outages that it
+   * has kept. The previous directory stays under a new name.
    */
-  public void installCopy(StateCopy copy) throws IOException {
+  public List<Outage> installCopy(StateCopy copy) throws IOException {
     createRoot();
     int group = copy.position().getGroup();
     Path directory = getGroupDirectory(group);
     Path replacement = createSiblingPath(directory, "new");
     GroupState state =
         GroupState.fromCopy(copy, GroupAssignments.getAssignment(config, principal, group));
+    List<Outage> outages = readOutages(group);
+    outages.forEach(outage -> state.applyEntry(LedgerEntry.newBuilder().setOutage(outage).build()));
     Journal.formatAfter(replacement, state);
     new SnapshotFile(replacement).writeState(state, List.of());
     replaceDirectory(directory, replacement);
+    return outages;
+  }
+
+  /** Returns those of the journal's intact prefix, unless another shard has had the group since. */
+  private List<Outage> readOutages(int group) throws IOException {
+    Path directory = getGroupDirectory(group);
+    Path prefix = createSiblingPath(directory, "prefix");
+    try {
+      Journal.copyIntactPrefix(directory, prefix);
+      try (GroupLedger ledger = openOffline(prefix, group)) {
+        GroupState state = ledger.getDurableState();
+        return GroupAssignments.describeConflict(config, principal, group, state) == null
+            ? state.getStatus().getOutagesList()
+            : List.of();
+      }
+    } finally {
+      deleteGroupDirectory(prefix);
+    }
+  }
+
+  /** The caller applies no delivery, so the ledger neither prunes nor writes a snapshot. */
+  private static GroupLedger openOffline(Path directory, int group) throws IOException {
+    return new GroupLedger(directory, group, new GroupLedger.Options(Duration.ZERO), Runnable::run);
   }
 
   private static void deleteGroupDirectory(Path directory) throws IOException {

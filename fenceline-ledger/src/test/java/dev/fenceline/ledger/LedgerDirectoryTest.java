@@ -3,15 +3,19 @@ package dev.fenceline.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.delivery.StateCopy;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ClusterGenerator;
 import dev.fenceline.protocol.config.ClusterLayout;
 import dev.fenceline.protocol.wire.LedgerRecovery;
+import dev.fenceline.protocol.wire.Outage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,14 +84,34 @@ final class LedgerDirectoryTest {
     assertThat(recoverGroup(false).getSkipsCommands()).isFalse();
   }
 
+  @Test
+  void keepsTheOutagesAcrossACopyOfTheState() throws IOException {
+    Outage outage =
+        Outage.newBuilder()
+            .setResource("T01/quay/crane")
+            .setIsDown(true)
+            .setReason("hoist")
+            .build();
+    try (GroupLedger ledger = openLedger()) {
+      ledger.setOutage(outage);
+    }
+    ledgerDirectory.installCopy(new StateCopy(new Position(0, 9, 0, ""), List.of(), 1, 0));
+    try (GroupLedger ledger = openLedger()) {
+      assertThat(ledger.getDurableState().getStatus().getOutagesList()).containsExactly(outage);
+    }
+  }
+
   private LedgerRecovery recoverGroup(boolean keepsIntactPrefix) throws IOException {
     ledgerDirectory.recoverGroup(0, RECOVERY, keepsIntactPrefix);
     return readLastRecovery();
   }
 
+  private GroupLedger openLedger() throws IOException {
+    return ledgerDirectory.openGroup(0, new GroupLedger.Options(Duration.ofDays(1)), Runnable::run);
+  }
+
   private LedgerRecovery readLastRecovery() throws IOException {
-    try (GroupLedger ledger =
-        ledgerDirectory.openGroup(0, new GroupLedger.Options(Duration.ofDays(1)), Runnable::run)) {
+    try (GroupLedger ledger = openLedger()) {
       return ledger.getDurableState().getStatus().getRecoveriesList().getLast();
     }
   }

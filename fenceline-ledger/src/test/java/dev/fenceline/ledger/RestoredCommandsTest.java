@@ -8,17 +8,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.delivery.DeliveredBlock;
 import dev.fenceline.client.delivery.Delivery;
+import dev.fenceline.client.delivery.StateCopy;
 import dev.fenceline.client.ledger.CommandPacker;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.client.stream.VerifiedBlock;
 import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.ledger.storage.Journal;
+import dev.fenceline.ledger.storage.SnapshotFile;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.CommandQuery;
 import dev.fenceline.protocol.wire.CommandRefusal;
 import dev.fenceline.protocol.wire.CommandState;
 import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.LedgerAssignment;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerRecovery;
@@ -167,6 +170,24 @@ final class RestoredCommandsTest {
     ledger.onPositionVerified(RESTART_EPOCH + 1);
     applyBlocks(BLOCKS.subList(1, 2));
     assertThat(readStates().get(1)).isEqualTo(COMMAND_UNKNOWN);
+  }
+
+  @Test
+  void skipsAReservationOfTheBackupThatAppliesAfterACopyOfTheState() throws IOException {
+    ledger.close();
+    directory = directory.resolveSibling("copy");
+    var copy = new StateCopy(BLOCKS.get(2).getPosition(), List.of(), 3, RESTART_EPOCH);
+    GroupState state = GroupState.fromCopy(copy, LedgerAssignment.getDefaultInstance());
+    Journal.formatAfter(directory, state);
+    new SnapshotFile(directory).writeState(state, List.of());
+    ledger = createLedger();
+    ledger.onPositionVerified(RESTART_EPOCH);
+
+    applyBlocks(BLOCKS.subList(3, 5));
+    assertThat(ledger.getDurableState().getStatus().getRecoveries(0).getSkippedCommandCount())
+        .isOne();
+    assertThat(readStates())
+        .containsExactly(COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_EXECUTED);
   }
 
   private GroupLedger createLedger() throws IOException {

@@ -4,8 +4,10 @@ import dev.fenceline.client.delivery.StateCopy;
 import dev.fenceline.ledger.LedgerDirectory;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.json.Json;
+import dev.fenceline.protocol.wire.Outage;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,7 +32,7 @@ final class CopyStateCommand implements Callable<Integer> {
       for (int group : options.groups) {
         StateCopy copy =
             StateCopy.readState(directory.getRoot(), options.getShard(), group, REQUEST_TIMEOUT);
-        new LedgerDirectory(directory, options.getShard()).installCopy(copy);
+        List<Outage> outages = new LedgerDirectory(directory, options.getShard()).installCopy(copy);
         spec.commandLine()
             .getOut()
             .println(
@@ -38,9 +40,14 @@ final class CopyStateCommand implements Callable<Integer> {
                     .createObjectNode()
                     .put("group", group)
                     .put("sequence", copy.position().getSequence())
-                    .put("resource_count", copy.resources().size()));
+                    .put("resource_count", copy.resources().size())
+                    .put("outage_count", outages.size()));
       }
     }
+    spec.commandLine()
+        .getErr()
+        .println(
+            "Only the outages in this shard's own intact data are kept. Start the shard, and check its outages with `external status`.");
     return 0;
   }
 }

@@ -15,8 +15,11 @@ import java.util.List;
  * @param position the block, after which a subscription continues
  * @param resources every resource that has a version, with all of its leases, in name order
  * @param maxCommitTimestamp at least the commit timestamp of every effect that the copy includes
+ * @param restartEpoch that of the group's last restore, or 0. After a restore, a later delivery
+ *     with at most {@code maxCommitTimestamp} can repeat a command that ran in the lost history.
  */
-public record StateCopy(Position position, List<ResourceState> resources, long maxCommitTimestamp) {
+public record StateCopy(
+    Position position, List<ResourceState> resources, long maxCommitTimestamp, long restartEpoch) {
   /**
    * Reads the state of {@code group} into memory while the group keeps committing. It trusts no
    * single replica.

@@ -113,7 +113,7 @@ public final class StateCopier {
                     List.copyOf(resource.leasesByStart.values()),
                     false,
                     Optional.empty())));
-    return new StateCopy(end, List.copyOf(states), time.getTimestamp());
+    return new StateCopy(end, List.copyOf(states), time.getTimestamp(), restartEpoch);
   }
 
   private CompletableFuture<Void> readResource(String name, CopiedResource resource, long from) {

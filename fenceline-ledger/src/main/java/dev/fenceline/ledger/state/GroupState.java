@@ -75,6 +75,14 @@ public final class GroupState implements AutoCloseable {
             .setIsComplete(true)
             .setMaxSkippedTimestamp(copy.maxCommitTimestamp())
             .build());
+    if (copy.restartEpoch() > 0) {
+      // A reservation of the backup can apply after the copy, although its commands have run.
+      state.status.setUnverifiedRestore(
+          UnverifiedRestore.newBuilder()
+              .setRestartEpoch(copy.restartEpoch())
+              .setResumeTimestamp(copy.maxCommitTimestamp())
+              .setSkipsCommands(true));
+    }
     return state;
   }
 

@@ -131,7 +131,8 @@ public final class Recoveries {
 
   void onCommandSkipped(long commitTimestamp) {
     LedgerRecovery.Builder recovery = recoveries.getLast();
-    if (recovery.getSkippedCommandCount() == 0
+    // The range of a copy of the state starts at 0 and has no command yet.
+    if (recovery.getMaxSkippedTimestamp() == 0
         || commitTimestamp < recovery.getMinSkippedTimestamp()) {
       recovery.setMinSkippedTimestamp(commitTimestamp);
     }
