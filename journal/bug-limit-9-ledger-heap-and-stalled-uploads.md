@@ -1,16 +1,35 @@
-# The ledger's heap and the gateway's body budget (open)
+# The ledger's heap and the gateway's body budget
 
-Admitted in [consumer-api.md](consumer-api.md) and [gateway-memory.md](gateway-memory.md). Both reproduce in unit tests; neither
-was run on real processes.
+Admitted in [consumer-api.md](consumer-api.md) and [gateway-memory.md](gateway-memory.md), and reproduced in unit tests.
 
-**The ledger keeps every resource in its heap.** 300,000 resources with one command each retain 87 MB. A version and a balance
-outlive the leases, and the ledger checks each delivery against them, so nothing can simply be dropped. A fix needs a table on
-disk and another snapshot format, and was not attempted.
+## The ledger kept every resource in its heap
 
-**Sixteen stalled uploads of 4 MiB take the gateway's body budget.** Other bodies above 32 KiB then get a retryable 429 until the
-uploads time out after 30 s. It takes the gateway's token. Charging bytes as they arrive only moves the stall to the last byte.
-Cancelling the slowest upload for a new one would let a steady stream of new requests keep every large upload from finishing.
-Neither was built.
+300,000 resources with one command each retained 87 MB, and millions ended the shard with `OutOfMemoryError` at every start.
 
-**Tests.** `ResourceTableTest.boundsTheHeapOfIdleResources` and `HttpServerTest.servesALargeRequestBesideStalledUploads` are
-expected to fail.
+**Cause.** A version and a balance outlive the leases, and the ledger checks each delivery against them, so nothing can be dropped.
+
+**Fix.** A shard keeps one resource for each 2 KiB of its heap limit, and evicts the rest by the second-chance algorithm to a
+RocksDB database. That database is temporary: a snapshot still holds every resource, in the same format, and a start rebuilds
+the database from it. So it needs no sync, no recovery and no place in a copy of the directory.
+
+**Test.** `ResourceTableTest.boundsTheHeapOfIdleResources`, whose table now gets a limit and a directory, and
+`GroupLedgerTest.keepsResourcesBeyondTheHeapLimitAcrossSnapshotsAndRestarts`.
+
+**Cost.** Beyond the limit, an effect on a new or evicted resource reads the database and writes another resource to it, and the disk
+holds the evicted ones twice. The leases of the resources in the heap, and `copy-state`, still need heap in proportion to their number.
+
+## Sixteen stalled uploads of 4 MiB took the gateway's body budget
+
+Other bodies above 32 KiB then got a retryable 429 until the uploads timed out after 30 s. It took the gateway's token.
+
+**Cause.** The head of a request reserved its declared length.
+
+**Fix.** An upload takes the budget as its bytes arrive. Alone, that only moves the stall to the last byte, so an upload that takes
+2 s for the next 32 KiB also loses its share, with a 429, once another body needs it. Cancelling the slowest upload instead would let a
+steady stream of new requests keep every large one from finishing. This rule cancels only uploads below 16 KiB/s.
+
+**Test.** `HttpServerTest.servesALargeRequestBesideStalledUploads` and `cancelsOnlyAsManyUploadsThatStallNearTheirEndAsANewBodyNeeds`.
+`boundsAllRequestBodiesAndStillServesSmallOnes` required that heads alone fill the budget; it now fills it with bytes.
+
+**Cost.** With the budget full, an upload can get its 429 after `100 Continue`. Responses that clients do not read still hold their
+share until the connection has been idle for 2 minutes.

@@ -83,7 +83,12 @@ public final class Gateway implements AutoCloseable {
     }
     node.execute(new TerminalConnector(client, coordinator, node)::connectUntilReady);
     try {
-      server = new HttpServer(node.getEventLoop(), address, router);
+      server =
+          new HttpServer(
+              node.getEventLoop(),
+              address,
+              router,
+              () -> EffectRoutes.computeMaxCursorBytes(client.getConfig()));
     } catch (IOException exception) {
       closeClients();
       throw exception;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.fenceline.client.delivery.Position;
 import dev.fenceline.gateway.http.HttpServer;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -17,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -29,6 +31,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -275,6 +279,39 @@ class GatewayHttpTest {
                   assertThat(sendRequest(large, "/metrics", null, authorization).body())
                       .asString()
                       .contains("active_replicas{group=\"" + laterGroup + "\"}"));
+    }
+  }
+
+  @Test
+  void acceptsTheLongestCursorOfATerminalWithManyGroups(@TempDir Path root) throws Exception {
+    int groupCount = 100;
+    long maxNumber = Long.parseLong("9".repeat(18));
+    ClusterDirectory directory =
+        createCluster(root, ClusterLayout.createLocal(groupCount, 1, 1, 1, 7000));
+    String authorization =
+        "Bearer " + Files.readString(directory.getGatewayTokenFile(COORDINATOR)).strip();
+    String cursor =
+        IntStream.range(0, groupCount)
+            .mapToObj(group -> new Position(group, maxNumber, maxNumber, "a".repeat(64)))
+            .map(Position::toString)
+            .collect(Collectors.joining(","));
+    try (Gateway wideGateway = createGateway(directory)) {
+      String target =
+          "http://localhost:%d/v1/effects?terminal=T01&cursor=%s"
+              .formatted(
+                  wideGateway.getAddress().getPort(),
+                  URLEncoder.encode(cursor, StandardCharsets.UTF_8));
+      HttpRequest request =
+          HttpRequest.newBuilder(URI.create(target))
+              .header("Authorization", authorization)
+              .header("Last-Event-ID", cursor)
+              .build();
+      var response = HTTP.send(request, HttpResponse.BodyHandlers.ofLines());
+      try (var lines = response.body()) {
+        assertThat(response.statusCode()).isEqualTo(200);
+        assertThat(lines.filter(line -> line.startsWith("id: ")).findFirst())
+            .contains("id: " + cursor);
+      }
     }
   }
 

@@ -504,6 +504,26 @@ class GatewayIT {
         .isGreaterThan(launchEpoch.getValue().asLong());
   }
 
+  @Test
+  void answersARepeatedWithdrawalBesideAnotherPlannersLaunch() throws Exception {
+    List<JsonNode> launched = new ArrayList<>();
+    for (String berth : List.of("T01/quay-1/berth-repeated", "T01/quay-1/berth-other")) {
+      ObjectNode launch = addBranch(createDecision("repeated"), createLease(berth, 0, 1));
+      addBranch(launch, createLease(berth, 1, 2));
+      launched.add(gateway.postJson("/v1/decisions/launch", launch, 200));
+    }
+    JsonNode first = launched.getFirst();
+    ObjectNode withdrawal =
+        createDecision("repeated").set("branch_id", first.at("/branches/0/branch_id"));
+
+    for (int count = 0; count < 2; count++) {
+      JsonNode remaining = gateway.postJson("/v1/decisions/withdraw-branch", withdrawal, 200);
+      assertThat(remaining.get("launch_id")).isEqualTo(first.get("launch_id"));
+      assertThat(remaining.findValues("branch_id"))
+          .containsExactly(first.at("/branches/1/branch_id"));
+    }
+  }
+
   private CommandResult runDecisionCommand(String command, String name, Object... arguments) {
     return runCommand(
         Stream.concat(

@@ -134,6 +134,7 @@ public final class DecisionRoutes {
             ? getLaunch(id, body)
             : launches
                 .findUnambiguousLaunch(id, List.of(branchId))
+                .or(() -> launches.findLaunchAfterWithdrawal(id, branchId))
                 .orElseGet(() -> getLaunch(id, body));
     if (launch.getBranchIds().contains(branchId)) {
       launches.withdrawBranch(launch, branchId);

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -43,6 +44,8 @@ final class LaunchRegistry {
   /** The heap that a launch needs besides its branches, which their JSON form bounds. */
   private static final int LAUNCH_OVERHEAD_BYTES = 2048;
 
+  private static final int WITHDRAWN_ID_BYTES = 128;
+
   private static final class Entry {
     final ArrayDeque<Decision> launches = new ArrayDeque<>(1);
     long lastUseNanos;
@@ -52,11 +55,13 @@ final class LaunchRegistry {
    * A launch's name and first branches, and what it counts against the budget.
    *
    * @param ambiguousIds its branches that a request has withdrawn from another launch only
+   * @param withdrawnIds the branches that a request has withdrawn from it
    */
   private record Usage(
       String launchId,
       List<BranchId> initialIds,
       Set<BranchId> ambiguousIds,
+      Set<BranchId> withdrawnIds,
       long launchBytes,
       Map<BranchId, Integer> addedBranchBytes) {}
 
@@ -87,7 +92,13 @@ final class LaunchRegistry {
     String launchId = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
     usages.put(
         launch,
-        new Usage(launchId, launch.getBranchIds(), new HashSet<>(), launchBytes, new HashMap<>()));
+        new Usage(
+            launchId,
+            launch.getBranchIds(),
+            new HashSet<>(),
+            new HashSet<>(),
+            launchBytes,
+            new HashMap<>()));
     usedBytes += launchBytes;
     Entry entry = entries.computeIfAbsent(getKey(launch), id -> new Entry());
     markUsed(getKey(launch), entry);
@@ -112,6 +123,9 @@ final class LaunchRegistry {
   void withdrawBranch(Decision launch, BranchId branchId) {
     launch.withdrawBranch(branchId);
     getUsage(launch).ambiguousIds().remove(branchId);
+    if (getUsage(launch).withdrawnIds().add(branchId)) {
+      usedBytes += WITHDRAWN_ID_BYTES;
+    }
     usedBytes -=
         Objects.requireNonNullElse(getUsage(launch).addedBranchBytes().remove(branchId), 0);
   }
@@ -165,8 +179,17 @@ final class LaunchRegistry {
    * it throws {@link Problem}. A launch whose commit has ended counts only if there is no other.
    */
   Optional<Decision> findUnambiguousLaunch(DecisionId id, List<BranchId> branchIds) {
+    return selectLaunch(id, launch -> launch.getBranchIds().containsAll(branchIds));
+  }
+
+  /** Like {@link #findUnambiguousLaunch}, for the repetition of a withdrawal. */
+  Optional<Decision> findLaunchAfterWithdrawal(DecisionId id, BranchId branchId) {
+    return selectLaunch(id, launch -> getUsage(launch).withdrawnIds().contains(branchId));
+  }
+
+  private Optional<Decision> selectLaunch(DecisionId id, Predicate<Decision> isCandidate) {
     List<Decision> launches = listLaunches(id);
-    launches.removeIf(launch -> !launch.getBranchIds().containsAll(branchIds));
+    launches.removeIf(isCandidate.negate());
     if (!evictableLaunches.containsAll(launches)) {
       launches.removeIf(evictableLaunches::contains);
     }
@@ -193,7 +216,7 @@ final class LaunchRegistry {
     evictableLaunches.remove(launch);
     Usage usage = usages.remove(launch);
     if (usage != null) {
-      usedBytes -= usage.launchBytes();
+      usedBytes -= usage.launchBytes() + (long) usage.withdrawnIds().size() * WITHDRAWN_ID_BYTES;
       usage.addedBranchBytes().values().forEach(byteCount -> usedBytes -= byteCount);
     }
     entries.computeIfPresent(

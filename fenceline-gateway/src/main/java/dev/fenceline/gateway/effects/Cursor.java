@@ -10,6 +10,9 @@ import java.util.stream.Collectors;
 
 /** The text form of a position in several groups: each group's {@link Position}, with commas. */
 final class Cursor {
+  /** A group, a sequence, an epoch, a hash in hexadecimal, and 4 percent-encoded separators. */
+  static final int MAX_BYTES_PER_GROUP = 5 + 18 + 18 + 64 + 4 * 3;
+
   private Cursor() {}
 
   static String formatCursor(Collection<Position> positions) {

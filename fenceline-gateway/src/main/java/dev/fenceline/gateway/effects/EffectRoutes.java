@@ -43,6 +43,16 @@ public final class EffectRoutes implements AutoCloseable {
     this.evidenceListener = evidenceListener;
   }
 
+  /** Returns a bound on the length of any terminal's cursor, also if it is percent-encoded. */
+  public static int computeMaxCursorBytes(ClusterConfig config) {
+    int maxGroupCount = 0;
+    for (ClusterConfig.Terminal terminal : config.terminals().values()) {
+      maxGroupCount =
+          Math.max(maxGroupCount, terminal.groups().size() + terminal.zoneOverrides().size());
+    }
+    return Cursor.MAX_BYTES_PER_GROUP * Math.min(maxGroupCount, config.groupCount());
+  }
+
   public void addRoutes(Router router) {
     router.addRoute("GET", "/v1/effects", this::streamEffects);
   }

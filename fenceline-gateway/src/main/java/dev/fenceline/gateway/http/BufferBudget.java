@@ -1,14 +1,34 @@
 package dev.fenceline.gateway.http;
 
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
 /**
  * Bounds the request and response bodies that all connections hold. A small body is not counted, so
  * large ones cannot starve it; the connection limit bounds those. Use it on the event loop.
  */
 final class BufferBudget {
   static final int MAX_BYTES = 64 << 20;
+
+  /** An upload that reports no progress for this long loses its share if another body needs it. */
+  static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
+
   private static final int UNCOUNTED_BODY_BYTES = 32 << 10;
 
+  private record Progress(long nanos, Runnable cancelUpload) {}
+
+  private final LongSupplier monotonicNanos;
+
+  /** The incomplete uploads, in the order of their latest progress. */
+  private final LinkedHashMap<Reservation, Progress> uploads = new LinkedHashMap<>();
+
   private long countedBytes;
+
+  BufferBudget(LongSupplier monotonicNanos) {
+    this.monotonicNanos = monotonicNanos;
+  }
 
   /** The share of one body. */
   final class Reservation {
@@ -17,17 +37,45 @@ final class BufferBudget {
     /** Changes the size of the body. Returns false, with no change, if it does not fit. */
     boolean tryResize(int bodyBytes) {
       int newByteCount = Math.max(0, bodyBytes - UNCOUNTED_BODY_BYTES);
-      if (countedBytes - byteCount + newByteCount > MAX_BYTES) {
-        return false;
+      while (countedBytes - byteCount + newByteCount > MAX_BYTES) {
+        if (!cancelStalledUpload(this)) {
+          return false;
+        }
       }
       countedBytes += newByteCount - byteCount;
       byteCount = newByteCount;
       return true;
     }
 
+    /** {@code cancelUpload} must release this reservation. */
+    void reportProgress(Runnable cancelUpload) {
+      uploads.putLast(this, new Progress(monotonicNanos.getAsLong(), cancelUpload));
+    }
+
+    /** Keeps the share of a complete body until {@link #release}. */
+    void endUpload() {
+      uploads.remove(this);
+    }
+
     void release() {
+      endUpload();
       tryResize(0);
     }
+  }
+
+  /** Returns false if no upload with a share, other than {@code requester}, has stalled. */
+  private boolean cancelStalledUpload(Reservation requester) {
+    Progress oldest =
+        uploads.entrySet().stream()
+            .filter(upload -> !upload.getKey().equals(requester) && upload.getKey().byteCount > 0)
+            .map(Map.Entry::getValue)
+            .findFirst()
+            .orElse(null);
+    if (oldest == null || monotonicNanos.getAsLong() - oldest.nanos() < STALL_TIMEOUT.toNanos()) {
+      return false;
+    }
+    oldest.cancelUpload().run();
+    return true;
   }
 
   Reservation createReservation() {

@@ -107,7 +107,8 @@ final class Exchange {
     upload =
         new Upload(
             call,
-            new RequestBody(reservation, HttpUtil.getContentLength(head, 0L)),
+            new RequestBody(
+                reservation, HttpUtil.getContentLength(head, 0L), this::refuseStalledBody),
             channel
                 .eventLoop()
                 .schedule(this::refuseSlowBody, BODY_TIMEOUT_SECONDS, TimeUnit.SECONDS));
@@ -124,9 +125,14 @@ final class Exchange {
       // The reservation lasts until the response, since the handler holds what it parses.
       current.timeout().cancel(false);
       upload = null;
-      current.call().request().setBody(current.body().getBytes());
+      current.call().request().setBody(current.body().takeBytes());
       runHandler(current.call());
     }
+  }
+
+  private void refuseStalledBody() {
+    discardBody();
+    writeResponse(BufferBudget.createRefusal().toResponse());
   }
 
   private void refuseSlowBody() {

@@ -12,6 +12,8 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 
 /** An HTTP/1.1 server on a given event loop, so that a request needs no thread hand-off. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -20,13 +22,31 @@ public final class HttpServer implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 4_096;
   private static final int IDLE_TIMEOUT_SECONDS = 120;
 
-  private final BufferBudget budget = new BufferBudget();
+  private final BufferBudget budget;
+  private final IntSupplier maxCursorBytes;
   private final Channel listener;
   private int connectionCount;
 
-  /** Binds {@code address}. Call it off the loop. */
-  public HttpServer(EventLoop eventLoop, InetSocketAddress address, Router router)
+  /**
+   * Binds {@code address}. Call it off the loop.
+   *
+   * @param maxCursorBytes is added to the limits of a new connection's request line and headers
+   */
+  public HttpServer(
+      EventLoop eventLoop, InetSocketAddress address, Router router, IntSupplier maxCursorBytes)
       throws IOException {
+    this(eventLoop, address, router, maxCursorBytes, System::nanoTime);
+  }
+
+  HttpServer(
+      EventLoop eventLoop,
+      InetSocketAddress address,
+      Router router,
+      IntSupplier maxCursorBytes,
+      LongSupplier monotonicNanos)
+      throws IOException {
+    this.budget = new BufferBudget(monotonicNanos);
+    this.maxCursorBytes = maxCursorBytes;
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoop)
@@ -65,7 +85,7 @@ public final class HttpServer implements AutoCloseable {
     }
     connectionCount++;
     channel.closeFuture().addListener(future -> connectionCount--);
-    var decoder = new SerialRequestDecoder();
+    var decoder = new SerialRequestDecoder(maxCursorBytes.getAsInt());
     channel
         .pipeline()
         .addLast(

@@ -14,6 +14,13 @@ import java.util.List;
 final class SerialRequestDecoder extends HttpRequestDecoder {
   private boolean isPaused;
 
+  SerialRequestDecoder(int maxCursorBytes) {
+    super(
+        DEFAULT_MAX_INITIAL_LINE_LENGTH + maxCursorBytes,
+        DEFAULT_MAX_HEADER_SIZE + maxCursorBytes,
+        DEFAULT_MAX_CHUNK_SIZE);
+  }
+
   void pauseDecoding() {
     isPaused = true;
   }

@@ -90,7 +90,10 @@ class EffectSubscriptionTest {
     router.addPublicRoute("/events", _ -> CompletableFuture.completedFuture(events));
     server =
         new HttpServer(
-            eventLoops.next(), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), router);
+            eventLoops.next(),
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            router,
+            () -> 0);
   }
 
   @AfterEach

@@ -16,21 +16,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** HTTP framing and memory limits, over raw loopback sockets. */
 class HttpServerTest {
   private static final String POST = "POST /echo HTTP/1.1\r\nAuthorization: Bearer token\r\n";
   private static final String LARGEST_UPLOAD =
       POST + "Expect: 100-continue\r\nContent-Length: " + HttpServer.MAX_BODY_BYTES + "\r\n\r\n";
+  private static final String UPLOAD_END = "{\"value\":1}";
   private static final String LAST_REQUEST = "GET /livez HTTP/1.1\r\nConnection: close\r\n\r\n";
 
   private final EventLoopGroup eventLoops =
       new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
   private final List<Socket> sockets = new ArrayList<>();
+  private final AtomicLong nanos = new AtomicLong();
   private HttpServer server;
 
   @BeforeEach
@@ -46,7 +48,11 @@ class HttpServerTest {
                 Response.ofJson(200, request.parseBody().getValue("value"))));
     server =
         new HttpServer(
-            eventLoops.next(), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), router);
+            eventLoops.next(),
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            router,
+            () -> 0,
+            nanos::get);
   }
 
   @AfterEach
@@ -81,9 +87,7 @@ class HttpServerTest {
 
   @Test
   void boundsAllRequestBodiesAndStillServesSmallOnes() throws IOException {
-    for (int count = 0; count < BufferBudget.MAX_BYTES / HttpServer.MAX_BODY_BYTES; count++) {
-      assertThat(readHead(sendText(LARGEST_UPLOAD))).startsWith("HTTP/1.1 100");
-    }
+    fillBudget();
     assertThat(readHead(sendText(LARGEST_UPLOAD)))
         .startsWith("HTTP/1.1 429")
         .contains("Retry-After");
@@ -152,15 +156,47 @@ class HttpServerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A declared length is reserved until the body's timeout",
-      withExceptions = AssertionError.class)
   void servesALargeRequestBesideStalledUploads() throws IOException {
     for (int count = 0; count < BufferBudget.MAX_BYTES / HttpServer.MAX_BODY_BYTES; count++) {
       readHead(sendText(LARGEST_UPLOAD));
     }
 
     assertThat(readHead(sendText(createChunkedRequest(1 << 20)))).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void cancelsOnlyAsManyUploadsThatStallNearTheirEndAsANewBodyNeeds() throws IOException {
+    List<Socket> uploads = fillBudget();
+    nanos.addAndGet(BufferBudget.STALL_TIMEOUT.toNanos());
+    for (Socket upload : uploads) {
+      upload.getOutputStream().write(' ');
+    }
+
+    assertThat(readHead(sendText(createChunkedRequest(1 << 20)))).startsWith("HTTP/1.1 200");
+
+    List<String> statusLines = new ArrayList<>();
+    for (Socket upload : uploads) {
+      upload.getOutputStream().write(UPLOAD_END.getBytes(US_ASCII));
+      statusLines.add(readHead(upload).substring(0, 12));
+    }
+    assertThat(statusLines).containsOnly("HTTP/1.1 200", "HTTP/1.1 429");
+    assertThat(statusLines).containsOnlyOnce("HTTP/1.1 429");
+  }
+
+  /** Returns the largest uploads that fit, each without one byte and {@link #UPLOAD_END}. */
+  private List<Socket> fillBudget() throws IOException {
+    byte[] padding =
+        " ".repeat(HttpServer.MAX_BODY_BYTES - 1 - UPLOAD_END.length()).getBytes(US_ASCII);
+    List<Socket> uploads = new ArrayList<>();
+    for (int count = 0; count < BufferBudget.MAX_BYTES / HttpServer.MAX_BODY_BYTES; count++) {
+      Socket upload = sendText(LARGEST_UPLOAD);
+      assertThat(readHead(upload)).startsWith("HTTP/1.1 100");
+      upload.getOutputStream().write(padding);
+      uploads.add(upload);
+    }
+    String probe = POST + "Expect: 100-continue\r\nContent-Length: 600000\r\n\r\n";
+    await().until(() -> readHead(sendText(probe)).startsWith("HTTP/1.1 429"));
+    return uploads;
   }
 
   private static CompletableFuture<Response> createResponse(byte[] body) {
