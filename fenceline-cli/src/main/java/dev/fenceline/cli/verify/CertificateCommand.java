@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.cli.PrincipalOption;
+import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.certificate.CertificateJson;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
@@ -43,10 +44,29 @@ public final class CertificateCommand {
 
   /**
    * Reads a certificate's JSON form, or an object that holds one in {@code certificate}: a gateway
-   * response, or a history line. That object's claims must agree with the certificate too.
+   * response, or a history line. A compensate response has it in {@code compensation}. That
+   * object's claims must agree with the certificate too.
    */
   static Certificate readCertificate(Path file) throws IOException, InvalidCertificateException {
     JsonNode json = SignedJson.readFile(file);
+    JsonNode compensation = json.path("compensation");
+    if (json.hasNonNull(CERTIFICATE_FIELD) || !compensation.hasNonNull(CERTIFICATE_FIELD)) {
+      return parseDocument(json);
+    }
+    Certificate certificate = parseDocument(compensation);
+    ObjectNode claims = CertificateJson.formatCertificate(certificate);
+    String status = json.path("status").asText();
+    String outcome = claims.path("outcome").asText();
+    if (!claims.path("decision").path(COMPENSATION_FIELD).asBoolean()
+        || !status.equals(outcome.equals("COMMITTED") ? "REVERSED" : "ABORTED")) {
+      throw new InvalidCertificateException(
+          "status is %s, but the certificate has outcome=%s for decision=%s"
+              .formatted(Names.quote(status), outcome, claims.get("decision")));
+    }
+    return certificate;
+  }
+
+  private static Certificate parseDocument(JsonNode json) throws InvalidCertificateException {
     if (!json.hasNonNull(CERTIFICATE_FIELD)) {
       return CertificateJson.parseCertificate(json);
     }

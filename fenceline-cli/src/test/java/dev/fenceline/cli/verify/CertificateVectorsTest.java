@@ -140,6 +140,19 @@ final class CertificateVectorsTest {
         .contains("outcome");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "aborted_compensation,ABORTED,VALID",
+    "aborted_compensation,REVERSED,INVALID: status",
+    "committed,REVERSED,INVALID: status"
+  })
+  void checksTheStatusOfACompensateResponse(String vector, String status, String expected)
+      throws IOException {
+    ObjectNode response = Json.MAPPER.createObjectNode().put("status", status);
+    response.putObject("compensation").set("certificate", vectors.at("/valid/" + vector));
+    assertThat(verifyText(response.toString()).output()).startsWith(expected);
+  }
+
   @Test
   void checksWhetherAHistoryLineIsOfACompensation() throws IOException {
     ObjectNode line = vectors.at("/valid/committed/decision").deepCopy();
