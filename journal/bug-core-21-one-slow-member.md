@@ -18,4 +18,4 @@ had 1 leader change and 1 `UNKNOWN` in 7 calls; its log was not kept, so the cau
 **Cost.** One field in `PeerStatus`. While a quorum needs a slow disk, a faulty leader is detected later, as when all disks are slow.
 
 **What remains.** The report lags by 2 syncs and a status, so the leader can change at the onset, and again for the return to the preferred one.
-A call that meets such a change may time out. `max_leader_timeout_ms` still bounds the timeouts.
+A call that meets such a change may time out.

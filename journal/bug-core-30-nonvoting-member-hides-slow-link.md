@@ -1,13 +1,23 @@
-# A member that casts no vote hides the slow link that a quorum needs (open)
+# A member that cast no vote hid the slow link that a quorum needed
 
 Found by a model-run tester of agreement, after [the fix for slow links](bug-core-20-slow-follower-link.md). Replica 6 was down, the clock of replica 5 was 30 s
 behind, and all links of replica 4 had 300 or 600 ms of delay. In 36 s nothing committed and the leader changed about 40 times, while
-`/readyz` was 200. With a liar as replica 5, 61 decisions committed in 29 leader changes. Killing replica 5 ended the stall within 4 s.
+`/readyz` was 200. With a liar as replica 5, 61 decisions committed in 29 leader changes.
 
 **Cause.** The timeouts take the fourth smallest round trip among the peers that report as active. A member that reports so but does not vote
-displaces the slow one, whose vote every certificate needs. The doubling of the timeout ends with each epoch's first commit.
+displaces the slow one, whose vote every certificate needs. The doubling of the timeout ended with each epoch's first commit.
 
-**Not fixed.** Reporting as inactive after a failed clock check would cover only the honest case. A liar needs a timeout that rests on no claim,
-such as a doubling that survives a commit and decays. That has not been tried: the detectors of persistent delay need it too, and a faulty leader must not inherit it.
+**Fix.** Once a follower's own timers have accused 3 different leaders, `TimeoutBackoff` keeps the doublings across commits and suspends the detectors of
+persistent delay. Two liars cannot start it, nor can requests for a handover. It loses one doubling in each 30 s of fast commits, and a leader keeps it
+for 3 minutes at most. The silence timeout is unchanged. A status also carries the sender's wall clock, so a replica with a skewed clock
+reports that it is not ready and not active, in an idle group too.
 
-**Test.** `SlowLinkTests.keepsLeaderWithANonvotingMemberAndOneDistantFollower`, expected to fail.
+Two first versions failed. Idle ticks counted as fast commits, so the count of leaders never reached 3 on slow disks. And with a doubling lost every 10 s,
+the backoff was gone after one term of the liar, which votes for its own blocks.
+
+**Test.** `SlowLinkTests.keepsLeaderWithANonvotingMemberAndOneDistantFollower`, `TimeoutBackoffTests`, and
+`ReadinessScenarioTest.reportsASkewedClockInAnIdleGroupUntilItIsSet`. In the tester's script the three variants commit 59, 116 and 127 decisions in 36 s,
+each with 1 leader change, the return to replica 0.
+
+**Cost.** One field in `PeerStatus`. After 3 slow leaders in a row, a slow or censoring leader is detected later, for up to 3 minutes. A group that needs the
+backoff changes its leader every 3 minutes, and several times at the onset.

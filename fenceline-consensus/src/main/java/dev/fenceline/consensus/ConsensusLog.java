@@ -89,6 +89,14 @@ final class ConsensusLog {
     return syncLatency.hasOverdueSync();
   }
 
+  /** Measures a disk that was slow by repeating a record, so that an idle log sees it recover. */
+  void refreshSyncLatency() {
+    if (syncLatency.isStale()) {
+      appendVoteCeiling();
+      sync(() -> {});
+    }
+  }
+
   /** Bounds the write buffer of a replica that follows the chain without voting. */
   void syncIfLarge() {
     if (unsyncedByteCount > MAX_UNSYNCED_BYTES) {

@@ -146,7 +146,8 @@ public final class ConsensusNode implements Consensus {
 
   @Override
   public long getRequestTimeoutNanos() {
-    return context.timeouts.getCommitTimeoutNanos(context.countUncommittedEpochs());
+    long epochCount = context.countUncommittedEpochs();
+    return context.timeouts.getCommitTimeoutNanos(epochCount, epochCount > 0);
   }
 
   @Override
@@ -164,6 +165,7 @@ public final class ConsensusNode implements Consensus {
   @Override
   public void suspectLeader(String reason) {
     if (!isLeader()) {
+      context.timeouts.recordTimeout();
       epoch.suspicion.addCause(reason);
       context.scheduleStep();
     }
@@ -242,6 +244,9 @@ public final class ConsensusNode implements Consensus {
   public String getStallCause() {
     if (context.log.hasOverdueSync()) {
       return "a sync of its log has not finished, so its disk may have stopped";
+    }
+    if (context.isClockSkewed()) {
+      return "its clock is further than clock_tolerance_ms from most of its peers' clocks";
     }
     // Peers that have become active with this replica say so in their next status.
     long ageNanos = context.timeouts.getActiveNanos() - activityChangeNanos;
@@ -436,6 +441,7 @@ public final class ConsensusNode implements Consensus {
     acceptProposals();
     fetcher.requestPage(!context.isActive || !epoch.hasFirstBlock());
     context.log.syncIfLarge();
+    context.log.refreshSyncLatency();
     context.scheduleStep();
   }
 
@@ -470,6 +476,7 @@ public final class ConsensusNode implements Consensus {
     context.ranking.recordEpochEnd(
         epoch.suspicion.getEnding(), Quorums.getLeaderIndex(proof.getEpoch()));
     context.uncommittedEpochCount = context.countUncommittedEpochs() + 1;
+    context.timeouts.recordEpochEnd(context.getLeaderIndex(), context.uncommittedEpochCount);
     LeaderMonitor previousMonitor = epoch.monitor;
     int previousLeaderIndex = context.getLeaderIndex();
     context.state.raiseEpoch(proof);

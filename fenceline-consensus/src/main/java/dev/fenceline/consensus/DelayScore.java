@@ -17,6 +17,10 @@ final class DelayScore {
     lastSampleNanos = nowNanos;
   }
 
+  boolean isPositive() {
+    return scoreNanos > 0;
+  }
+
   /** Returns whether the score is above the limit. */
   boolean addSample(boolean isSlow, long nowNanos) {
     long weightNanos = Math.min(nowNanos - lastSampleNanos, MAX_WEIGHT_NANOS);

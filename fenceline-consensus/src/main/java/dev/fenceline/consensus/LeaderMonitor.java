@@ -16,8 +16,12 @@ final class LeaderMonitor {
 
   private static final int SLOW_SCORE_LIMIT = 80;
 
-  /** {@code seenNanos} is on the detector's clock, which advances in ticks. */
-  private record SeenBlock(long sequence, long seenNanos, long seenMonotonicNanos) {}
+  /**
+   * {@code seenNanos} is on the detector's clock, which advances in ticks. An idle tick sees the
+   * committed block again, which lowers the scores but shows nothing about the time to commit.
+   */
+  private record SeenBlock(
+      long sequence, long seenNanos, long seenMonotonicNanos, boolean wasUncommitted) {}
 
   private record SeenProof(long sequence, long seenMonotonicNanos) {}
 
@@ -54,7 +58,11 @@ final class LeaderMonitor {
   void onBlockSeen(long sequence) {
     if (uncommittedBlocks.isEmpty() || sequence > uncommittedBlocks.getLast().sequence()) {
       uncommittedBlocks.add(
-          new SeenBlock(sequence, context.timeouts.getActiveNanos(), context.getNowNanos()));
+          new SeenBlock(
+              sequence,
+              context.timeouts.getActiveNanos(),
+              context.getNowNanos(),
+              sequence > context.chain.getCommitted().getSequence()));
     }
   }
 
@@ -78,7 +86,8 @@ final class LeaderMonitor {
 
   /** Records a forwarded request's time to commit, and returns whether the leader is at fault. */
   boolean recordRequestLatency(long latencyNanos) {
-    return recordLatency(requestScore, latencyNanos);
+    updateBackoff(latencyNanos);
+    return recordLatency(requestScore, latencyNanos) && !context.timeouts.isBackoffInEffect();
   }
 
   void onTick() {
@@ -106,17 +115,26 @@ final class LeaderMonitor {
         && (epochAgeNanos > timeoutNanos || silenceNanos > Peer.DOWN_SILENCE_NANOS)) {
       return "the leader is silent";
     }
+    String delayFault = findDelayFault(epochAgeNanos);
+    if (delayFault != null) {
+      timeouts.recordTimeout();
+    }
+    return delayFault;
+  }
+
+  private @Nullable String findDelayFault(long epochAgeNanos) {
+    Timeouts timeouts = context.timeouts;
     long epochGap = context.countUncommittedEpochs();
     if (epochGap > 0) {
       long waitNanos = Math.min(epochAgeNanos, timeouts.getActiveNanos() - catchUpNanos);
-      return waitNanos > timeouts.getCommitTimeoutNanos(epochGap - 1)
+      return waitNanos > timeouts.getCommitTimeoutNanos(epochGap - 1, true)
           ? "the epoch's first block is not committed"
           : null;
     }
-    if (getOldestBlockAgeNanos() > timeouts.getCommitTimeoutNanos(0)) {
+    if (getOldestBlockAgeNanos() > timeouts.getCommitTimeoutNanos(0, false)) {
       return "a block is not committed";
     }
-    return slowScore > SLOW_SCORE_LIMIT || isBlockDelaySustained
+    return (slowScore > SLOW_SCORE_LIMIT || isBlockDelaySustained) && !timeouts.isBackoffInEffect()
         ? "blocks are persistently slow"
         : null;
   }
@@ -133,6 +151,11 @@ final class LeaderMonitor {
     }
     lastTickSequence = sequence;
     lastTickHeardNanos = heardNanos;
+  }
+
+  private void updateBackoff(long latencyNanos) {
+    context.timeouts.recordCommitLatency(
+        latencyNanos, slowScore > 0 || blockScore.isPositive() || requestScore.isPositive());
   }
 
   private boolean recordLatency(DelayScore score, long latencyNanos) {
@@ -154,8 +177,11 @@ final class LeaderMonitor {
     while (!uncommittedBlocks.isEmpty()
         && uncommittedBlocks.getFirst().sequence() <= committedSequence) {
       SeenBlock block = uncommittedBlocks.removeFirst();
-      isBlockDelaySustained =
-          recordLatency(blockScore, findProofNanos(block.sequence()) - block.seenMonotonicNanos());
+      long latencyNanos = findProofNanos(block.sequence()) - block.seenMonotonicNanos();
+      if (block.wasUncommitted()) {
+        updateBackoff(latencyNanos);
+      }
+      isBlockDelaySustained = recordLatency(blockScore, latencyNanos);
     }
     return uncommittedBlocks.isEmpty()
         ? 0

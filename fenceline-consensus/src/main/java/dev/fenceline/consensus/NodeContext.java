@@ -79,7 +79,7 @@ final class NodeContext {
                 index, environment.network().getConnection(Principal.ofReplica(group, index))));
       }
     }
-    timeouts = new Timeouts(config, peers, this::listVotingPeers, syncLatency);
+    timeouts = new Timeouts(config, peers, this::listHeardPeers, syncLatency);
     ranking = new LeaderRanking(this);
     candidacy = new Candidacy(this);
   }
@@ -118,6 +118,20 @@ final class NodeContext {
     return peer.hasBeenHeard
         && peer.connection.isConnected()
         && timeouts.getActiveNanos() - peer.lastHeardNanos <= Peer.DOWN_SILENCE_NANOS;
+  }
+
+  List<Peer> listHeardPeers() {
+    return peers.stream().filter(this::isHeard).toList();
+  }
+
+  /**
+   * Returns whether at least 3 peers' clocks, and more than agree with it, are further than {@code
+   * clock_tolerance_ms} from this replica's. It then refuses most leaders' blocks.
+   */
+  boolean isClockSkewed() {
+    List<Peer> heardPeers = listHeardPeers();
+    long skewedCount = heardPeers.stream().filter(peer -> peer.hasSkewedClock).count();
+    return skewedCount >= Quorums.WEAK_QUORUM && 2 * skewedCount > heardPeers.size();
   }
 
   /** Returns the peers that claim to be active, and with which messages pass in both directions. */

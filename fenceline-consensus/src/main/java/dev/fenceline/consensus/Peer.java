@@ -25,6 +25,9 @@ final class Peer {
   /** Whether its latest status says that it is active and hears this replica. */
   boolean claimsToVote;
 
+  /** Whether the time in its latest status was outside {@code clock_tolerance_ms}. */
+  boolean hasSkewedClock;
+
   long claimedHistoryBoundary;
 
   /** The unverified certificates in its latest message that had any. */

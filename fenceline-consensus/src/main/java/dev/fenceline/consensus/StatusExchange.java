@@ -1,6 +1,7 @@
 package dev.fenceline.consensus;
 
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.PeerStatus;
 import dev.fenceline.protocol.wire.SignedPrepareVote;
 import java.util.Arrays;
@@ -13,6 +14,7 @@ final class StatusExchange {
   static final long INTERVAL_NANOS = 1_000_000_000;
 
   private static final long MAX_ROUND_TRIP_NANOS = 2 * INTERVAL_NANOS;
+  private static final long MAX_SYNC_LATENCY_NANOS = 3_600 * INTERVAL_NANOS;
   private static final int RECOVERY_INTERVAL_TICKS = 3;
   private static final int MAX_VOTE_BYTES = 256;
 
@@ -64,7 +66,13 @@ final class StatusExchange {
     peer.claimedVotingRoundTripNanos =
         Math.clamp(status.getVotingRoundTripNanos(), 0, MAX_ROUND_TRIP_NANOS);
     peer.claimedSyncLatencyNanos =
-        Math.clamp(status.getSyncLatencyNanos(), 0, SyncLatency.OVERDUE_NANOS);
+        Math.clamp(status.getSyncLatencyNanos(), 0, MAX_SYNC_LATENCY_NANOS);
+    long nowMillis = context.scheduler.getWallClockMillis();
+    long toleranceMillis = context.config.getSetting(Setting.CLOCK_TOLERANCE_MS);
+    long readDelayMillis = context.timeouts.getMaxReadDelayNanos(link.receivedNanos) / 1_000_000;
+    peer.hasSkewedClock =
+        status.getWallClockMs() > nowMillis + toleranceMillis
+            || status.getWallClockMs() < nowMillis - toleranceMillis - readDelayMillis;
     peer.claimsToVote = status.getIsActive() && status.getHearsRecipient();
     peer.claimedHistoryBoundary = Math.max(0, status.getHistoryBoundary());
     long claimedSequence = peer.claimedProof == null ? 0 : peer.claimedProof.rank().sequence();
@@ -164,10 +172,12 @@ final class StatusExchange {
             .setQuorumRoundTripNanos(context.timeouts.getQuorumRoundTripNanos())
             .setVotingRoundTripNanos(context.timeouts.getVotingRoundTripNanos())
             .setSyncLatencyNanos(context.timeouts.getSyncLatencyNanos())
-            .setIsActive(context.isActive && !context.log.hasOverdueSync())
+            .setIsActive(
+                context.isActive && !context.log.hasOverdueSync() && !context.isClockSkewed())
             .setHearsRecipient(context.isHeard(peer))
             .setHistoryBoundary(context.application.getHistoryBoundary())
             .setLastVote(lastOwnVote)
+            .setWallClockMs(context.scheduler.getWallClockMillis())
             .setClockNanos(nowNanos);
     if (link.peerClockNanos != 0) {
       status.setEchoedClockNanos(link.peerClockNanos + (nowNanos - link.receivedNanos));

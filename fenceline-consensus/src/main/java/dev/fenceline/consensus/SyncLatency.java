@@ -12,11 +12,20 @@ import java.util.Deque;
 final class SyncLatency {
   static final long OVERDUE_NANOS = 5_000_000_000L;
 
+  /** A lower median hardly extends the timeouts, so it is not measured again in an idle log. */
+  private static final long SLOW_NANOS = 20_000_000;
+
+  /** An idle log waits for this many medians before a measurement, which may delay a vote. */
+  private static final int IDLE_MEDIAN_COUNT = 8;
+
+  private static final long MIN_IDLE_NANOS = 5_000_000_000L;
+
   private final Deque<Long> pendingStartNanos = new ArrayDeque<>();
   private final Scheduler scheduler;
   private final long[] sampleNanos = new long[3];
   private int nextSampleIndex;
   private long medianNanos;
+  private long lastSampleNanos;
   private boolean isMeasuring;
 
   SyncLatency(Scheduler scheduler) {
@@ -33,6 +42,14 @@ final class SyncLatency {
         && scheduler.getMonotonicNanos() - pendingStartNanos.getFirst() > OVERDUE_NANOS;
   }
 
+  /** Returns whether the median is high, and no sync has confirmed it recently. */
+  boolean isStale() {
+    return medianNanos > SLOW_NANOS
+        && pendingStartNanos.isEmpty()
+        && scheduler.getMonotonicNanos() - lastSampleNanos
+            > Math.max(MIN_IDLE_NANOS, IDLE_MEDIAN_COUNT * medianNanos);
+  }
+
   /** Returns the callback for a sync that starts now. The log runs the callbacks in order. */
   Runnable measureSync(Runnable onDurable) {
     pendingStartNanos.add(scheduler.getMonotonicNanos());
@@ -45,8 +62,8 @@ final class SyncLatency {
     isMeasuring = true;
     return () -> {
       isMeasuring = false;
-      sampleNanos[nextSampleIndex] =
-          scheduler.getMonotonicNanos() - pendingStartNanos.removeFirst();
+      lastSampleNanos = scheduler.getMonotonicNanos();
+      sampleNanos[nextSampleIndex] = lastSampleNanos - pendingStartNanos.removeFirst();
       nextSampleIndex = (nextSampleIndex + 1) % sampleNanos.length;
       long[] sorted = sampleNanos.clone();
       Arrays.sort(sorted);

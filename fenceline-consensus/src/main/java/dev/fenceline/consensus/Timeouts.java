@@ -11,7 +11,8 @@ import java.util.function.ToLongFunction;
 /**
  * The failure detector's clock and timeouts. They adapt to what the leader cannot influence: this
  * replica's own stalls and voting latency, the round trips and syncs within a quorum, and the
- * clients' load. So a leader cannot raise its own timeout by being slow.
+ * clients' load. So a leader cannot raise its own timeout by being slow. If those estimates are too
+ * low for 3 leaders in a row, a {@link TimeoutBackoff} extends the commit timeout.
  */
 final class Timeouts {
   private static final int TICKS_PER_TIMEOUT = 7;
@@ -30,13 +31,17 @@ final class Timeouts {
   /** A stalled leader relays nothing, so the load factor must outlast a stall. */
   private static final double LOAD_MEMORY_SECONDS = 10;
 
+  /** An epoch's first block takes 3 syncs and 3 round trips, and a sync may wait for another. */
+  private static final int BACKOFF_MAXIMUM_ROUNDS = 8;
+
+  private final TimeoutBackoff backoff = new TimeoutBackoff();
   private final long baseNanos;
   private final long maximumNanos;
   private final long slowMarginNanos;
   private final long pacingNanos;
   private final long proofDelayNanos;
   private final List<Peer> peers;
-  private final Supplier<List<Peer>> votingPeerSupplier;
+  private final Supplier<List<Peer>> heardPeerSupplier;
   private final SyncLatency syncLatency;
   private final long[] recentTickNanos = new long[TICKS_PER_TIMEOUT];
   private int oldestTickIndex;
@@ -50,12 +55,13 @@ final class Timeouts {
   private long votingRoundTripNanos;
   private long groupRoundTripNanos;
   private long quorumSyncLatencyNanos;
+  private long slowestRoundNanos;
   private long remainingWarmUpBlockCount = WARM_UP_BLOCK_COUNT;
 
   Timeouts(
       ClusterConfig config,
       List<Peer> peers,
-      Supplier<List<Peer>> votingPeerSupplier,
+      Supplier<List<Peer>> heardPeerSupplier,
       SyncLatency syncLatency) {
     this.syncLatency = syncLatency;
     baseNanos = config.getSetting(Setting.LEADER_TIMEOUT_MS) * 1_000_000;
@@ -69,7 +75,7 @@ final class Timeouts {
                 + config.getSetting(Setting.COMMIT_PROOF_INTERVAL_US))
             * 1_000;
     this.peers = peers;
-    this.votingPeerSupplier = votingPeerSupplier;
+    this.heardPeerSupplier = heardPeerSupplier;
   }
 
   long getTickNanos() {
@@ -123,11 +129,35 @@ final class Timeouts {
    */
   private void updateQuorumLatencies() {
     roundTripNanos = selectQuorumValue(peers, peer -> peer.roundTripNanos);
-    List<Peer> votingPeers = votingPeerSupplier.get();
+    List<Peer> heardPeers = heardPeerSupplier.get();
+    List<Peer> votingPeers = heardPeers.stream().filter(peer -> peer.claimsToVote).toList();
     votingRoundTripNanos = selectQuorumValue(votingPeers, peer -> peer.roundTripNanos);
     long claimedNanos = selectQuorumValue(votingPeers, peer -> peer.claimedVotingRoundTripNanos);
     groupRoundTripNanos = Math.max(roundTripNanos, Math.max(votingRoundTripNanos, claimedNanos));
-    quorumSyncLatencyNanos = selectQuorumValue(votingPeers, peer -> peer.claimedSyncLatencyNanos);
+    quorumSyncLatencyNanos = selectQuorumValue(votingPeers, Timeouts::getBoundedSyncLatencyNanos);
+    slowestRoundNanos = estimateSlowestRoundNanos(heardPeers);
+  }
+
+  /**
+   * Returns a round of the slowest member, which no liar can lower. A liar can raise it by no more
+   * than the bounds of a round trip and a sync.
+   */
+  private long estimateSlowestRoundNanos(List<Peer> heardPeers) {
+    long syncNanos =
+        Math.max(
+            getSyncLatencyNanos(),
+            selectQuorumValue(heardPeers, peer -> peer.claimedSyncLatencyNanos));
+    long linkNanos = 0;
+    for (Peer peer : heardPeers) {
+      syncNanos = Math.max(syncNanos, getBoundedSyncLatencyNanos(peer));
+      linkNanos =
+          Math.max(linkNanos, Math.max(peer.roundTripNanos, peer.claimedVotingRoundTripNanos));
+    }
+    return syncNanos + linkNanos;
+  }
+
+  private static long getBoundedSyncLatencyNanos(Peer peer) {
+    return Math.min(peer.claimedSyncLatencyNanos, SyncLatency.OVERDUE_NANOS);
   }
 
   /** Returns the fourth smallest value, or 0 if there are fewer than 4 {@code candidates}. */
@@ -143,6 +173,25 @@ final class Timeouts {
   /** Records how long this replica took to run a due timer, or to make a vote durable. */
   void recordDelay(long delayNanos) {
     peakDelayNanos = Math.max(peakDelayNanos, Math.min(delayNanos, MAX_SAMPLE_NANOS));
+  }
+
+  /** Records that this replica's own timers find the leader too slow. */
+  void recordTimeout() {
+    backoff.recordTimeout();
+  }
+
+  void recordEpochEnd(int leaderIndex, long uncommittedEpochCount) {
+    backoff.recordEpochEnd(leaderIndex, uncommittedEpochCount, activeNanos);
+  }
+
+  void recordCommitLatency(long latencyNanos, boolean isPersistentlySlow) {
+    backoff.recordLatency(
+        latencyNanos, getUndoubledTimeoutNanos(), isPersistentlySlow, activeNanos);
+  }
+
+  /** Returns whether persistent delay is excused, because the last leaders were no faster. */
+  boolean isBackoffInEffect() {
+    return backoff.isInEffect(activeNanos);
   }
 
   void recordClientBytes(long byteCount) {
@@ -181,9 +230,13 @@ final class Timeouts {
   }
 
   /** Returns the time allowed for a commit after {@code failedEpochCount} epochs without one. */
-  long getCommitTimeoutNanos(long failedEpochCount) {
-    long timeoutNanos = scaleForLoad(scaleForWarmUp(baseNanos) + 6 * getRoundNanos());
-    return Math.min(maximumNanos, timeoutNanos << Math.clamp(failedEpochCount, 0, 10));
+  long getCommitTimeoutNanos(long failedEpochCount, boolean isFirstBlock) {
+    int backoffCount = backoff.getDoublingCount(isFirstBlock, activeNanos);
+    long limitNanos =
+        Math.max(maximumNanos, backoffCount > 0 ? BACKOFF_MAXIMUM_ROUNDS * slowestRoundNanos : 0);
+    int doublingCount =
+        Math.clamp(failedEpochCount, backoffCount, TimeoutBackoff.MAX_DOUBLING_COUNT);
+    return Math.min(limitNanos, getUndoubledTimeoutNanos() << doublingCount);
   }
 
   /** Returns the age above which an uncommitted block counts toward a slow leader's score. */
@@ -199,6 +252,10 @@ final class Timeouts {
 
   long getFetchTimeoutNanos() {
     return Math.min(maximumNanos, scaleForWarmUp(baseNanos / 2) + 3 * getRoundNanos());
+  }
+
+  private long getUndoubledTimeoutNanos() {
+    return scaleForLoad(scaleForWarmUp(baseNanos) + 6 * getRoundNanos());
   }
 
   private long getRoundNanos() {

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class LeaderChangeTests {
   private final TestGroup group = TestGroup.createWarm(Map.of());
@@ -39,9 +38,6 @@ final class LeaderChangeTests {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Every leader is deposed before a sync that outlasts max_leader_timeout_ms ends",
-      withExceptions = AssertionError.class)
   void commitsWhileEverySyncOutlastsTheLongestTimeout() {
     TestGroup slow = TestGroup.createWarm(Map.of());
     slow.syncNanos = 10 * SECOND;

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The timeouts cover the links and disks that every quorum needs, and no others. */
 final class SlowLinkTests {
@@ -56,9 +55,6 @@ final class SlowLinkTests {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The timeouts count a member that reports as active, although it casts no vote",
-      withExceptions = AssertionError.class)
   void keepsLeaderWithANonvotingMemberAndOneDistantFollower() {
     group.getReplica(6).kill();
     group.filter =

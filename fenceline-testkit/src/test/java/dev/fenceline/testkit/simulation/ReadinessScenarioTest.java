@@ -114,6 +114,26 @@ final class ReadinessScenarioTest {
         () -> running.stream().map(ReplicaNode::getStatus).allMatch(Readiness::isReady));
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, -30, 6", "0, 3, 6", "1, -30, 5", "2, -30, 0"})
+  void reportsASkewedClockInAnIdleGroupUntilItIsSet(
+      int stoppedCount, long offsetSeconds, int expectedReadyCount) {
+    List<ReplicaNode> replicas = scenario.cluster.listReplicas(0);
+    replicas.subList(1, 1 + stoppedCount).forEach(Node::kill);
+    List<ReplicaNode> running = replicas.stream().filter(Node::isRunning).toList();
+    ReplicaNode skewed = replicas.getLast();
+    skewed.getHost().moveClock(1_000 * offsetSeconds);
+    scenario.cluster.runFor(DETECTION_TIME);
+
+    assertThat(running)
+        .filteredOn(node -> Readiness.isReady(node.getStatus()))
+        .hasSize(expectedReadyCount);
+    assertThat(skewed.getStatus().getRecoveryCause()).contains("clock_tolerance_ms");
+    skewed.getHost().moveClock(-1_000 * offsetSeconds);
+    scenario.cluster.runFor(DETECTION_TIME);
+    assertThat(running).map(ReplicaNode::getStatus).allMatch(Readiness::isReady);
+  }
+
   private List<ReplicaStatus> listStatuses() {
     return scenario.cluster.listReplicas(0).stream().map(ReplicaNode::getStatus).toList();
   }

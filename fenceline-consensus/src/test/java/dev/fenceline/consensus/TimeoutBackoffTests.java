@@ -1,0 +1,163 @@
+package dev.fenceline.consensus;
+
+import static dev.fenceline.consensus.EventQueue.MILLISECOND;
+import static dev.fenceline.consensus.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Timeouts that 3 leaders have missed grow, whatever the members claim, and shrink again. */
+final class TimeoutBackoffTests {
+  private static final long MAX_HEALTHY_TIMEOUT_NANOS = 400 * MILLISECOND;
+
+  private final TestGroup group = TestGroup.createWarm(Map.of());
+
+  /** Each change follows the backoff's lifetime, or is a return to a preferred leader. */
+  @ParameterizedTest
+  @CsvSource({"15, 0", "40, 0", "100, 0", "300, 0", "900, 0", "0, 60", "0, 1200", "0, 6000"})
+  void rarelyChangesLeaderBehindANonvotingMember(long delayMillis, long syncMillis) {
+    hideSlowFollower(delayMillis, syncMillis);
+    group.runLoad(100 * SECOND, 200 * MILLISECOND);
+    List<String> causes = group.getReplica(2).application.epochCauses;
+    causes.clear();
+
+    for (int count = 0; count < 60; count++) {
+      group.runLoad(10 * SECOND, 200 * MILLISECOND);
+    }
+
+    assertThat(causes).hasSizeLessThanOrEqualTo(8);
+    group.commitRequest(5 * SECOND + 8 * (delayMillis + syncMillis) * MILLISECOND);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 3", "2, 1"})
+  void commitsWhileAQuorumNeedsSyncsOfHalfAMinute(int killedCount, int slowCount) {
+    group.replicas.subList(1, 1 + killedCount).forEach(TestReplica::kill);
+    Arrays.fill(group.extraSyncNanos, 7 - slowCount, 7, 30 * SECOND);
+    for (int count = 0; count < 3; count++) {
+      group.commitRequest(900 * SECOND);
+    }
+  }
+
+  @Test
+  void restoresTheTimeoutAfterTheLinkRecovers() {
+    raiseBackoff();
+    group.healNetwork();
+    group.runLoad(140 * SECOND, 100 * MILLISECOND);
+    assertThat(getMedianTimeoutNanos()).isLessThan(MAX_HEALTHY_TIMEOUT_NANOS);
+
+    long epoch = group.getHighestEpoch();
+    group.extraDelayNanos[group.getLeaderIndex()] = 100 * MILLISECOND;
+    group.runLoad(4 * SECOND, 5 * MILLISECOND);
+    assertThat(group.getHighestEpoch()).isGreaterThan(epoch);
+  }
+
+  @Test
+  void replacesPausedLeaderAsSoonAsWithoutABackoff() {
+    raiseBackoff();
+    group.healNetwork();
+    group.getReplica(6).start();
+    group.runFor(4 * SECOND);
+    assertThat(getMedianTimeoutNanos()).isGreaterThan(2 * SECOND);
+
+    group.getReplica(group.getLeaderIndex()).pause();
+
+    assertThat(group.commitRequest(SECOND)).isLessThan(450 * MILLISECOND);
+  }
+
+  @Test
+  void deposesALeaderThatExploitsTheBackoffWithinItsLifetime() {
+    raiseBackoff();
+    group.healNetwork();
+    int faultyIndex = group.getLeaderIndex();
+    // It delays its blocks, and conceals that from every estimate and from its own candidacy.
+    group.extraDelayNanos[faultyIndex] = 300 * MILLISECOND;
+    group.getReplica(6).start();
+    group.filter =
+        (_, recipientIndex, message) ->
+            recipientIndex == faultyIndex && message.hasStatus()
+                ? message.toBuilder()
+                    .setStatus(message.getStatus().toBuilder().clearOffersToLead())
+                    .build()
+                : message;
+    group.runLoad(60 * SECOND, 100 * MILLISECOND);
+    assertThat(group.getLeaderIndex()).isEqualTo(faultyIndex);
+
+    group.runLoad(120 * SECOND, 100 * MILLISECOND);
+
+    assertThat(group.getLeaderIndex()).isNotEqualTo(faultyIndex);
+  }
+
+  @Test
+  void startsNoBackoffForTwoFaultyLeadersAndRequestedHandovers() {
+    group.filter =
+        (senderIndex, recipientIndex, message) -> {
+          if (senderIndex <= 1 && message.hasProposal()) {
+            return null;
+          }
+          return senderIndex == 0 && recipientIndex != group.getLeaderIndex() && message.hasStatus()
+              ? message.toBuilder()
+                  .setStatus(message.getStatus().toBuilder().setRequestsHandover(true))
+                  .build()
+              : message;
+        };
+    for (int count = 0; count < 30; count++) {
+      group.runLoad(SECOND, 100 * MILLISECOND);
+      assertThat(getMedianTimeoutNanos()).isLessThan(4 * MAX_HEALTHY_TIMEOUT_NANOS);
+    }
+    assertThat(group.getReplica(6).application.enteredEpochCount).isGreaterThan(4);
+    assertThat(getMedianTimeoutNanos()).isLessThan(MAX_HEALTHY_TIMEOUT_NANOS);
+  }
+
+  @Test
+  void restoresTheTimeoutOfAnIdleGroupAfterItsDisksRecover() {
+    Arrays.fill(group.extraSyncNanos, 100 * MILLISECOND);
+    group.runLoad(5 * SECOND, 100 * MILLISECOND);
+    group.runFor(30 * SECOND);
+    assertThat(getMedianTimeoutNanos()).isGreaterThan(2 * MAX_HEALTHY_TIMEOUT_NANOS);
+
+    Arrays.fill(group.extraSyncNanos, 0);
+    group.runFor(15 * SECOND);
+
+    assertThat(getMedianTimeoutNanos()).isLessThan(MAX_HEALTHY_TIMEOUT_NANOS);
+    int syncCount = group.getReplica(3).disk.syncCount;
+    group.runFor(15 * SECOND);
+    assertThat(group.getReplica(3).disk.syncCount).isEqualTo(syncCount);
+  }
+
+  private void raiseBackoff() {
+    hideSlowFollower(600, 0);
+    group.runLoad(30 * SECOND, 100 * MILLISECOND);
+    assertThat(getMedianTimeoutNanos()).isGreaterThan(2 * SECOND);
+  }
+
+  /** Makes every quorum need replica 4, while replica 5 claims to be a prompt voter. */
+  private void hideSlowFollower(long delayMillis, long syncMillis) {
+    group.getReplica(6).kill();
+    group.filter =
+        (senderIndex, _, message) ->
+            senderIndex == 5
+                ? message.toBuilder().clearPrepareVotes().clearCommitVotes().build()
+                : message;
+    for (int index = 0; index < 6; index++) {
+      group.linkDelayNanos[index][4] = delayMillis * MILLISECOND;
+      group.linkDelayNanos[4][index] = delayMillis * MILLISECOND;
+    }
+    group.extraSyncNanos[4] = syncMillis * MILLISECOND;
+  }
+
+  private long getMedianTimeoutNanos() {
+    long[] timeoutNanos =
+        group.replicas.stream()
+            .filter(TestReplica::isRunning)
+            .mapToLong(replica -> replica.node.getRequestTimeoutNanos())
+            .sorted()
+            .toArray();
+    return timeoutNanos[timeoutNanos.length / 2];
+  }
+}
