@@ -9,6 +9,14 @@ operations reproduced three on real processes. Each entry has the cause, the fix
 | The old data directories continued a lost history. | [ops/6](bug-ops-6-lost-history-extended.md) |
 | Two outcomes with format 2 certificates stopped nothing. | [ops/10](bug-ops-10-format-2-conflict-disables-nothing.md) |
 
-**What remains.** Five faulty members can still extend a lost history, whose blocks look like those that the restore dropped
-(`RestoreEvidenceTest.detectsASecondOutcomeThatExtendsTheLostHistory` is expected to fail). A neighbor
-that accepted a proof by its MACs may hold no evidence. Neither was attempted: both are [beyond the fault model](../docs/fault-model.md).
+**An extended lost history.** A client, a consumer or an `audit` that has the acceptance in its membership log now refuses that
+history. Portable evidence against it is impossible. Five faulty members choose every byte of their blocks, times included. So
+they can sign after the restore exactly the block that they could have signed before it, for a planner that gave its certificate
+to no holder. The restore may decide such a decision again, and an alarm would disable an honest group. The order in which a
+verifier sees the two does not help, since a certificate can be shown at any later time.
+`RestoreEvidenceTest.detectsASecondOutcomeThatExtendsTheLostHistory` is expected to fail.
+
+A rule on commit timestamps above the restart epoch was rejected on paper. It catches only honest replicas, which now stop, and a
+fast clock before the failure would raise a false alarm.
+
+**Not attempted.** A neighbor that accepted a proof by its MACs may hold no evidence. That is [beyond the fault model](../docs/fault-model.md).

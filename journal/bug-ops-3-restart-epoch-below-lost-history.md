@@ -7,13 +7,18 @@ committed.
 **Cause.** A block counts as lost only below the restart epoch. The lost history had a higher one, so it passed for the
 new history.
 
-**Fix.** If the external service, a certificate or another group knows a history that has passed the restart epoch, the
-acceptance reports a conflict before it signs anything. No option overrides that.
+**First fix.** If the external service, a certificate or another group knows a history that has passed the restart epoch,
+the acceptance reports a conflict before it signs anything. That left out a group with no such holder, on new hosts.
 
-**Test.** `RestoreAcceptanceTest.refusesARestartEpochBelowThatOfAnEarlierRestore`.
+**Fix.** The acceptance records each restore in the membership log, which is in the operator's cluster file and on every
+host. `restore` refuses an epoch that is not above the log's, the acceptance treats the log as a holder, and a replica
+that was restored with a lower epoch stops once it learns the change.
 
-**Cost.** Another restore. The epoch still rests on the clock if no holder knows the earlier restore.
+**Tests.** `RestoreAcceptanceTest.refusesARestartEpochBelowThatOfAnEarlierRestore`,
+`RestoreLimitsTest.declaresTheLossOfAnEarlierRestoreThatNoHolderKnows`, and `ReplacedBlockIT` for `restore`.
 
-**Still open.** With no such holder, and on hosts without the earlier `.restart-epoch` file, the group resumes and its
-receipts do not declare the earlier restore's blocks as lost.
-`RestoreLimitsTest.declaresTheLossOfAnEarlierRestoreThatNoHolderKnows` is expected to fail.
+**Cost.** One membership change for each restore. After an accepted restore with a fast clock, no other is possible
+until the time has passed its epoch.
+
+**What no fix can do.** Suppose that the operator's directory and every host predate the first restore. Restoring at time 100
+after a restore at 200 then gives every process the same inputs as a first restore at 100, which must succeed.

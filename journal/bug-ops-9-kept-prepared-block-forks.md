@@ -1,21 +1,25 @@
-# ops/9: the proof of a replaced block was called unreachable
+# ops/9: keeping a replaced block forked the group
 
 Found by a model-run tester of the operator's tools. A backup of a deposed leader was restored with
 `--keep-prepared-blocks`. The acceptance called the external service unreachable and advised `--ignore-unreachable`,
 with which the group forked.
 
-**Cause.** Every failure to read a holder was reported alike, also a certified block that contradicts the cut.
-Certificates at or below the cut were not compared at all.
+**Cause.** Every failure to read a holder was reported alike. Besides, the first block after the restart committed the kept
+block as its ancestor, before anything had checked it.
 
-**Fix.** A record that does not continue the last kept block is a conflict, and so is a receipt at or below the cut with
-a higher epoch than that block's, since only a later leader can replace a block. The report says to restore again
-without the prepared blocks, and no option overrides it.
+**First fix.** A holder that contradicts the cut is a conflict, which no option overrides. But a process with the rival
+receipt raised the fork alarm before that refusal, and the rerun of the script ended with `GROUP_DISTRUSTED`.
 
-**Test.** `RestoreAcceptanceTest.neverResumesWithABlockThatTheGroupHasReplaced`.
+**Fix.** Under rules version 3, an unsigned restore names the epoch of its cut. A proof that ends in such a provisional
+receipt certifies no verdict, vote, effect or read of a kept block, in the Java and the Node verifier, and a subscription
+takes it only once its head declares the same cut. So it can safely contradict nothing that a later epoch signed. Silencing only
+the alarm was rejected: 5 faulty members could have certified a rival block unnoticed. The field also keeps earlier
+certificates valid, and stored blocks replay as before.
 
-**Cost.** One more page is read. A certificate above the cut cannot show the conflict by itself. The
-suspended group has already certified the kept block, so a process that holds the rival receipt can raise the fork
-alarm before the acceptance. The rerun of the script ended that way, with `GROUP_DISTRUSTED`.
+**Tests.** `RestoreLimitsTest.raisesNoForkAlarmBeforeTheAcceptanceOfAReplacedBlock`,
+`RestoreEvidenceTest.certifiesAndContradictsNothingWithAReplacedBlockUntilTheAcceptance`,
+`EffectConsumerTest.deliversNoBlockThatOnlyARefusedRestoreProves` and
+`RestoreAcceptanceTest.neverResumesWithABlockThatTheGroupHasReplaced`.
 
-**Still open.** `RestoreLimitsTest.raisesNoForkAlarmBeforeTheAcceptanceOfAReplacedBlock` shows that alarm, and is
-expected to fail. The two receipts do conflict, so a fix must keep the group from certifying the block.
+**Cost.** Other groups get the results of a kept prepared block only when they ask after the acceptance. If no holder has the
+rival block, the acceptance succeeds, and the fork is real.

@@ -1,19 +1,18 @@
-# review/70: a second restore drops the mark of a missing part
+# review/70: a second restore dropped the mark of a missing part
 
-Found by `RandomRestoreTest`. **Open.** A home and a participant are restored, and the participant resumes first. The
+Found by `RandomRestoreTest`. A home and a participant are restored, and the participant resumes first. The
 home's acceptance then imports a commit, and marks its part in the participant as missing. The participant is restored
-again, from a backup between its resumption and that mark, and then has neither the part nor the mark.
+again, from a backup between its resumption and that mark, and then had neither the part nor the mark. By the code of
+`Compensator`, a compensation then failed with the retryable `UNAVAILABLE` each time.
 
-**Effect.** The outcome stands, and the home's acceptance has reported the loss. `awaitApplied` still fails with
-`EFFECTS_LOST`, because the outcome lists the part. A compensation fails with the retryable `UNAVAILABLE` each time,
-where it should reverse the surviving parts. Only the missing mark is tested; these two errors follow from `BranchParts`
-and `Compensator`. Reverse the surviving parts with an ordinary decision.
-
-**Cause.** An acceptance looks for missing parts only among the commits whose timestamps are above the backup's clock.
+**Cause.** An acceptance looked for missing parts only among the commits whose timestamps are above the backup's clock.
 This commit is older than the backup, and only its mark is newer.
 
-**Fix.** None. It needs either an import of lost marks, or a check of every retained commit of the other groups.
+**Fix.** The survey already reads the other groups' results. It now also collects older commits whose verdict does not name
+the winning attempt, as that of an import never does. The acceptance reports and marks each whose part is absent, unless it is
+marked already or past retention, so that an operator is not told again to commit those effects.
 
-**Test.** `RestoreLimitsTest.remembersAMissingPartThatAnotherGroupsAcceptanceHasMarked`, expected to fail.
-`RandomRestoreTest` excused an absent mark in any participant once an earlier round had reported the decision. It now
-excuses only a mark that another group's acceptance set in a block that a restore dropped, and 1,000 seeds pass.
+**Tests.** `RestoreLimitsTest.remembersAMissingPartThatAnotherGroupsAcceptanceHasMarked`. `RandomRestoreTest` no longer
+excuses a dropped mark, and 1,000 seeds pass.
+
+**Cost.** One more inspection for each 256 such commits, and a new field in its answer under rules version 3.
