@@ -1,17 +1,27 @@
 # A retired key can complete the certificate of a dropped block
 
-Found by a model-run review of the documents. docs/membership.md both denied and admitted it. Two honest replicas can sign a block
-that the group then drops. With 2 faulty members and one stolen, retired key, that makes 5 signatures below the pin.
+Found by a model-run review of the documents. docs/membership.md both denied and admitted it. Two honest replicas could sign a block
+that the group then dropped. With 2 faulty members and one stolen, retired key, that made 5 signatures below the pin.
 
-**Cause.** Until 3 keys of a set are retired, any 5 of its signatures count below the pin.
+**Cause.** A commit vote needed only the voter's own certificate, and until 3 keys of a set are retired, any 5 of its signatures count below the pin.
 
-**Fix.** Partly fixed. Both offline verifiers now reject a block if the saved receipts lead from another one with its sequence to
-a pin, and `member rotate` saves those receipts. Without receipts no fix is possible: the forged certificate and a genuine one
-with the same signers differ only in whether their receipt is an ancestor of the pin. Requiring that chain from the first rotation
-on would invalidate most stored certificates for anyone who holds only the cluster file. So for running members, and for verifiers
-without receipts, a stolen key counts as a faulty member in the epochs in which it signed.
+**Fix.** A commit vote now [waits for 5 confirmations](bug-limit-2-rollback-and-later-liar.md). Three of those are honest, and any 5 reports include
+one of them, so a dropped block has no honest commit vote. Two liars and two retired keys are 4 signatures, and the third retirement expires the set.
+Both offline verifiers also reject a block if the saved receipts lead from another one with its sequence to a pin.
 
-**Test.** `ReceiptFileIT.rejectsADroppedBlockThatARetiredKeyHasSigned`, and `certificate.test.mjs`.
-`rejectsADroppedBlockWithoutSavedReceipts` is expected to fail.
+**Test.** `ForgottenSignatureTests.castsNoHonestCommitVoteForDroppedBlock` finds 2 honest votes without the wait. `key_change.pml` now has two epochs in its
+first key set: it violates agreement without the wait, and has no violation in 7,980,096 states with it. `ReceiptFileIT.rejectsADroppedBlockThatARetiredKeyHasSigned`
+and `certificate.test.mjs` cover the receipts.
 
-**Cost.** Verifying a certificate of a replaced key set reads the receipts file.
+**What remains.** Honest votes for a dropped block still exist if an earlier release signed them, or if an honest replica is still in the old epoch when the keys are stolen.
+Two liars and two retired keys are then a quorum with it. It cannot refuse: it sees the same messages as in a run in which no key was replaced and its
+2 other peers are down, and there it must vote. A verifier without receipts cannot refuse either. The forged certificate and a genuine one with the same
+signers, epoch and sequence differ only in whether their receipt is an ancestor of the pinned hash. `rejectsADroppedBlockWithoutSavedReceipts` is expected to fail.
+
+| considered, not built | why not |
+| --- | --- |
+| Require the chain from the first retirement on. | Most stored certificates would stop verifying for anyone who holds only the cluster file. |
+| List each epoch's last sequence in the pin. | It covers only the votes of earlier releases, and needs the same receipts, before an urgent eviction. Existing pins lack it. |
+| Retire a second key only once all 6 peers know the first change. | One replica that is down would block the eviction of a liar. |
+
+**Cost.** That of the confirmations. Verifying a certificate of a replaced key set reads the receipts file.

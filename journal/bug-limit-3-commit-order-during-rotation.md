@@ -7,9 +7,12 @@ exception. A tester could not show it with an honest leader, which orders the ch
 client's next commit could get a lower timestamp than its last.
 
 **Fix.** Under rules version 3, the commits and reservations of such a batch are released as `INVALID_ATTEMPT`, with the group's
-generation. The client already retries those until the group has caught up. A proof that a restore has voided, or whose keys have
-expired, is still ignored.
+generation. The client already retries those until the group has caught up.
 
-**Test.** `TimestampProofTest`.
+The first fix still ignored a proof of an expired key set. A simulation then reversed the order by 206 ms: the verdict was withheld, the
+participant's clocks stepped back, and the home replaced 3 keys. Such a batch is now released too, and the client retries it. A proof that a restore has voided, or
+an expired one of a release, is still ignored, since no commit precedes the batch.
+
+**Test.** `TimestampProofTest`, and `KeyReplacementScenarioTest.ordersAClientsNextCommitAfterOneWhoseKeySetHasExpired`.
 
 **Cost.** Such attempts wait until the group has applied the change, or until its clock has passed the timestamp.

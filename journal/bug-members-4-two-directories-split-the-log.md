@@ -14,3 +14,11 @@ applied change, and the wait compares it. A command that learns a rival change b
 
 **Cost.** Two status fields and one request field. A command asks every group before it signs. The lock cannot help if a command
 dies with a change that only some replicas have, or if two commands reach disjoint groups; docs/membership.md gives the repair.
+
+**Disjoint groups.** No fix keeps changes available while a group is down. A copy that reaches only one group sees the same as a single directory whose other
+groups are down, where it must sign. Each group then certifies results under its own change, which neither can undo.
+
+**A failed attempt.** In a prototype, a replica dropped its learned changes when a certified block of its group had another one. The expected-to-fail test
+passed. But if the dropped change replaced a key, the replica had already entered its start epoch, which it may never leave. It stayed `ACTIVE` in epoch 1,000,000
+beside peers in epoch 0, and the group committed nothing once 2 others were stopped. That is worse than stopping with an error, so the prototype was discarded.
+The manual repair had the same gap, and now includes an empty data directory for that case.

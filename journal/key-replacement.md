@@ -49,8 +49,8 @@ A scenario checks the epoch in which it rejoins, but no model or seed has shown 
 
 A consumer cannot hold days of blocks until it reaches a pin, so it asks 3 current replicas for each page's last receipt.
 
-`key_change.pml` has no violation in 256,131 states, and one without each of four rules. It has one epoch for each key set. With several, a retired key and 2 faulty
-members can add to 2 honest votes for a dropped block below the pin. Expiring a set at its first retirement would close that, but every certificate and vote
+`key_change.pml` had no violation in 256,131 states, and one without each of four rules. It had one epoch for each key set. With several, a retired key and 2 faulty
+members could add to 2 honest votes for [a dropped block below the pin](bug-limit-1-retired-key-completes-dropped-block.md). Expiring a set at its first retirement would close that, but every certificate and vote
 in flight would then expire with each replacement.
 
 ## On real processes

@@ -71,13 +71,19 @@ final class Authorizer {
     return verifier.hasExpiredKeys(certificate.getProof());
   }
 
-  /** Returns false if {@code certificate} is forged, or needs a change that is not applied yet. */
-  boolean hasKnownSigners(Certificate certificate) {
+  /**
+   * Returns whether a refused {@code certificate} may still be that of a commit: it needs a change
+   * that is not applied yet, or its key set has expired. A restore's loss is owed no order.
+   */
+  boolean mayProveCommit(Certificate certificate) {
     try {
-      verifier.withoutPins().verifyCertificate(certificate);
-      return true;
+      CertificateVerifier.CertifiedResult certified =
+          verifier.withoutPins().verifyCertificate(certificate);
+      return hasExpiredKeys(certificate)
+          && !restores.isVoid(certified.receipt())
+          && !certified.result().getVerdict().hasRelease();
     } catch (InvalidCertificateException exception) {
-      return false;
+      return true;
     }
   }
 

@@ -108,10 +108,9 @@ final class ForeignResults {
       state.clock.observeTimestamp(IssuedTimestamps.getIssuedTimestamp(result));
       state.clock.observeTimestamp(result.getVerdict().getRelease().getTimestamp());
     } catch (RefusalException _) {
-      // A commit that a restore has discarded, or that an expired key set proves, is owed no order.
       state.authorizer.setTimestampProofUnknown(
           state.rules.isAtLeast(RulesVersion.V3)
-              && !state.authorizer.hasKnownSigners(proof.getVerdict()));
+              && state.authorizer.mayProveCommit(proof.getVerdict()));
     }
     state.budget.finishRequest(sender);
   }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.Branch;
+import dev.fenceline.client.Decision;
+import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
@@ -20,6 +22,7 @@ import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ReplicaState;
+import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.StreamPage;
 import dev.fenceline.testkit.byzantine.Behavior;
 import dev.fenceline.testkit.byzantine.FaultyBehavior;
@@ -229,6 +232,47 @@ class KeyReplacementScenarioTest {
 
     scenario.awaitCommit(commit);
     scenario.awaitSettlement();
+  }
+
+  @Test
+  void ordersAClientsNextCommitAfterOneWhoseKeySetHasExpired() {
+    replicas.forEach(replica -> replica.getHost().moveClock(200));
+    Runnable passVerdicts =
+        scenario.dropFrames(
+            (sender, receiver, frame) ->
+                sender.isReplicaOf(0) && receiver.isReplicaOf(1) && !frame.hasMembershipChange());
+    DecisionId nextId =
+        new DecisionId(ClusterPlan.getZone(1), Scenario.createId("next").date(), "next");
+    Decision next =
+        cluster
+            .getCoordinator(0)
+            .getClient()
+            .launch(
+                nextId,
+                List.of(
+                    Branch.of(
+                        new Effect.ExternalCommand(ClusterPlan.getZone(1) + "/crane", "lift"))));
+    scenario.awaitResult(next.awaitSpeculations());
+    Runnable passFinalizations =
+        scenario.dropFrames(
+            (sender, receiver, frame) ->
+                sender.role() == Principal.Role.COORDINATOR
+                    && receiver.isReplicaOf(1)
+                    && Scenario.listRequests(frame).stream().anyMatch(Request::hasFinalize));
+    long timestamp =
+        scenario
+            .awaitCommit(scenario.startCommit(0, "call", Scenario.createLease("a", 0, 1)))
+            .commitTimestamp();
+    // The participant's clocks stay below that timestamp.
+    cluster.listReplicas(1).forEach(replica -> replica.getHost().moveClock(-3_600_000));
+    expireKeySet(0);
+    passFinalizations.run();
+
+    var commit = next.commit();
+    cluster.runFor(Duration.ofSeconds(1));
+    passVerdicts.run();
+
+    assertThat(scenario.awaitCommit(commit).commitTimestamp()).isGreaterThan(timestamp);
   }
 
   @Test

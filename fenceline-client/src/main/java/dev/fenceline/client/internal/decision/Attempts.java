@@ -6,6 +6,7 @@ import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.client.internal.group.CommitWindow;
 import dev.fenceline.client.internal.group.GroupSession;
 import dev.fenceline.client.internal.group.GroupSessions;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.runtime.Environment;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Plans a client's attempts, from what it has learned of its earlier ones. */
@@ -56,6 +58,13 @@ final class Attempts {
 
   int getGeneration() {
     return environment.membership().getConfig().getGeneration();
+  }
+
+  /** A group releases the attempts that carry such a proof until it has the proven verdict. */
+  boolean hasExpiredTimestampProof(AttemptPlan plan) {
+    CertificateVerifier verifier = environment.createVerifier();
+    return Stream.concat(Stream.of(plan.home()), plan.participants().stream())
+        .anyMatch(session -> session.submitter.hasExpiredTimestampProof(verifier));
   }
 
   CommitWindow getCommitWindow(int group) {

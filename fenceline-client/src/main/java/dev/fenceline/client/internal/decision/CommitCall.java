@@ -278,7 +278,9 @@ final class CommitCall extends PendingCall<Outcome>
       }
       case INVALID_ATTEMPT -> {
         // An expiry beyond the cap is invalid too, and a new reading of the group's clock cures it.
-        if (!spansMembershipChange(release) && ++invalidAttemptCount == MAX_INVALID_ATTEMPTS) {
+        if (!spansMembershipChange(release)
+            && !attempts.hasExpiredTimestampProof(ended.plan)
+            && ++invalidAttemptCount == MAX_INVALID_ATTEMPTS) {
           fail(
               new FencelineException(
                   FencelineException.Code.INVALID_ARGUMENT,

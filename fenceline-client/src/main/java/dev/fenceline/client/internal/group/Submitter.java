@@ -3,6 +3,7 @@ package dev.fenceline.client.internal.group;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.batch.IssuedTimestamps;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Submit;
@@ -69,6 +70,12 @@ public final class Submitter implements Batcher.Queue {
     if (timestampProof == null || proof.getTimestamp() > timestampProof.getTimestamp()) {
       timestampProof = proof;
     }
+  }
+
+  /** Returns whether the batches carry a timestamp proof of an expired key set. */
+  public boolean hasExpiredTimestampProof(CertificateVerifier verifier) {
+    return timestampProof != null
+        && verifier.hasExpiredKeys(timestampProof.getVerdict().getProof());
   }
 
   @Override

@@ -1,6 +1,6 @@
-# A damaged last line stopped `save-receipts`
+# ops/26: a damaged last line stopped `save-receipts`
 
-Found by a model-run review of the code, and reproduced against scripted replicas. After damage to the end of a receipts file, every
+Found by a model-run review of the code, and reproduced by a model-run tester of the operator's tools. After damage to the end of a receipts file, every
 later save failed. If the line still parsed and had a higher sequence, the command saved nothing and reported success, so the
 receipts were pruned unsaved.
 
