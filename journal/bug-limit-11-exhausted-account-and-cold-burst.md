@@ -10,7 +10,12 @@ committed 82.6% against the reference's 81.3%, in at most 5 attempts and 406 ms.
 cluster, 81 committed within the timeout of 10 s, 1,307 were refused and 2,468 were unknown. The same burst after 50 s at 200
 decisions a second had no refusal and no unknown outcome, and took at most 2.0 s. No answer was wrong. The difference is probably
 compilation, which the simulator does not model.
-`BenchIT.commitsACrossGroupBurstInAColdCluster` runs the burst, and aborts if a decision is refused or unknown.
+
+It is no hang either. Two later runs continued with 100 decisions a second for a minute, at load averages of 92 and 125 on 32 cores.
+With a timeout of 10 s, 3,083 of 9,863 decisions were refused as retryable overload and 25 were unknown. With 120 s, 3,274 were
+refused and none was unknown; commits began in the 7th second and followed the offered rate from the 13th, without a leader change.
+Both passed `check`. Decisions may be delayed or refused, so no promise is broken.
+`BenchIT.answersEveryDecisionOfACrossGroupBurstInAColdCluster` requires that much. It replaces a test that aborted on any refusal.
 
 **The provisional store** refuses launches at its default size of about 4.9 million entries. That size is a setting, and [the
 `fill` measurement](../docs/performance.md) held 10 to 11.5 million. It was not repeated.

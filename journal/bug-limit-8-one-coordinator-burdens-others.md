@@ -1,18 +1,49 @@
-# One coordinator can use up what all share (open)
+# One coordinator could use up what all share
 
 Admitted in [page-loads.md](page-loads.md), [frame-limits.md](frame-limits.md) and
-[resolve-authorization.md](resolve-authorization.md).
+[resolve-authorization.md](resolve-authorization.md). A model-run fixer tried each case.
 
-**A flood did not starve the others.** One coordinator offered 10,000 commits a second to one group, beside 100 decisions a second
-of another. In 20 s the other had no refusal and no unknown outcome, its p99 was 54 ms, and no leader changed (one run of
-`benchmark --profile flood`).
+## Measurements
 
-**The shared limit on tombstones reproduces in the engine.** After one coordinator has filled the 131,072 entries, another's
-attempt that arrives after its own abort is reserved instead of declined. It blocks its resources until its verdict or its expiry.
-No outcome is wrong. A limit for each coordinator was not built: a `Finalize` may come from anyone, and it would change replicated
-rows.
+One coordinator sent its own frames to the 7 processes of a group, with 16 batches in flight. Another started up to 20 small commits
+a second through a gateway. None of those failed. All shared 10 cores of a machine with a load average of 30 to 90, and each row is one run.
 
-**Not tried:** commits without launches on large calendars, batches of 65,536 receipts, floods of status requests, and a disk
-filled by refused requests. No limit on a coordinator's stored bytes exists, for refused requests or for valid commits.
+| the first coordinator's load | seconds | the other's p50, p99 in ms | epochs passed |
+| --- | --- | --- | --- |
+| none | 15 | 17, 59 | 0 |
+| 7.3 million status requests | 15 | 36, 107 | 0 |
+| 960,000 refused requests, which added 80 MiB to each disk | 15 | 39, 118 | 0 |
+| 925,000 aborts, which added 135 MiB | 15 | 21, 69 | 0 |
+| batches of 65,536 receipts | 60 | 552, 1,114 | 0 |
+| `Finalize` with a wrong fifth signature | 60 | 1,003, 2,031 | 27 |
+| the same, after the fix | 60 | 481, 842 | 2 |
+| 256 random bookings in each commit, without launches, among 4.9 million leases | 40 | 60, 4,846 | 10 |
+| the same among 3.9 million, at a load average of 71 | 120 | 1,461, 6,398 | 32 |
 
-**Test.** `TombstoneLimitTest.declinesALateAttemptAfterAnotherCoordinatorHasFilledTheLimit` is expected to fail.
+The last case stays slow, and deposes leaders. A page costs the same units whether or not it is cached, so a lower limit would also
+refuse the blocks of a saturated group. Pacing at admission would not shorten the single block that causes the change. Neither was built.
+
+## Fixes
+
+**Proofs.** `Finalize` and age proofs cost no budget, and an invalid proof cost it once however often it was verified. Under rules
+version 3 each counts, at 8 times the units: one sender gets 192 proofs in a block, not 1,024 or more. Past that, `Finalize` is refused,
+which strands nothing, since replicas order verdicts themselves. Test: `BlockBudgetTest.limitsTheProofsThatOneSenderHasVerifiedInABlock`.
+Cost: a block with more distinct proofs of one coordinator releases its later attempts for a retry.
+
+**Tombstones.** After one coordinator had filled the 131,072 entries, another's attempt that arrived after its own abort was
+reserved until it was resolved. A sender's own verdicts now count against it. Those that replicas forward name no coordinator, so past
+8,192 entries new ones last 1 s instead of 30, and only the verdicts of one second can add up. Test: `TombstoneLimitTest`. Cost: under
+such load, an attempt that arrives over 1 s after its verdict is reserved, and then resolved as before.
+
+**The disk's reserve.** A nearly full group still ordered every `Resolve` and `Finalize`, and the client resolves each refused
+commit. So plain retries stored results until the writes would fail and the replicas exit. Coordinators now share a quarter of
+`min_free_disk_bytes` (`DiskReserve`), counted since the disk became nearly full or the replica started. Test: `DiskReserveScenarioTest`.
+Cost: past its share, a coordinator's lookups fail and its commits are unknown, until the disk has room.
+
+## What stays open
+
+One coordinator can fill the disk above the reserve, and every coordinator's commits are then refused. Not ordering refused requests would
+gain nothing, since valid aborts fill it faster, and they must be kept for the retention. No rule can decide this from the requests. If that
+coordinator is the only one, on a disk that is sized for its load, all must be accepted. If a second one starts later, the same requests
+should have been refused. Only a quota that the operator sets tells the two apart, and that is a new feature.
+`DiskReserveScenarioTest.commitsAfterAnotherCoordinatorHasOfferedADiskOfDecisions` is expected to fail.

@@ -15,7 +15,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -75,17 +74,17 @@ class BenchIT {
     }
   }
 
-  /** An open limit that depends on the host's speed, so a miss aborts the test. */
+  /** How many decisions it refuses depends on the host's speed, but none may hang or be wrong. */
   @Test
-  void commitsACrossGroupBurstInAColdCluster() throws IOException {
+  void answersEveryDecisionOfACrossGroupBurstInAColdCluster() throws IOException {
     runSuccessfully(
         "benchmark --groups 2 --coordinators 4 --profile port --rate 4000 --seconds 1"
-            + " --warmup-seconds 0 --multi-group-share 1 --think-ms 0:0 --no-check"
+            + " --warmup-seconds 0 --multi-group-share 1 --think-ms 0:0 --timeout-ms 180000"
             + " --report ROOT/report.json");
     JsonNode report = readReport("report.json");
-    int failedCount = report.required("refused").asInt() + report.required("unknown").asInt();
-    Assumptions.assumeTrue(
-        failedCount == 0, "a cold cluster refused or timed out failedCount=" + failedCount);
+    assertThat(report.required("unknown").asInt()).isZero();
+    assertThat(report.required("committed").asInt()).isPositive();
+    assertThat(report.required("is_check_passed").asBoolean()).isTrue();
   }
 
   private void runTwoShares() {
