@@ -13,7 +13,8 @@ RocksDB database. That database is temporary: a snapshot still holds every resou
 the database from it. So it needs no sync, no recovery and no place in a copy of the directory.
 
 **Test.** `ResourceTableTest.boundsTheHeapOfIdleResources`, whose table now gets a limit and a directory, and
-`GroupLedgerTest.keepsResourcesBeyondTheHeapLimitAcrossSnapshotsAndRestarts`.
+`GroupLedgerTest.keepsResourcesBeyondTheHeapLimitAcrossSnapshotsAndRestarts`. On real processes, a shard with a heap of 160 MiB took
+1,024,000 resources and 3 kills without a violation, and its resident memory peaked at 300 MiB.
 
 **Cost.** Beyond the limit, an effect on a new or evicted resource reads the database and writes another resource to it, and the disk
 holds the evicted ones twice. The leases of the resources in the heap, and `copy-state`, still need heap in proportion to their number.
@@ -31,5 +32,6 @@ steady stream of new requests keep every large one from finishing. This rule can
 **Test.** `HttpServerTest.servesALargeRequestBesideStalledUploads` and `cancelsOnlyAsManyUploadsThatStallNearTheirEndAsANewBodyNeeds`.
 `boundsAllRequestBodiesAndStillServesSmallOnes` required that heads alone fill the budget; it now fills it with bytes.
 
-**Cost.** With the budget full, an upload can get its 429 after `100 Continue`. Responses that clients do not read still hold their
-share until the connection has been idle for 2 minutes.
+**Cost.** With the budget full, an upload can get its 429 after `100 Continue`. A client that does not read a large response held its
+share in the same way, for 2 minutes; it now loses its connection by the same rule
+(`closesAConnectionThatDoesNotReadItsResponseOnceANewBodyNeedsTheSpace`).

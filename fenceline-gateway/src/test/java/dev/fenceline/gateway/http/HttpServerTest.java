@@ -117,6 +117,25 @@ class HttpServerTest {
   }
 
   @Test
+  void closesAConnectionThatDoesNotReadItsResponseOnceANewBodyNeedsTheSpace() throws IOException {
+    String request = "GET /large HTTP/1.1\r\nConnection: close\r\n\r\n";
+    List<Socket> stalled = List.of(sendText(request), sendText(request));
+    for (Socket socket : stalled) {
+      assertThat(readHead(socket)).startsWith("HTTP/1.1 200");
+    }
+
+    await()
+        .until(
+            () -> {
+              nanos.addAndGet(BufferBudget.STALL_TIMEOUT.toNanos());
+              return readHead(sendText(request)).startsWith("HTTP/1.1 200");
+            });
+    assertThat(List.of(readToEnd(stalled.getFirst()), readToEnd(stalled.getLast())))
+        .map(body -> body.length() == BufferBudget.MAX_BYTES * 2 / 5)
+        .containsExactlyInAnyOrder(true, false);
+  }
+
+  @Test
   void answersAPipelinedOversizedRequestInOrder() throws IOException {
     int length = HttpServer.MAX_BODY_BYTES + 1;
     String requests =
