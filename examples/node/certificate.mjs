@@ -54,7 +54,10 @@ export function verifyCertificate(cluster, { bytes, ...readableFields }) {
  * @type {(cluster: Cluster, json: Record<string, any>) => Record<string, any>}
  */
 export function verifyDocument(cluster, json) {
-  if ((json.certificate ?? null) === null) return verifyCertificate(cluster, json);
+  if ((json.certificate ?? null) === null) {
+    const isCompensateResponse = (json.compensation?.certificate ?? null) !== null;
+    return (isCompensateResponse ? verifyCompensation : verifyCertificate)(cluster, json);
+  }
   const fields =
     typeof json.certificate === "string"
       ? verifyBytes(cluster, json.certificate)
@@ -73,6 +76,17 @@ export function verifyDocument(cluster, json) {
       "is_compensation disagrees with the certificate",
     );
   }
+  return fields;
+}
+
+/** @type {(cluster: Cluster, json: Record<string, any>) => Record<string, any>} */
+function verifyCompensation(cluster, json) {
+  const fields = verifyDocument(cluster, json.compensation);
+  checkCondition(
+    fields.decision?.is_compensation === true &&
+      json.status === (fields.outcome === "COMMITTED" ? "REVERSED" : "ABORTED"),
+    "status disagrees with the certificate",
+  );
   return fields;
 }
 

@@ -57,6 +57,17 @@ test("checks the claims of an enclosing response", () => {
   assert.throws(() => verifyDocument(cluster, { decision, certificate }), /decision disagrees/);
 });
 
+test("checks the status of a compensate response", () => {
+  const compensation = { certificate: vectors.valid.aborted_compensation };
+  assert.equal(verifyDocument(cluster, { status: "ABORTED", compensation }).outcome, "ABORTED");
+  for (const certificate of [compensation.certificate, vectors.valid.committed]) {
+    assert.throws(
+      () => verifyDocument(cluster, { status: "REVERSED", compensation: { certificate } }),
+      /status disagrees/,
+    );
+  }
+});
+
 test("checks whether a history line is of a compensation", () => {
   const { decision, bytes } = vectors.valid.committed;
   const line = { home: decision.home, name: decision.name, certificate: bytes };
