@@ -22,7 +22,9 @@ misses a reboot with wrong clocks; a fixed margin makes every group accept and k
 
 **What cannot be told from real time.** A reboot with clocks that are ahead looks like an outage, so both lengthen
 retention. If the group's clocks stay more than the seventh ahead of a caller's for over a retention period, its dates
-look like those of a caller that is behind, and end sooner. Monotonic clocks that run fast on 5 replicas, or a
+look like those of a caller that is behind, and end sooner
+(`findsAnImplicitDateWhileAllClocksStayOverASeventhOfTheRetentionAhead` is expected to fail). Only a retention that grows with
+every outage, without a limit, would serve both. Monotonic clocks that run fast on 5 replicas, or a
 `resume-pruning` under wrong clocks, also prune early.
 
 **Test.** `RetentionTest.losesNothingToAJumpBelowTheThreshold`, `confirmsOnlyTheTimeThatAQuorumReports`,

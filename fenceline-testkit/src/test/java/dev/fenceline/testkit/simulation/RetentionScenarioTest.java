@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class RetentionScenarioTest {
   private static final long HOUR_MS = 3_600_000;
@@ -50,6 +51,18 @@ final class RetentionScenarioTest {
   @CsvSource({"false, 0", "true, 0", "false, 250", "true, 250"})
   void findsAnImplicitDateThroughoutRetentionWhileAllClocksStayAhead(
       boolean isRestarted, int secondsBeforeCommit) {
+    checkImplicitDate(30_000, isRestarted, secondsBeforeCommit);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After an outage of that length, these are the dates of a caller that is behind",
+      withExceptions = AssertionError.class)
+  void findsAnImplicitDateWhileAllClocksStayOverASeventhOfTheRetentionAhead() {
+    checkImplicitDate(40_000, true, 330);
+  }
+
+  private void checkImplicitDate(long offsetMs, boolean isRestarted, int secondsBeforeCommit) {
     scenario =
         new Scenario(
             ClusterPlan.createDefault(1)
@@ -57,7 +70,7 @@ final class RetentionScenarioTest {
                 .withSetting(Setting.DATE_GRANULARITY_SECONDS, 1));
     SimulatedCluster cluster = scenario.cluster;
     commitImplicitName("first");
-    moveAllClocks(30_000, isRestarted);
+    moveAllClocks(offsetMs, isRestarted);
     runWithCommits(secondsBeforeCommit);
     long expectedDate = commitImplicitName("fee");
     long endNanos = cluster.getQueue().getNowNanos() + Duration.ofSeconds(208).toNanos();
