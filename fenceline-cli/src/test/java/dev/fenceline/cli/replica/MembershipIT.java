@@ -265,7 +265,8 @@ class MembershipIT {
             "--accept-loss-after=" + keptSequence)
         .getOutput();
     runCommand("cluster", "start", "--no-gateway").getOutput();
-    int generation = signPendingChanges(directory);
+    // The acceptance records the restore in one more change.
+    int generation = signPendingChanges(directory) + 1;
 
     runCommand(
             "group",
