@@ -112,11 +112,18 @@ test("accepts a verdict after a restore only with an operator signature", () => 
   }
   const vector = vectors.valid.committed;
   const original = new Message(Buffer.from(vector.bytes, "base64"));
-  /** @type {(operatorSignature: Buffer) => unknown} */
-  const verifyRestored = (operatorSignature) => {
+  const kept = original.getMessage(3).getBytes(1);
+  const childFields = Buffer.concat([
+    Buffer.from([3 << 3, Number(new Message(kept).getInt64(3)) + 1]),
+    encodeField(8, createHash("sha256").update(Buffer.of(2)).update(kept).digest()),
+  ]);
+  /** @type {(restore: Buffer, isInChild?: boolean) => unknown} */
+  const verifyRestored = (restore, isInChild = false) => {
+    const ancestors = isInChild ? [encodeField(1, kept)] : [];
     const receipt = Buffer.concat([
-      original.getMessage(3).getBytes(1),
-      encodeField(9, encodeField(4, operatorSignature)),
+      kept,
+      ...(isInChild ? [childFields] : []),
+      encodeField(9, restore),
     ]);
     const prefix = [Buffer.from("fenceline/1/commit\0"), Buffer.from(cluster.cluster_id, "hex")];
     const signature = encodeField(2, sign(null, Buffer.concat([...prefix, receipt]), privateKey));
@@ -126,12 +133,16 @@ test("accepts a verdict after a restore only with an operator signature", () => 
     const bytes = Buffer.concat([
       Buffer.from([8, 1]),
       encodeField(2, original.getBytes(2)),
-      encodeField(3, encodeField(1, receipt), ...votes),
+      encodeField(3, ...ancestors, encodeField(1, receipt), ...votes),
     ]);
     return verifyCertificate(signers, { ...vector, bytes: bytes.toString("base64") }).outcome;
   };
-  assert.equal(verifyRestored(Buffer.alloc(64, 1)), "COMMITTED");
-  assert.throws(() => verifyRestored(Buffer.alloc(0)), /without operator_signature/);
+  assert.equal(verifyRestored(encodeField(4, Buffer.alloc(64, 1))), "COMMITTED");
+  const unsigned = encodeField(4, Buffer.alloc(0));
+  assert.throws(() => verifyRestored(unsigned), /without operator_signature/);
+  assert.equal(verifyRestored(unsigned, true), "COMMITTED");
+  const provisional = Buffer.from([5 << 3, 0]);
+  assert.throws(() => verifyRestored(provisional, true), /without operator_signature/);
 });
 
 test("rejects a block that the saved receipts show as dropped, and skips damaged ones", () => {
