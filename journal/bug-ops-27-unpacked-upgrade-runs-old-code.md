@@ -11,4 +11,4 @@ step says to move the old directory away.
 
 **Test.** The `release` stage of `bin/verify` adds a second version of that jar, and expects the refusal.
 
-**Cost.** None.
+**Cost.** None. The tester's script now ends at its first commit, because no server starts.
