@@ -14,6 +14,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +95,13 @@ final class GroupRestart {
       throw new IOException(
           "epoch=%d is not above restart_epoch=%d of an accepted restore of the group; correct the clock, and restore all 7 replicas with a new epoch"
               .formatted(epoch, acceptedEpoch));
+    }
+    // A key replacement soon after a restore moves the group to an epoch ahead of the clock.
+    long keyEpoch = directory.getConfig().log().getKeyEpoch(backup.group());
+    if (epoch <= keyEpoch) {
+      throw new IOException(
+          "epoch=%d is not above start_epoch=%d of the group's last key replacement; restore the group after %s"
+              .formatted(epoch, keyEpoch, Instant.ofEpochMilli(keyEpoch)));
     }
     for (Principal replica : replicas) {
       Path file = RestartMarker.getClaimPath(directory.getDataRoot(), replica);

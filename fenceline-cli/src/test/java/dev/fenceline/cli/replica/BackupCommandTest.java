@@ -3,17 +3,24 @@ package dev.fenceline.cli.replica;
 import static dev.fenceline.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.cli.CommandResult;
 import dev.fenceline.engine.StoredHistory;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.protocol.crypto.Ed25519Keyring;
+import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.protocol.wire.SignedChange;
 import dev.fenceline.server.storage.DataDirectory;
 import dev.fenceline.server.storage.StateStore;
 import dev.fenceline.server.storage.log.FileLog;
 import dev.fenceline.server.storage.rocks.RocksStateStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +35,7 @@ class BackupCommandTest {
             "init",
             "--directory",
             root.resolve("cluster"),
+            "--base-port=0",
             "--groups=1",
             "--terminals=1",
             "--coordinators=1")
@@ -52,6 +60,35 @@ class BackupCommandTest {
 
     assertThat(runBackup().exitCode()).isOne();
     assertThat(root.resolve("backup")).isEmptyDirectory();
+  }
+
+  @Test
+  void refusesARestartEpochBelowTheEpochOfAReplacedKey() throws IOException {
+    writeState(0, StoredHistory.COMPLETE);
+    runBackup().getOutput();
+    ClusterDirectory directory = ClusterDirectory.open(root.resolve("cluster"));
+    ClusterConfig config = directory.getConfig();
+    Principal replica = Principal.ofReplica(0, 6);
+    ByteString key = Ed25519Keyring.encodePublicKey(Ed25519Keyring.generateKeyPair().getPublic());
+    MembershipChange.Builder change =
+        MembershipChanges.createMemberChange(
+            config, replica, config.getMember(replica).withPublicKey(key));
+    change.getMemberBuilder().setStartEpoch(System.currentTimeMillis() + 1_000_000);
+    SignedChange signed =
+        MembershipChanges.signChange(config, directory.loadKeyring(Principal.OPERATOR), change);
+    directory.withConfig(MembershipChanges.applyChanges(config, List.of(signed))).saveClusterFile();
+
+    CommandResult result =
+        runCommand(
+            "restore",
+            "--directory=" + directory.getRoot(),
+            "--group=0",
+            "--index=2",
+            "--input=" + root.resolve("backup"),
+            "--restart-group",
+            "--accept-loss-after=0");
+
+    assertThat(result.errors()).contains("of the group's last key replacement");
   }
 
   private CommandResult runBackup() {
