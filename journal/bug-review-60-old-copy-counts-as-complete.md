@@ -20,17 +20,19 @@ and 11 now stop at the refusal; copies that follow its advice pass.
 
 ## A recovery over an unfinished one
 
-A model-run reviewer suspected two remainders, and a model-run tester of the APIs showed the second on real processes.
+A model-run reviewer suspected two remainders, and a model-run tester of the APIs showed the second on real processes (api/23): after a
+move all 21 commands ran again, and after a restore a decision got a second winner. That script was adapted to follow the refusal's advice, and passes.
 
 1. An earlier release did not record whether a recovery had lost entries, so `--commands execute` on its unfinished recovery made the
    shard a complete holder. Such a recovery, which has a head but no epoch, now counts as one with lost entries.
 2. Only the last recovery counted. The `--commands execute` that a move or a restore prescribes for a current directory thus revoked an
    unfinished `--commands skip`, and commands ran twice. It is now refused, and changes nothing. A skip that covers a restore
-   also outlasts its own last block, until the group's resumption, so it outranks every later choice for that restore, and passes to a
-   restore that interrupts it.
+   also outlasts its own last block, until the group's resumption, so it outranks every later choice for that restore, and passes to
+   the next restore, since a reservation of the first backup can still be unsettled then.
 
 **Test.** `LedgerDirectoryTest.marksARecoveryThatSupersedesAnUnfinishedOneOfAnEarlierRelease` and `refusesToExecuteTheCommandsOfAnUnfinishedSkip`;
-`RestoredCommandsTest.keepsTheSkipOfARestoreAfterARecoveryThatExecutesCommands` and `keepsTheSkipOfARestoreThatASecondRestoreInterrupts`.
+`RestoredCommandsTest.keepsTheSkipOfARestoreAfterARecoveryThatExecutesCommands`, `keepsTheSkipOfARestoreThatASecondRestoreInterrupts` and
+`skipsAReservationOfAnEarlierRestoreAfterASecondOneThatExecutesCommands`.
 
 **Cost.** To revoke a skip, the operator puts back the directory that it renamed. A move during a skip needs a second skip, which also
 covers the commands that committed between the two.

@@ -50,7 +50,7 @@ final class DeliveryPlan {
       restore = updateRestore(state, group, restore, block);
       CommandPolicy policy = recoveries.getPolicy(restore);
       long maxTimestamp = Recoveries.getMaxTimestamp(restore);
-      long maxSkippedTimestamp = 0;
+      long maxSkippedTimestamp = restore.getMaxSkippedTimestamp();
       if (recoveries.skipsCommandsAt(block.receipt())) {
         maxSkippedTimestamp = Long.MAX_VALUE;
       } else if (policy == CommandPolicy.SKIP) {

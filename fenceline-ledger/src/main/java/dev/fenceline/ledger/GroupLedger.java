@@ -173,15 +173,14 @@ public final class GroupLedger implements Closeable {
     UnverifiedRestore previous = state.getUnverifiedRestore();
     if (restartEpoch > state.getPosition(group).getEpoch()
         && restartEpoch > previous.getRestartEpoch()) {
-      boolean isSkipUnfinished =
-          previous.getResumeTimestamp() == 0
-              && state.getRecoveries().getPolicy(previous) == CommandPolicy.SKIP;
-      appendEntry(
-          createStepEntry()
-              .setUnverifiedRestore(
-                  UnverifiedRestore.newBuilder()
-                      .setRestartEpoch(restartEpoch)
-                      .setSkipsCommands(isSkipUnfinished)));
+      boolean isSkipping = state.getRecoveries().getPolicy(previous) == CommandPolicy.SKIP;
+      UnverifiedRestore.Builder restore =
+          UnverifiedRestore.newBuilder()
+              .setRestartEpoch(restartEpoch)
+              .setSkipsCommands(isSkipping && previous.getResumeTimestamp() == 0)
+              .setMaxSkippedTimestamp(
+                  isSkipping ? previous.getResumeTimestamp() : previous.getMaxSkippedTimestamp());
+      appendEntry(createStepEntry().setUnverifiedRestore(restore));
     }
   }
 

@@ -190,6 +190,20 @@ final class RestoredCommandsTest {
         .containsExactly(COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_EXECUTED);
   }
 
+  /** The reservation stays unsettled until the group has been restored again. */
+  @Test
+  void skipsAReservationOfAnEarlierRestoreAfterASecondOneThatExecutesCommands() throws IOException {
+    addRecovery(1, RESTART_EPOCH, true);
+    ledger.onPositionVerified(RESTART_EPOCH);
+    applyBlocks(BLOCKS.subList(0, 3));
+    addRecovery(3, RESTART_EPOCH + 1, false);
+    ledger.onPositionVerified(RESTART_EPOCH + 1);
+    assertThat(readStates().get(2)).isEqualTo(COMMAND_UNKNOWN);
+    applyBlocks(BLOCKS.subList(3, 5));
+    assertThat(readStates())
+        .containsExactly(COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_EXECUTED);
+  }
+
   private GroupLedger createLedger() throws IOException {
     return new GroupLedger(
         directory, 0, new GroupLedger.Options(Duration.ofDays(1)), Runnable::run);

@@ -237,8 +237,10 @@ public final class GroupState implements AutoCloseable {
     } else if (isUndelivered(query)) {
       UnverifiedRestore restore = status.getUnverifiedRestore();
       boolean isUnverified =
-          recoveries.getPolicy(restore) != Recoveries.CommandPolicy.EXECUTE
-              && commit.timestamp() <= Recoveries.getMaxTimestamp(restore);
+          commit.timestamp()
+              <= (recoveries.getPolicy(restore) == Recoveries.CommandPolicy.EXECUTE
+                  ? restore.getMaxSkippedTimestamp()
+                  : Recoveries.getMaxTimestamp(restore));
       state =
           recoveries.isSkippingCommands() || isUnverified
               ? CommandState.COMMAND_UNKNOWN
