@@ -46,9 +46,12 @@ final class Queries {
 
   StateMachine.Barrier createBarrier(Principal reader, Query query) throws RefusalException {
     return switch (query.getKindCase()) {
-      case RESOURCE ->
-          createResourceBarrier(
-              reader, query.getResource().getResource(), query.getResource().getLeaseLimit());
+      case RESOURCE -> {
+        StateMachine.Barrier barrier =
+            createResourceBarrier(
+                reader, query.getResource().getResource(), query.getResource().getLeaseLimit());
+        yield query.getIgnoresReservations() ? StateMachine.Barrier.CLEARED : barrier;
+      }
       case HISTORY ->
           createResourceBarrier(
               reader, query.getHistory().getResource(), query.getHistory().getLimit());

@@ -116,14 +116,22 @@ public final class StateCopier {
     return new StateCopy(end, List.copyOf(states), time.getTimestamp(), restartEpoch);
   }
 
-  private CompletableFuture<Void> readResource(String name, CopiedResource resource, long from) {
-    var query =
+  /**
+   * Returns the query for a page of leases. The stream supplies the commit of a reservation, so the
+   * query need not wait for one whose home group is down.
+   */
+  public static Query.Builder createPageQuery(String resource, long from) {
+    var page =
         ResourceQuery.newBuilder()
-            .setResource(name)
+            .setResource(resource)
             .setFrom(from)
             .setTo(Long.MAX_VALUE)
             .setLeaseLimit(Limits.MAX_PAGE_SIZE);
-    return runQuery(Query.newBuilder().setResource(query))
+    return Query.newBuilder().setResource(page).setIgnoresReservations(true);
+  }
+
+  private CompletableFuture<Void> readResource(String name, CopiedResource resource, long from) {
+    return runQuery(createPageQuery(name, from))
         .thenCompose(
             answer -> {
               ResourceAnswer page = answer.getResource();

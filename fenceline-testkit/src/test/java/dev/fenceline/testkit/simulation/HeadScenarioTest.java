@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.client.delivery.EffectConsumer;
 import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.stream.StateCopier;
+import dev.fenceline.protocol.wire.Query;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,5 +38,16 @@ final class HeadScenarioTest {
     stopDropping.run();
     assertThat(scenario.awaitResult(head).isAfter(certified)).isTrue();
     assertThat(cluster.getLeader(1).getStatus().getReservationCount()).isZero();
+  }
+
+  @Test
+  void readsAPageOfAStateCopyWithoutWaitingForTheReservation() {
+    Query query = StateCopier.createPageQuery(Scenario.getBerth(1), 0).build();
+    var result =
+        scenario.awaitResult(
+            cluster.getCoordinator(1).getClient().getOperations().runQuery(1, query));
+    assertThat(result.answer().hasResource()).isTrue();
+    assertThat(result.answer().getResource().getVersion()).isZero();
+    assertThat(cluster.getLeader(1).getStatus().getReservationCount()).isEqualTo(1);
   }
 }
