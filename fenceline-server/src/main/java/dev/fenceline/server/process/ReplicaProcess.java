@@ -28,6 +28,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -104,6 +105,22 @@ public final class ReplicaProcess {
   public static void run(ClusterDirectory directory, Principal principal, NodeFactory factory)
       throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
+    // A start leads no epoch, and its files tolerate a crash at any point.
+    AtomicReference<Runnable> stopAction = new AtomicReference<>(ReplicaProcess::exitNormally);
+    Thread shutdownHook = new Thread(() -> stopAction.get().run(), "shutdown");
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+    try {
+      stopAction.set(startProcess(directory, principal, factory)::stopGracefully);
+      new CountDownLatch(1).await();
+    } finally {
+      // The hook would replace the exit code of a failed start.
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    }
+  }
+
+  private static ReplicaProcess startProcess(
+      ClusterDirectory directory, Principal principal, NodeFactory factory)
+      throws IOException, InterruptedException {
     NettyNode network = new NettyNode(directory, principal);
     network.setFailureHandler(ReplicaProcess::haltProcess);
     network.addRetirementHandler(ReplicaProcess::haltProcess);
@@ -143,8 +160,7 @@ public final class ReplicaProcess {
           process::requestStatus,
           metrics);
     }
-    Runtime.getRuntime().addShutdownHook(new Thread(process::stopGracefully, "shutdown"));
-    new CountDownLatch(1).await();
+    return process;
   }
 
   /** Halts as soon as the membership log has a restore that supersedes the data directory. */
@@ -212,11 +228,15 @@ public final class ReplicaProcess {
       network.close();
       executionThread.close();
       storage.close();
-      LOGGER.info("stopped");
-      Runtime.getRuntime().halt(0);
+      exitNormally();
     } catch (IOException | InterruptedException exception) {
       haltProcess(exception);
     }
+  }
+
+  private static void exitNormally() {
+    LOGGER.info("stopped");
+    Runtime.getRuntime().halt(0);
   }
 
   private void handOverLeadership() throws InterruptedException {

@@ -102,8 +102,8 @@ final class ConsensusListener implements Application {
   @Override
   public void rollBackTo(long sequence) {
     if (sequence < services.chain.getExecutedSequence()) {
-      services.chain.rollBackTo(sequence);
       services.restartWaiters();
+      services.chain.rollBackTo(sequence);
     }
   }
 

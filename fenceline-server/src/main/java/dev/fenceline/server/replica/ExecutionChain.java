@@ -14,7 +14,6 @@ import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.InputFailures;
-import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.GroupConfig;
@@ -59,7 +58,6 @@ final class ExecutionChain {
   record CommittedBatch(CommittedBlock block, CommittedBlock.BatchRange range) {}
 
   private final Membership membership;
-  private final Scheduler scheduler;
   private final int group;
   private final CertificateVerifier verifier;
   private final StateStore store;
@@ -73,7 +71,7 @@ final class ExecutionChain {
 
   private final Map<ByteString, CommittedBatch> recentBatches = new HashMap<>();
   private final BackgroundExecution background;
-  private OwnedStateMachine engine;
+  private final OwnedStateMachine engine;
 
   /** The block that {@code background} has, until its output is in {@code tentativeBlocks}. */
   private @Nullable StartedBlock startedBlock;
@@ -100,13 +98,12 @@ final class ExecutionChain {
       BiConsumer<Long, StateStore.View> onCheckpointStored) {
     this.background = background;
     this.membership = environment.membership();
-    this.scheduler = environment.scheduler();
     this.group = environment.keyring().getPrincipal().group();
     this.verifier = verifier;
     this.store = store;
     this.onCheckpointStored = onCheckpointStored;
     this.hashSeed = environment.random().nextLong();
-    this.engine = createEngine();
+    this.engine = new OwnedStateMachine(createEngine(), environment.scheduler());
     this.committedSequence = engine.getLastReceipt().getSequence();
     this.storedSequence = committedSequence;
     this.lastAppliedBlock = new LastAppliedBlock(store, storedSequence);
@@ -342,7 +339,7 @@ final class ExecutionChain {
         tentativeBlocks.stream().limit(sequence - committedSequence).toList();
     tentativeBlocks.clear();
     store.awaitCheckpoints();
-    engine = createEngine();
+    engine.replaceDelegate(this::createEngine);
     committedSinceCheckpoint.forEach(this::executeAgain);
     for (TentativeBlock block : retained) {
       tentativeBlocks.add(
@@ -360,7 +357,7 @@ final class ExecutionChain {
     recentBatches.clear();
     isHistoryComplete = false;
     authenticSequence = 0;
-    engine = createEngine();
+    engine.replaceDelegate(this::createEngine);
     committedSequence = engine.getLastReceipt().getSequence();
     storedSequence = committedSequence;
     lastAppliedBlock = new LastAppliedBlock(store, storedSequence);
@@ -404,9 +401,8 @@ final class ExecutionChain {
     return engine.executeBlock(createInput(source, batches));
   }
 
-  private OwnedStateMachine createEngine() {
-    return new OwnedStateMachine(
-        new Engine(membership.getConfig(), group, verifier, store, hashSeed), scheduler);
+  private StateMachine createEngine() {
+    return new Engine(membership.getConfig(), group, verifier, store, hashSeed);
   }
 
   private static StateMachine.BlockInput createInput(

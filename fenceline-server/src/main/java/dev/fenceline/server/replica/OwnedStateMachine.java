@@ -14,6 +14,7 @@ import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.SettlementProgress;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * overlap in time.
  */
 final class OwnedStateMachine implements StateMachine {
-  private final StateMachine delegate;
+  private @Nullable StateMachine delegate;
   private final Scheduler scheduler;
 
   /** The block whose execution owns the state machine. Only the scheduler's thread accesses it. */
@@ -37,9 +38,16 @@ final class OwnedStateMachine implements StateMachine {
 
   /** Returns the execution of {@code block}, which any one thread may run. */
   Supplier<BlockOutput> transferOwnership(BlockInput block) {
-    checkOwnership();
+    StateMachine transferred = getDelegate();
     backgroundBlock = block;
-    return () -> delegate.executeBlock(block);
+    return () -> transferred.executeBlock(block);
+  }
+
+  /** Drops the state machine before {@code factory} runs, since the heap may not hold two. */
+  void replaceDelegate(Supplier<StateMachine> factory) {
+    checkOwnership();
+    delegate = null;
+    delegate = factory.get();
   }
 
   /** The caller must have received the output of the execution. */
@@ -65,7 +73,7 @@ final class OwnedStateMachine implements StateMachine {
 
   private StateMachine getDelegate() {
     checkOwnership();
-    return delegate;
+    return Objects.requireNonNull(delegate);
   }
 
   /** A barrier reads the state after the call that returned it. */

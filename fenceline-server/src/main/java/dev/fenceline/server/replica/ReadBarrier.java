@@ -160,6 +160,10 @@ final class ReadBarrier {
     waitersByBlocker.clear();
     wokenWaiters.clear();
     awaitingCommit.clear();
+    // A barrier keeps its state machine in the heap.
+    for (Waiter waiter : suspendedWaiters) {
+      waiter.barrier = Barrier.CLEARED;
+    }
   }
 
   /** Evaluates the suspended waiters as if they had just arrived. Requires an active replica. */

@@ -213,9 +213,9 @@ final class ReplicaServices {
   }
 
   private void loadSnapshot() {
+    restartWaiters();
     chain.loadSnapshot();
     pool.clear();
-    restartWaiters();
     consensus.onSnapshotInstalled(chain.getEngine().getLastReceipt());
   }
 

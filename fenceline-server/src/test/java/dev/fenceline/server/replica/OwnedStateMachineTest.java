@@ -9,9 +9,11 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Query;
+import java.lang.ref.WeakReference;
 import java.lang.reflect.Array;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -67,6 +69,22 @@ final class OwnedStateMachineTest {
     assertThatThrownBy(read::findBlocker).isInstanceOf(IllegalStateException.class);
     engine.reclaimOwnership();
     assertThat(barrier.findBlocker()).isEqualTo(42);
+  }
+
+  @Test
+  void releasesAStateMachineBeforeItCreatesTheNext() {
+    List<WeakReference<StateMachine>> references = new ArrayList<>();
+    Supplier<StateMachine> factory =
+        () -> {
+          System.gc();
+          assertThat(references).allMatch(reference -> reference.refersTo(null));
+          StateMachine created = createStub(StateMachine.class, () -> 0L);
+          references.add(new WeakReference<>(created));
+          return created;
+        };
+    engine.replaceDelegate(factory);
+    engine.replaceDelegate(factory);
+    assertThat(references).hasSize(2);
   }
 
   @Test
