@@ -26,7 +26,14 @@ that 4 gave. [The measurements](correctness-costs.md) compare the commit path be
 
 **What remains.** A rolled-back replica that contradicts itself counts as faulty until it commits in a later epoch. The first
 version of the model let it count as intact after any commit, and forked: under one faulty leader, rolled-back replicas could
-add their prepare votes to a rival one after another. No voting rule lets a replica notice that it has voted for both.
+add their prepare votes to a rival one after another. The replica itself can do nothing: its disk and its 4 answers are those of an intact replica
+that missed the block while 2 members are down, and that one must vote. `RollbackContradictionTests` scripts both contradictions, each followed by a catch-up and a later second liar.
+
+- A vote for a rival led to a fork through the next leader change. A replica now refuses a second, conflicting prepare certificate of one epoch, which
+  costs nothing within the fault model, and that test passes. The documented bound is unchanged, since no model covers the rule with several rollbacks.
+- A report below the forgotten certificate still does, and `dropsNoCommittedBlockForTheReportOfARolledBackReplica` is expected to fail. It passed when followers
+  refused a first block below their own highest certificate. But 2 liars that report at once and then cast no vote could then fail each epoch until that certificate's holder led:
+  a leader change took 9.5 s and 5 epochs instead of 0.3 s, and a faulty leader can hide up to 32 certificates to repeat that. That breaks progress within the fault model, so it was left out.
 
 **A regression.** `FailoverScenarioTest.leavesSlowLinkButIgnoresDelayBetweenSites` then failed on one commit in 100, whose launch met an
 unrelated block. Followers acknowledge a launch only once the blocks that they have executed are proven. Executing before the confirmations had

@@ -168,7 +168,7 @@ final class CertificateInbox {
       throw new InvalidMessageException(
           "a certificate of " + certificate.rank() + " names the block at " + block.rank);
     }
-    context.chain.applyCertificate(block, certificate);
+    context.chain.applyPeerCertificate(block, certificate);
     return true;
   }
 

@@ -120,6 +120,34 @@ final class Chain {
     return block;
   }
 
+  /**
+   * Returns whether a block of the same epoch is certified on another fork. That takes 3 replicas
+   * that vote twice, though not at the same time, and the held block may have committed.
+   */
+  boolean hasCertifiedRival(ChainBlock block) {
+    List<ChainBlock> path = getPath(block);
+    List<ChainBlock> certifiedPath = getPath(highest);
+    if (path.isEmpty() || certifiedPath.contains(block)) {
+      return false;
+    }
+    for (ChainBlock held : certifiedPath) {
+      if (held.rank.epoch() == block.rank.epoch() && !path.contains(held)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Like {@link #applyCertificate}, but refuses a prepare certificate that has a rival. */
+  void applyPeerCertificate(ChainBlock block, BlockCertificate certificate)
+      throws InvalidMessageException {
+    if (certificate instanceof Prepared && hasCertifiedRival(block)) {
+      throw new InvalidMessageException(
+          "the certificate at " + block.rank + " conflicts with another of its epoch");
+    }
+    applyCertificate(block, certificate);
+  }
+
   /** Logs and applies a verified certificate for {@code block}. */
   void applyCertificate(ChainBlock block, BlockCertificate certificate) {
     restoreCertificate(block, certificate, log.appendCertificate(certificate));

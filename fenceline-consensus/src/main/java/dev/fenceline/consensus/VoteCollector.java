@@ -89,7 +89,7 @@ final class VoteCollector {
             context.signatures,
             Keyring.Domain.PREPARE,
             ConsensusEncoding.encodePrepareVote(context.group, id));
-    if (quorum != null) {
+    if (quorum != null && !context.chain.hasCertifiedRival(block)) {
       for (ChainBlock covered : context.chain.getPath(block)) {
         if (context.isLeader() && !covered.isCertified && covered.rank.epoch() == id.getEpoch()) {
           context.application.onBlockPrepared(covered.getSequence(), covered.proposalNanos);
