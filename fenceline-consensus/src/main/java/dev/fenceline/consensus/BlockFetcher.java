@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,10 @@ final class BlockFetcher {
     /** The requested sequence that it claims to have discarded, or 0. */
     long discardedSequence;
 
+    /** The time that its latest page took, if that came after its timeout; otherwise 0. */
+    long lateReplyNanos;
+
+    long timeoutActiveNanos;
     long requestNanos;
     long requestActiveNanos;
     boolean isCoolingDown;
@@ -47,6 +52,8 @@ final class BlockFetcher {
       Comparator.<Source>comparingLong(source -> source.failureNumber)
           .thenComparingLong(source -> source.nanosPerBlock);
 
+  private static final long MAX_PAGE_TIMEOUT_NANOS = 120_000_000_000L;
+
   private final NodeContext context;
   private final CertificateInbox inbox;
   private final List<Source> sources;
@@ -55,6 +62,9 @@ final class BlockFetcher {
   private final BitSet sourcesWithoutProof = new BitSet();
 
   private long failureCount;
+
+  /** The time that a page needs on this replica's link, or 0 if that is within the timeout. */
+  private long pageTimeoutNanos;
 
   /** The committed sequence at the latest request for a snapshot, or -1. */
   private long snapshotRequestSequence = -1;
@@ -110,9 +120,10 @@ final class BlockFetcher {
       source.isCoolingDown = false;
       long waitNanos = context.timeouts.getActiveNanos() - source.requestActiveNanos;
       if (source.requestedSequence != 0
-          && (waitNanos > context.timeouts.getFetchTimeoutNanos()
+          && (waitNanos > Math.max(pageTimeoutNanos, context.timeouts.getFetchTimeoutNanos())
               || !source.peer.connection.isConnected())) {
         source.requestedSequence = 0;
+        source.timeoutActiveNanos = context.timeouts.getActiveNanos();
         recordFailure(source);
       }
     }
@@ -130,6 +141,7 @@ final class BlockFetcher {
     if (source.unansweredSequence == 0 || source.unansweredSequence != page.getFromSequence()) {
       return false;
     }
+    boolean isLate = source.requestedSequence == 0 && page.getBlocksCount() > 0;
     source.requestedSequence = 0;
     source.unansweredSequence = 0;
     source.discardedSequence = page.getIsDiscarded() ? page.getFromSequence() : 0;
@@ -141,6 +153,9 @@ final class BlockFetcher {
       sourcesWithoutProof.set(peer.index);
     }
     long elapsedNanos = context.getNowNanos() - source.requestNanos;
+    if (page.getBlocksCount() > 0) {
+      adaptPageTimeout(source, isLate);
+    }
     boolean hasAdvanced = false;
     try {
       hasAdvanced = page.getBlocksCount() > 0 && applyPage(peer, page);
@@ -153,12 +168,40 @@ final class BlockFetcher {
         recordFailure(source);
       }
     }
+    if (isLate && !hasAdvanced) {
+      // Another copy came first. The source works, so its next page is waited for.
+      source.failureNumber = 0;
+      source.nanosPerBlock = elapsedNanos;
+    }
     return hasAdvanced;
+  }
+
+  /**
+   * Late pages from 3 sources, of which one is honest, show that the own link is slow. Requests to
+   * further sources would only share it, so the timeout grows until pages are prompt again.
+   */
+  private void adaptPageTimeout(Source source, boolean isLate) {
+    long elapsedNanos = context.timeouts.getActiveNanos() - source.requestActiveNanos;
+    source.lateReplyNanos = isLate ? elapsedNanos : 0;
+    LongSummaryStatistics lateReplies =
+        sources.stream()
+            .mapToLong(other -> other.lateReplyNanos)
+            .filter(nanos -> nanos > 0)
+            .summaryStatistics();
+    if (lateReplies.getCount() >= Quorums.WEAK_QUORUM) {
+      pageTimeoutNanos =
+          Math.clamp(2 * lateReplies.getMin(), pageTimeoutNanos, MAX_PAGE_TIMEOUT_NANOS);
+      sources.forEach(other -> other.lateReplyNanos = 0);
+    } else if (4 * elapsedNanos < pageTimeoutNanos) {
+      pageTimeoutNanos /= 2;
+    }
   }
 
   private boolean isCandidate(Source source, boolean isUrgent) {
     Peer peer = source.peer;
+    // A page in transit holds up the source's later messages, so only those show that it is lost.
     return source.requestedSequence == 0
+        && (source.unansweredSequence == 0 || peer.lastHeardNanos >= source.timeoutActiveNanos)
         && !source.isCoolingDown
         && peer.penaltyTicks == 0
         && (isUrgent || peer.claimAgeTicks > 1)
@@ -231,7 +274,7 @@ final class BlockFetcher {
     boolean isRepeated = tip != null && tip.getSequence() < page.getFromSequence();
     cursor = page.getLinkDigestsCount() > 0 ? tip : null;
     if (tip != null && cursor == null) {
-      context.chain.applyCertificate(tip, certificate);
+      context.chain.applyPeerCertificate(tip, certificate);
     }
     return tip != null && (cursor == null || !isRepeated);
   }

@@ -36,6 +36,7 @@ final class LeaderMonitor {
   private long catchUpNanos;
   private int slowScore;
   private int busyScore;
+  private long attachmentSequence;
   private long lastTickSequence;
   private long lastTickHeardNanos;
 
@@ -72,6 +73,11 @@ final class LeaderMonitor {
    */
   void onAuthenticProof(long sequence) {
     authenticProofs.add(new SeenProof(sequence, context.getNowNanos()));
+  }
+
+  /** The reply may hold up the heartbeats, so only the block's timer runs until it is certified. */
+  void onAttachmentsRequested(long sequence) {
+    attachmentSequence = Math.max(attachmentSequence, sequence);
   }
 
   /** Restarts the commit timers, because this replica, not the leader, was behind. */
@@ -112,6 +118,7 @@ final class LeaderMonitor {
     long silenceNanos = timeouts.getActiveNanos() - leader.lastHeardNanos;
     long timeoutNanos = timeouts.getSilenceTimeoutNanos(busyScore >= BUSY_TICK_COUNT);
     if (silenceNanos > timeoutNanos
+        && attachmentSequence <= context.chain.getHighest().getSequence()
         && (epochAgeNanos > timeoutNanos || silenceNanos > Peer.DOWN_SILENCE_NANOS)) {
       return "the leader is silent";
     }

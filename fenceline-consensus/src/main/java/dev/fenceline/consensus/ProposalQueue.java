@@ -35,6 +35,7 @@ final class ProposalQueue {
     Application.@Nullable Content content;
     boolean hasRequestedAttachments;
     int ticksSinceRequest;
+    int resendTickCount = ATTACHMENT_RESEND_TICKS;
     private long attachmentByteCount;
 
     PendingProposal(HashedBlock hashed, Proposal proposal, Timeliness timeliness) {
@@ -137,11 +138,21 @@ final class ProposalQueue {
     return acceptedSequence > previousSequence;
   }
 
+  /**
+   * Repeats requests for attachments, at doubling intervals. A reply in transit holds up the
+   * leader's later messages, so nothing is repeated while the leader is silent.
+   */
   void onTick() {
+    Peer leader = context.getPeer(context.getLeaderIndex());
+    boolean isLeaderHeard =
+        context.timeouts.getActiveNanos() - leader.lastHeardNanos
+            < ATTACHMENT_RESEND_TICKS * context.timeouts.getTickNanos();
     for (PendingProposal pending : pendingProposals.values()) {
       if (pending.hasRequestedAttachments
           && pending.content == null
-          && ++pending.ticksSinceRequest % ATTACHMENT_RESEND_TICKS == 0) {
+          && ++pending.ticksSinceRequest >= pending.resendTickCount
+          && isLeaderHeard) {
+        pending.resendTickCount = 2 * pending.ticksSinceRequest;
         requestAttachments(pending);
       }
     }
@@ -217,6 +228,7 @@ final class ProposalQueue {
 
   private void requestAttachments(PendingProposal pending) {
     pending.hasRequestedAttachments = true;
+    monitor.onAttachmentsRequested(pending.hashed.block().getSequence());
     context
         .getPeer(context.getLeaderIndex())
         .send(

@@ -33,6 +33,10 @@ final class TestGroup {
   final long[] extraDelayNanos = new long[Quorums.GROUP_SIZE];
   final long[] extraSyncNanos = new long[Quorums.GROUP_SIZE];
   final long[][] linkDelayNanos = new long[Quorums.GROUP_SIZE][Quorums.GROUP_SIZE];
+
+  /** The rate at which each replica receives, shared by its connections; 0 for no limit. */
+  final long[] inboundBytesPerSecond = new long[Quorums.GROUP_SIZE];
+
   final SplittableRandom random;
   final ClusterConfig config;
   MessageFilter filter;

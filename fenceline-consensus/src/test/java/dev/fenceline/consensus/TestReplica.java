@@ -26,6 +26,7 @@ final class TestReplica implements Scheduler {
   ConsensusNode node;
   long wallClockOffsetMillis;
   int sentMessageCount;
+  long receivedByteCount;
 
   private final Map<TestReplica, Long> lastDeliveryNanos = new HashMap<>();
   private final List<Runnable> pausedTasks = new ArrayList<>();
@@ -33,6 +34,7 @@ final class TestReplica implements Scheduler {
   private boolean isPaused;
   private int incarnation;
   private long lastSyncNanos;
+  private long linkIdleNanos;
 
   TestReplica(TestGroup group, int index) {
     this.group = group;
@@ -170,6 +172,19 @@ final class TestReplica implements Scheduler {
     }
   }
 
+  /** Returns the time until the bytes have arrived. A small message passes other connections. */
+  private long reserveInboundLink(int byteCount) {
+    receivedByteCount += byteCount;
+    long bytesPerSecond = group.inboundBytesPerSecond[index];
+    if (bytesPerSecond == 0 || byteCount < 4096) {
+      return 0;
+    }
+    linkIdleNanos =
+        Math.max(linkIdleNanos, getMonotonicNanos())
+            + EventQueue.SECOND * byteCount / bytesPerSecond;
+    return linkIdleNanos - getMonotonicNanos();
+  }
+
   private void deliverMessage(TestReplica recipient, ConsensusMessage original) {
     ConsensusMessage message = group.filter.filterMessage(index, recipient.index, original);
     if (message != null
@@ -178,7 +193,8 @@ final class TestReplica implements Scheduler {
       long delayNanos =
           group.drawLatencyNanos(group.latencyNanos)
               + group.extraDelayNanos[index]
-              + group.linkDelayNanos[index][recipient.index];
+              + group.linkDelayNanos[index][recipient.index]
+              + recipient.reserveInboundLink(message.getSerializedSize());
       long dueNanos =
           lastDeliveryNanos.merge(recipient, getMonotonicNanos() + delayNanos, Math::max);
       recipient.schedule(

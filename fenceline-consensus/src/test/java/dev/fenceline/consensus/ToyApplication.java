@@ -77,6 +77,10 @@ final class ToyApplication implements Application {
     return executed.isEmpty() ? committed : executed.getLast();
   }
 
+  boolean hasRequest(long request) {
+    return arrivalNanosByRequest.containsKey(request);
+  }
+
   void addRequest(long request) {
     arrivalNanosByRequest.putIfAbsent(request, replica.getMonotonicNanos());
     replica.node.onRequestsPending();
