@@ -23,6 +23,7 @@ import dev.fenceline.transport.NettyNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -107,7 +108,8 @@ public final class ReplicaProcess {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
     // A start leads no epoch, and its files tolerate a crash at any point.
     AtomicReference<Runnable> stopAction = new AtomicReference<>(ReplicaProcess::exitNormally);
-    Thread shutdownHook = new Thread(() -> stopAction.get().run(), "shutdown");
+    Thread shutdownHook =
+        new Thread(() -> Objects.requireNonNull(stopAction.get()).run(), "shutdown");
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     try {
       stopAction.set(startProcess(directory, principal, factory)::stopGracefully);

@@ -56,6 +56,12 @@ final class RelayService {
     /** The replicas whose urgent replies are deferred, since the last urgent request. */
     int urgentReplyMask;
 
+    /** The replicas whose urgent replies follow the request {@code urgentSequence}. */
+    int currentReplyMask;
+
+    long urgentSequence;
+    long handledSequence;
+
     boolean areReadsUrgent;
     boolean areLaunchesUrgent;
     long replySequence;
@@ -68,12 +74,21 @@ final class RelayService {
       this.authenticator = new RelayAuthenticator(key, false);
     }
 
-    /** Sends an urgent request's first 5 replies in one packet. The others are seldom needed. */
+    /**
+     * Sends an urgent request's first 5 replies in one packet. The others are seldom needed. A slow
+     * replica's reply to an earlier request may be among those 5, so the fifth current one is sent
+     * at once too.
+     */
     boolean sendToClient(RelayReply reply) {
       boolean isQueued = client.sendDeferred(Frame.newBuilder().setRelayReply(reply).build());
-      urgentReplyMask |= reply.getIsUrgent() ? 1 << reply.getReplicaIndex() : 0;
-      if (Integer.bitCount(urgentReplyMask) == Quorums.QUORUM) {
-        urgentReplyMask = 0;
+      int senderMask = reply.getIsUrgent() ? 1 << reply.getReplicaIndex() : 0;
+      urgentReplyMask |= senderMask;
+      currentReplyMask |= reply.getRequestSequence() >= urgentSequence ? senderMask : 0;
+      boolean hasCurrentQuorum = Integer.bitCount(currentReplyMask) == Quorums.QUORUM;
+      boolean hasQuorum = Integer.bitCount(urgentReplyMask) == Quorums.QUORUM;
+      if (hasQuorum || hasCurrentQuorum) {
+        urgentReplyMask = hasQuorum ? 0 : urgentReplyMask;
+        currentReplyMask = hasCurrentQuorum ? 0 : currentReplyMask;
         client.flush();
       }
       return isQueued;
@@ -172,6 +187,8 @@ final class RelayService {
     }
     if (request.getIsUrgent()) {
       session.urgentReplyMask = 0;
+      session.currentReplyMask = 0;
+      session.urgentSequence = request.getSequence();
       consensus.expediteCommitProof();
       environment.scheduler().execute(this::flushMembers);
     }
@@ -217,7 +234,14 @@ final class RelayService {
       }
       Connection source = connection;
       // A timer runs after the tasks of this iteration, and so after the vote.
-      environment.scheduler().schedule(0, () -> requestHandler.accept(source, frame));
+      environment
+          .scheduler()
+          .schedule(
+              0,
+              () -> {
+                session.handledSequence = request.getSequence();
+                requestHandler.accept(source, frame);
+              });
     }
   }
 
@@ -263,6 +287,7 @@ final class RelayService {
               .setCoordinator(session.id.coordinator)
               .setReplicaIndex(self.index())
               .setSequence(sequence)
+              .setRequestSequence(session.handledSequence)
               .setFrame(bytes)
               .setIsUrgent(
                   frame.hasReadReply() ? session.areReadsUrgent : session.areLaunchesUrgent)

@@ -86,6 +86,25 @@ final class FailoverScenarioTest {
     assertThat(scenario.cluster.getEpoch(0)).isEqualTo(1);
   }
 
+  /** The client uses the relay, where the slow replica's replies arrive during later launches. */
+  @Test
+  void leavesSlowLinkWhileCommitsOverlap() {
+    scenario.cluster.runFor(Duration.ofSeconds(20));
+    runSteadyLoad();
+    Duration healthyMedian = getMedianLatency();
+    Duration healthyWorst = takeWorstLatency();
+
+    delayLinks(
+        Principal.ofReplica(0, 0),
+        scenario.cluster.listNodes().stream().map(Node::getPrincipal).toList(),
+        15);
+    scenario.cluster.runFor(Duration.ofSeconds(10));
+    runSteadyLoad();
+    assertThat(scenario.cluster.getEpoch(0)).isEqualTo(1);
+    assertThat(getMedianLatency()).isLessThan(healthyMedian.multipliedBy(11).dividedBy(10));
+    assertThat(takeWorstLatency()).isLessThan(healthyWorst.multipliedBy(5).dividedBy(4));
+  }
+
   @Test
   void givesLiarsThatSteerTheChoiceNoEpoch() {
     FaultyBehavior behavior = FaultyBehavior.of(Behavior.STEER_LEADER);
@@ -129,7 +148,13 @@ final class FailoverScenarioTest {
     }
   }
 
-  /** Overlapping commits wait for the client's batches, whose delay drifts by half the latency. */
+  /** Keeps only the latencies from after the client has switched to the relay. */
+  private void runSteadyLoad() {
+    runLoad(600);
+    latencies.clear();
+    runLoad(1_000);
+  }
+
   private void runSequentialLoad(int count) {
     for (int index = 0; index < count; index++) {
       runLoad(1);
