@@ -6,11 +6,16 @@
 
 **Cause.** Only `sync-mark` proves that the last write was synced, and it was never synced itself. In an idle log it stayed in the page cache until the kernel wrote it back, about 30 s by default.
 
-**Fix.** `IdleMarkSync` syncs the mark on a thread of its own once the log has had no write for 50 ms. The start and the close of the log sync it too, and a start that drops an incomplete write logs a warning.
-What remains needs both a power loss within 50 ms and one sync of the write, and damage to that same write. Closing that window takes a second sync before each vote,
-and treating every invalid tail as damage would stop a group after a power loss of all 7.
+**Fix.** `IdleMarkSync` syncs the mark on a thread of its own once the log has had no write for 35 ms. The start and the close of the log sync it too, and a start that drops an incomplete write logs a warning.
+
+**The bound.** What remains needs both a power loss within 35 ms and one sync of the write, and damage to that same write. The wait was 50 ms at first. A busy leader spaces
+its blocks by up to 32 ms, so a shorter wait would add a sync to every block.
+
+With one sync before a vote, no rule closes the window. In one execution the power fails during the write and leaves some of its bytes wrong. In another the write is synced, the vote
+is sent, the power fails before anything else is durable, and the same bytes are then damaged. The disks are identical, and the peers may have heard nothing in either. The first can happen to all 7
+replicas at once, so they must vote without repair; in the second the replica must not. Checksums for each sector would tell a flipped bit from a torn write only on disks that never tear a sector, and never a lost sector.
 
 **Test.** `IdleMarkSyncTest`, which observes the syncs with the flight recorder.
 `LogRecoveryTest.detectsDamageToTheLastSyncedRecordAfterAPowerLossBeforeTheMarkIsSynced` shows what remains, and is expected to fail.
 
-**Cost.** At most 20 more syncs a second, none while writes are less than 50 ms apart, and no vote waits for one.
+**Cost.** At most 29 more syncs a second, none while writes are less than 35 ms apart, and no vote waits for one.

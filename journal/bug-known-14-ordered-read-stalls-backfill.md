@@ -11,7 +11,9 @@ The simulator no longer exempts a backfill from its fault budget: it injects 2 o
 
 **Still open.** A read that 5 replicas could execute may be certified, after which one of them stops or, as a liar, withholds its commit vote. If the quorum then needs the backfilling replica,
 the group waits for the backfill, which needs no commit. So the fault model still counts that replica. Refusing the read whenever any peer claims to lack history was rejected:
-one liar could then block every ordered read of history, and a restore's import.
+one liar could then block every ordered read of history, and a restore's import. Refusing only when exactly 5 replicas can execute it has the same flaw with one liar and one replica down.
+The certified block cannot be dropped, since it may have committed. Its receipt covers the read's answer, so the fifth commit vote needs that history, or must sign a result that the replica has not computed.
+Signing a receipt that 3 peers have signed would be safe for agreement, but reads and launches rely on a voter having executed what it voted for. That design was not built.
 
 **Test.** `CatchUpScenarioTest.keepsItsLeaderDuringRepeatedReadsThatNoQuorumCanExecute`. `commitsDuringABackfillBehindACertifiedReadOfMissingHistory` is expected to fail,
 and `commitsAfterTheBackfillBehindACertifiedReadOfMissingHistory` shows that the stall ends.

@@ -14,7 +14,8 @@ import java.util.function.Consumer;
  * previous sync, so no vote waits for a second one.
  */
 final class IdleMarkSync implements AutoCloseable {
-  private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  /** Just above twice the default max_block_interval_us, the longest gap in a busy log. */
+  private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(35);
 
   private final Path directory;
   private final Segments segments;
