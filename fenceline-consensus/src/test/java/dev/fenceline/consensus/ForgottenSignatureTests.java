@@ -4,7 +4,6 @@ import static dev.fenceline.consensus.EventQueue.MILLISECOND;
 import static dev.fenceline.consensus.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.EpochProof;
 import java.util.HashSet;
@@ -50,13 +49,7 @@ final class ForgottenSignatureTests {
           }
           return message.getEpoch() > 0 && recipientIndex < firstInformedIndex ? null : message;
         };
-    EpochProof proof =
-        EpochProof.newBuilder()
-            .setEpoch(1)
-            .addAllSuspects(
-                TestKeyring.signAs(
-                    Keyring.Domain.SUSPECT, ConsensusEncoding.encodeSuspect(0, 0), 0, 1, 2, 3, 4))
-            .build();
+    EpochProof proof = TestKeyring.proveEpoch1(0, 1, 2, 3, 4);
     // The leader confirms the epoch falsely.
     group.checker.onEpochSynced(1, 1);
     for (TestReplica replica : group.replicas.subList(firstInformedIndex, 7)) {

@@ -157,13 +157,7 @@ final class RollbackContradictionTests {
   }
 
   private void enterNextEpoch(int... indexes) {
-    EpochProof proof =
-        EpochProof.newBuilder()
-            .setEpoch(1)
-            .addAllSuspects(
-                TestKeyring.signAs(
-                    Keyring.Domain.SUSPECT, ConsensusEncoding.encodeSuspect(0, 0), 0, 1, 2, 5, 6))
-            .build();
+    EpochProof proof = TestKeyring.proveEpoch1(0, 1, 2, 5, 6);
     for (int senderIndex = 0; senderIndex <= 1; senderIndex++) {
       group.checker.onEpochSynced(senderIndex, 1);
       sendMessage(

@@ -57,11 +57,7 @@ final class SlowLinkTests {
   @Test
   void keepsLeaderWithANonvotingMemberAndOneDistantFollower() {
     group.getReplica(6).kill();
-    group.filter =
-        (senderIndex, _, message) ->
-            senderIndex == 5
-                ? message.toBuilder().clearPrepareVotes().clearCommitVotes().build()
-                : message;
+    group.dropVotesOf(5);
     for (int index : List.of(0, 1, 2, 3, 5)) {
       delayLink(index, 4, 600);
     }

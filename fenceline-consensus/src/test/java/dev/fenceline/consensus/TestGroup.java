@@ -104,6 +104,14 @@ final class TestGroup {
     Arrays.stream(linkDelayNanos).forEach(row -> Arrays.fill(row, 0));
   }
 
+  void dropVotesOf(int index) {
+    filter =
+        (senderIndex, _, message) ->
+            senderIndex == index
+                ? message.toBuilder().clearPrepareVotes().clearCommitVotes().build()
+                : message;
+  }
+
   boolean isReachable(TestReplica sender, TestReplica recipient) {
     return sender.isRunning() && recipient.isRunning() && links.test(sender, recipient);
   }

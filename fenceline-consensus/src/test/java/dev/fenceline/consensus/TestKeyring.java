@@ -5,6 +5,7 @@ import dev.fenceline.doubles.DigestKeyring;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.ConsensusMessage;
+import dev.fenceline.protocol.wire.EpochProof;
 import dev.fenceline.protocol.wire.ReplicaSignature;
 import java.util.Arrays;
 import java.util.List;
@@ -60,6 +61,14 @@ final class TestKeyring implements Keyring {
     return message.toBuilder()
         .setSuspectSkipCount(skipCount)
         .setSuspectSignature(computeSignature(signerIndex, Domain.SUSPECT, statement))
+        .build();
+  }
+
+  static EpochProof proveEpoch1(int... signerIndexes) {
+    ByteString suspect = ConsensusEncoding.encodeSuspect(0, 0);
+    return EpochProof.newBuilder()
+        .setEpoch(1)
+        .addAllSuspects(signAs(Keyring.Domain.SUSPECT, suspect, signerIndexes))
         .build();
   }
 }

@@ -139,11 +139,7 @@ final class TimeoutBackoffTests {
   /** Makes every quorum need replica 4, while replica 5 claims to be a prompt voter. */
   private void hideSlowFollower(long delayMillis, long syncMillis) {
     group.getReplica(6).kill();
-    group.filter =
-        (senderIndex, _, message) ->
-            senderIndex == 5
-                ? message.toBuilder().clearPrepareVotes().clearCommitVotes().build()
-                : message;
+    group.dropVotesOf(5);
     for (int index = 0; index < 6; index++) {
       group.linkDelayNanos[index][4] = delayMillis * MILLISECOND;
       group.linkDelayNanos[4][index] = delayMillis * MILLISECOND;
