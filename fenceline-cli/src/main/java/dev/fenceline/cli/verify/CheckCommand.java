@@ -11,6 +11,8 @@ import dev.fenceline.testkit.check.Checker;
 import dev.fenceline.testkit.check.SummaryMerger;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -117,6 +119,10 @@ public final class CheckCommand implements Callable<Integer> {
 
   private CheckReport checkHistories(ClusterDirectory directory, CheckOptions options)
       throws IOException, InterruptedException {
+    if (summaryFile != null && Files.isRegularFile(summaryFile, LinkOption.NOFOLLOW_LINKS)) {
+      // If this check fails, a merge must not find the result of an earlier one.
+      Files.delete(summaryFile);
+    }
     PrintWriter progress = spec.commandLine().getErr();
     CheckSummary summary =
         Checker.checkShard(

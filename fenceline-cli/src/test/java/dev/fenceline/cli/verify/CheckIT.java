@@ -89,6 +89,14 @@ final class CheckIT {
             runOnCluster("check", "--merge", root.resolve("summary-0"), root.resolve("summary-1"))
                 .getOutput())
         .contains("PASSED");
+
+    Path summary = root.resolve("summary-0");
+    Path absent = root.resolve("absent.jsonl");
+    assertThat(
+            runOnCluster("check", "--history", absent, "--shard-count=2", "--summary", summary)
+                .exitCode())
+        .isEqualTo(1);
+    assertThat(summary).as("the earlier summary of a shard that has failed").doesNotExist();
   }
 
   private void checkDoctoredCopies(Path history) throws IOException {

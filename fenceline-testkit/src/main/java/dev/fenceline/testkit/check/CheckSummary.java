@@ -18,6 +18,7 @@ import java.util.zip.GZIPOutputStream;
  * file form is gzip-compressed JSON.
  *
  * @param isComplete whether each of the shard's histories has a footer
+ * @param run shows whether the summaries of a merge are from the same load
  */
 public record CheckSummary(
     int formatVersion,
@@ -25,9 +26,18 @@ public record CheckSummary(
     int shardIndex,
     int shardCount,
     boolean isComplete,
+    Run run,
     CheckReport.Content report,
     List<Group> groups) {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
+
+  /**
+   * The load that a shard has checked. The times are in Unix microseconds.
+   *
+   * @param runIds of the shard's histories, sorted
+   * @param lastCallEndMicros less the clock tolerance of that call's history
+   */
+  record Run(List<String> runIds, long lastCallEndMicros, long checkStartMicros) {}
 
   /**
    * One group's stream, as the shard saw it.
@@ -40,6 +50,7 @@ public record CheckSummary(
       long firstSequence,
       long lastSequence,
       long lastReceiptFingerprint,
+      long restartEpoch,
       Outcomes outcomes,
       Map<Integer, PartSet.Digest> committedParts,
       Map<Integer, PartSet.Digest> appliedParts) {}

@@ -6,6 +6,8 @@ import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.crypto.Digests;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -63,6 +65,7 @@ public final class Checker {
       throws IOException, InterruptedException {
     var context =
         new CheckContext(config, options, new HistoryIndex(config), cluster, new CheckReport());
+    long startMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     long startNanos = System.nanoTime();
     Consumer<String> reportProgress =
         text ->
@@ -101,6 +104,7 @@ public final class Checker {
         options.shardIndex(),
         options.shardCount(),
         context.index().isComplete(),
+        context.index().describeRun(startMicros),
         context.report().getContent(),
         groups.values().stream().map(GroupCheck::createSummary).toList());
   }

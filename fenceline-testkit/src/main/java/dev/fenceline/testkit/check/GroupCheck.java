@@ -101,6 +101,7 @@ final class GroupCheck {
         firstSequence,
         lastSequence,
         receiptFingerprints.isEmpty() ? 0 : receiptFingerprints.topLong(),
+        Restores.getRestartEpoch(head),
         outcomes.createSummary(),
         computeDigests(parts.committed),
         computeDigests(parts.applied));

@@ -2,10 +2,13 @@ package dev.fenceline.testkit.check;
 
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.testkit.history.HistoryHeader;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,7 @@ final class HistoryIndex {
   private final Map<DecisionKey, DecisionRecord> decisions = new ConcurrentHashMap<>();
   private final List<GroupHistory> groups;
   private final Set<String> runIds = ConcurrentHashMap.newKeySet();
+  private final LongAccumulator lastCallEndMicros = new LongAccumulator(Math::max, 0);
   private volatile boolean isComplete = true;
 
   HistoryIndex(ClusterConfig config) {
@@ -49,6 +53,17 @@ final class HistoryIndex {
     if (!hasFooter) {
       isComplete = false;
     }
+  }
+
+  void addCallEnd(HistoryHeader header, long endNanos) {
+    lastCallEndMicros.accumulate(
+        header.convertToUnixMicros(endNanos)
+            - TimeUnit.MILLISECONDS.toMicros(header.clockToleranceMillis()));
+  }
+
+  CheckSummary.Run describeRun(long checkStartMicros) {
+    return new CheckSummary.Run(
+        runIds.stream().sorted().toList(), lastCallEndMicros.get(), checkStartMicros);
   }
 
   /** Returns whether every history has the calls that were in flight when its process ended. */

@@ -1,6 +1,7 @@
 package dev.fenceline.testkit.check;
 
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.testkit.history.Call;
 import dev.fenceline.testkit.history.HistoryReader;
 import dev.fenceline.testkit.history.HistoryRecordBytes;
 import java.io.IOException;
@@ -91,7 +92,7 @@ final class HistoryLoader implements AutoCloseable {
   }
 
   /** Ignores a launch, since a commit record repeats what the checker needs of it. */
-  private static void checkRecord(
+  private void checkRecord(
       CallChecker checker,
       CallChecker.Origin origin,
       HistoryReader reader,
@@ -99,7 +100,9 @@ final class HistoryLoader implements AutoCloseable {
       throws IOException {
     try {
       if (!reader.isLaunch(entry)) {
-        checker.checkCall(origin, reader.parseCall(entry));
+        Call call = reader.parseCall(entry);
+        checker.checkCall(origin, call);
+        index.addCallEnd(reader.getHeader(), call.span().endNanos());
       }
     } catch (IllegalArgumentException exception) {
       throw reader.createError(entry, exception);

@@ -20,10 +20,12 @@ public final class SummaryMerger {
   private SummaryMerger() {}
 
   /**
-   * Throws {@link IllegalArgumentException} unless there is one summary for each shard of a check.
+   * Throws {@link IllegalArgumentException} unless there is one summary for each shard of a check,
+   * and all describe the same load.
    */
   public static CheckReport mergeSummaries(List<CheckSummary> summaries) {
     checkShards(summaries);
+    summaries.forEach(summary -> summaries.forEach(other -> checkSameLoad(summary, other)));
     SummaryMerger merger = new SummaryMerger();
     for (CheckSummary summary : summaries) {
       merger.report.addContent(summary.report());
@@ -32,6 +34,7 @@ public final class SummaryMerger {
           .forEach(
               view -> merger.views.computeIfAbsent(view.group(), _ -> new ArrayList<>()).add(view));
     }
+    merger.views.forEach(SummaryMerger::checkSameHistory);
     if (summaries.stream().allMatch(CheckSummary::isComplete)) {
       merger.views.forEach(merger::checkOutcomesAreRequested);
     }
@@ -58,6 +61,34 @@ public final class SummaryMerger {
       throw new IllegalArgumentException(
           "the summaries are of shards %s; expected each of 0 to %d once"
               .formatted(indexes, first.shardCount() - 1));
+    }
+  }
+
+  private static void checkSameLoad(CheckSummary summary, CheckSummary other) {
+    if (!summary.run().runIds().equals(other.run().runIds())) {
+      throw new IllegalArgumentException(
+          "shard %d has checked the runs %s, but shard %d the runs %s"
+              .formatted(
+                  summary.shardIndex(),
+                  summary.run().runIds(),
+                  other.shardIndex(),
+                  other.run().runIds()));
+    }
+    if (summary.shardIndex() != other.shardIndex()
+        && summary.run().checkStartMicros() < other.run().lastCallEndMicros()) {
+      throw new IllegalArgumentException(
+          "shard %d started before the last call in the histories of shard %d ended; check it again"
+              .formatted(summary.shardIndex(), other.shardIndex()));
+    }
+  }
+
+  private static void checkSameHistory(int group, List<CheckSummary.Group> groupViews) {
+    List<Long> restartEpochs =
+        groupViews.stream().map(CheckSummary.Group::restartEpoch).distinct().toList();
+    if (restartEpochs.size() > 1) {
+      throw new IllegalArgumentException(
+          "the shards saw different histories of group=%d, with the restart epochs %s; check every shard after its last restore"
+              .formatted(group, restartEpochs));
     }
   }
 

@@ -93,8 +93,12 @@ abstract class CheckTestBase extends SigningClusterTestBase {
   }
 
   Path writeHistory(List<Call> historyCalls) throws IOException {
+    return writeHistory(new HistoryHeader("run1", 0, 100, false), historyCalls);
+  }
+
+  Path writeHistory(HistoryHeader header, List<Call> historyCalls) throws IOException {
     Path file = Files.createTempFile(root, "history", ".jsonl");
-    try (HistoryWriter writer = new HistoryWriter(file, new HistoryHeader("run1", 0, 100, false))) {
+    try (HistoryWriter writer = new HistoryWriter(file, header)) {
       historyCalls.forEach(writer::writeCall);
     }
     return file;

@@ -9,6 +9,7 @@ import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.testkit.fixture.SampleBranch;
 import dev.fenceline.testkit.fixture.SigningGroup;
 import dev.fenceline.testkit.history.Call;
+import dev.fenceline.testkit.history.HistoryHeader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -139,6 +140,35 @@ final class FaultyClusterTest extends CheckTestBase {
     CheckSummary summary = checkShard(OPTIONS.withShard(1, 2), writeHistory(calls));
     assertThatThrownBy(() -> SummaryMerger.mergeSummaries(List.of(summary)))
         .hasMessageContaining("expected each of 0 to 1");
+  }
+
+  @Test
+  void refusesToMergeTheSummaryOfAnotherRun() throws Exception {
+    CheckSummary stale = checkShard(OPTIONS.withShard(0, 2), writeHistory(calls));
+    var header = new HistoryHeader("run2", 0, 100, false);
+    assertRefusesMerge(stale, writeHistory(header, List.of()), "runs [run2]");
+  }
+
+  @Test
+  void refusesToMergeASummaryFromBeforeTheLastCallOfAnotherShard() throws Exception {
+    CheckSummary stale = checkShard(OPTIONS.withShard(0, 2), writeHistory(calls));
+    var header = new HistoryHeader("run1", 1000 * System.currentTimeMillis(), 100, false);
+    Path later = writeHistory(header, List.of(readBalance(1, 2, 40)));
+    assertRefusesMerge(stale, later, "shard 0 started before the last call");
+  }
+
+  @Test
+  void refusesToMergeASummaryFromBeforeARestore() throws Exception {
+    CheckSummary stale = checkShard(OPTIONS.withShard(0, 2), writeHistory(calls));
+    home.restoreInPlace(home.getHeadSequence());
+    assertRefusesMerge(stale, writeHistory(calls), "different histories of group=0");
+  }
+
+  private void assertRefusesMerge(CheckSummary stale, Path history, String expectedMessage)
+      throws IOException, InterruptedException {
+    CheckSummary current = checkShard(OPTIONS.withShard(1, 2), history);
+    assertThatThrownBy(() -> SummaryMerger.mergeSummaries(List.of(stale, current)))
+        .hasMessageContaining(expectedMessage);
   }
 
   /** Gives the first call to one shard and the others to a second. */

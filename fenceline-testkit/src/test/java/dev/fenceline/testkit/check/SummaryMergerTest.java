@@ -49,6 +49,7 @@ class SummaryMergerTest {
               shard,
               SHARD_COUNT,
               true,
+              new CheckSummary.Run(List.of("run1"), 0, 1),
               content,
               views.get(shard))
           .writeFile(file);
@@ -78,6 +79,7 @@ class SummaryMergerTest {
         1,
         50_000,
         group,
+        0,
         outcomes,
         Map.of((group + 1) % GROUP_COUNT, parts),
         Map.of(Math.floorMod(group - 1, GROUP_COUNT), parts));
