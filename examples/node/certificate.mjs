@@ -242,7 +242,9 @@ function verifyKeySet(cluster, group, proof) {
   const hash = computeHash(TAG.RECEIPT, signed);
   if (pin === undefined || pin.getBytes(4).equals(hash)) return later;
   checkCondition(
-    BigInt.asUintN(64, receipt.getInt64(3)) < pin.getInt64(3) || epoch < pin.getInt64(5),
+    BigInt.asUintN(64, receipt.getInt64(3)) < pin.getInt64(3) ||
+      epoch < pin.getInt64(5) ||
+      epoch < readPinnedRestartEpoch(cluster, group, pin),
     `the keys of epoch=${epoch} end with another receipt, at sequence=${pin.getInt64(3)}`,
   );
   if (new Set(later.map(({ index }) => index)).size >= 3) {
@@ -263,6 +265,19 @@ function verifyKeySet(cluster, group, proof) {
     );
   }
   return later;
+}
+
+/**
+ * A pin from before rules version 3 has no restart epoch, but its saved receipt declares one.
+ * @type {(cluster: Cluster, group: number, pin: Message) => bigint}
+ */
+function readPinnedRestartEpoch(cluster, group, pin) {
+  for (const { bytes } of listSavedReceipts(cluster, group)) {
+    if (computeHash(TAG.RECEIPT, bytes).equals(pin.getBytes(4))) {
+      return new Message(new Message(bytes).listBytes(9).at(-1) ?? Buffer.alloc(0)).getInt64(1);
+    }
+  }
+  return 0n;
 }
 
 /** @type {(cluster: Cluster, group: number, receipt: Buffer) => boolean} */

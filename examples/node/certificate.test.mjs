@@ -224,6 +224,29 @@ test("applies a pin's sequence only from its restart epoch on", () => {
   verifyWithLastPin(...sequence, ...restartEpoch);
 });
 
+test("takes the restart epoch of a pin that has none from the pinned receipt", () => {
+  const changed = readVectorFile("replaced-keys/cluster.json");
+  const certificate = readVectorFile("replaced-keys/vectors.json").valid.one_retired_key;
+  const restored = encodeField(9, Buffer.of(0x08, 0xff, 0x7f));
+  const unrestored = Buffer.of(0x18, 1);
+  /** @type {(pinned: Buffer, saved: Buffer[]) => unknown} */
+  const verifyWithReceipts = (pinned, saved) => {
+    const hash = createHash("sha256").update(Buffer.of(2)).update(pinned).digest();
+    const pin = Buffer.concat([Buffer.of(0x18, 1), encodeField(4, hash)]);
+    const changes = [
+      ...changed.changes,
+      { bytes: encodeField(1, encodeField(4, pin)).toString("base64") },
+    ];
+    return verifyCertificate({ ...changed, changes, readReceipts: () => saved }, certificate);
+  };
+  verifyWithReceipts(restored, [unrestored, restored]);
+  assert.throws(() => verifyWithReceipts(restored, []), /end with another receipt/);
+  assert.throws(
+    () => verifyWithReceipts(unrestored, [restored, unrestored]),
+    /end with another receipt/,
+  );
+});
+
 test("applies the rules for replaced keys", () => {
   const changed = readVectorFile("replaced-keys/cluster.json");
   const withReceipts = { ...changed, readReceipts: readReceipts.bind(null, directory) };

@@ -91,13 +91,21 @@ public abstract class ScriptedReplicasFixture {
 
   protected ClusterConfig replaceKey(
       ClusterConfig config, int index, ReceiptPin.Builder pin, ByteString lostReceiptsDigest) {
+    return replaceKey(config, index, pin, lostReceiptsDigest, config.log().getKeyEpoch(0) + 1);
+  }
+
+  protected ClusterConfig replaceKey(
+      ClusterConfig config,
+      int index,
+      ReceiptPin.Builder pin,
+      ByteString lostReceiptsDigest,
+      long startEpoch) {
     Keyring operator = directory.loadKeyring(Principal.OPERATOR);
     Principal replica = Principal.ofReplica(0, index);
     ByteString key = Ed25519Keyring.encodePublicKey(Ed25519Keyring.generateKeyPair().getPublic());
     MembershipChange.Builder change =
         MembershipChanges.createMemberChange(
             config, replica, config.getMember(replica).withPublicKey(key));
-    long startEpoch = config.log().getKeyEpoch(0) + 1;
     change.getMemberBuilder().setStartEpoch(startEpoch).setLostReceiptsDigest(lostReceiptsDigest);
     var membership = new Membership(config);
     for (MembershipChange.Builder step :

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.cli.ScriptedReplicasFixture;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
@@ -45,6 +46,29 @@ class RestoredReceiptsIT extends ScriptedReplicasFixture {
         .hasMessageContaining("end with another receipt");
     pin.setRestartEpoch(restored.getBlock(3).receipt().getEpoch());
     assertThat(createVerifier(pin).verifyProof(lost).getSequence()).isEqualTo(30);
+  }
+
+  /** A pin from before rules version 3 has no restart epoch. */
+  @Test
+  void takesTheRestartEpochOfAnOlderPinFromItsSavedReceipt() throws Exception {
+    Certificate lost = commitDecision(group, "imported");
+    ReceiptPin.Builder pin = createPin(restored, restored.getHeadSequence());
+    Certificate late = commitDecision(restored.createFork(restored.getHeadSequence()), "late");
+    var verifier =
+        new CertificateVerifier(
+            replaceKey(directory.getConfig(), 6, pin, ByteString.EMPTY, 2 * getRestartEpoch()),
+            directory.loadKeyring(Principal.OPERATOR));
+    assertThatThrownBy(() -> LinkedCertificates.verifyCertificate(directory, verifier, lost))
+        .hasMessageContaining("end with another receipt");
+
+    sources.forEach(source -> source.setGroup(restored));
+    ReceiptDownload.saveReceipts(directory, Principal.OPERATOR, 0, Duration.ofMinutes(1));
+
+    assertThat(
+            LinkedCertificates.verifyCertificate(directory, verifier, lost).receipt().getSequence())
+        .isEqualTo(41);
+    assertThatThrownBy(() -> LinkedCertificates.verifyCertificate(directory, verifier, late))
+        .hasMessageContaining("end with another receipt");
   }
 
   @ParameterizedTest
@@ -107,6 +131,10 @@ class RestoredReceiptsIT extends ScriptedReplicasFixture {
     Files.copy(root.resolve("restores/group-0-lost-receipts.txt"), list, REPLACE_EXISTING);
     assertThatThrownBy(() -> LinkedCertificates.verifyCertificate(directory, verifier, forged))
         .isInstanceOf(InvalidCertificateException.class);
+  }
+
+  private long getRestartEpoch() {
+    return restored.getBlock(3).receipt().getEpoch();
   }
 
   private void recordCertificate(Certificate certificate) throws IOException {
