@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.gateway.http.HttpServer;
+import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
@@ -31,6 +32,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -313,6 +316,12 @@ class GatewayHttpTest {
             .contains("id: " + cursor);
       }
     }
+  }
+
+  @Test
+  void reportsATaskThatAStoppedExecutorRejectsAsRetryable() {
+    var failure = new CompletionException(new RejectedExecutionException("terminated"));
+    assertThat(Problem.fromFailure(failure).formatJson().path("status").asInt()).isEqualTo(503);
   }
 
   @ParameterizedTest

@@ -7,6 +7,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ClusterGenerator;
 import dev.fenceline.protocol.config.ClusterLayout;
+import dev.fenceline.protocol.wire.DecisionKey;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,5 +24,11 @@ class ClosedClientTest {
     var client = new LedgerClient(directory, Principal.OPERATOR, Duration.ofMinutes(1));
     client.close();
     assertThat(client.readStatus(0).exceptionNow()).hasMessage("the ledger client is closed");
+    assertThat(
+            client
+                .readCommandState("T01/quay/crane", DecisionKey.getDefaultInstance(), 1)
+                .exceptionNow())
+        .isInstanceOf(IOException.class)
+        .hasMessage("the ledger client is closed");
   }
 }

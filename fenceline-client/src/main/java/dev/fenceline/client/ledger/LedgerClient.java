@@ -17,6 +17,7 @@ import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.evidence.Fork;
+import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.AppliedEffectsAnswer;
 import dev.fenceline.protocol.wire.CommandAnswer;
@@ -190,25 +191,23 @@ public final class LedgerClient implements AutoCloseable {
 
   /** Fails if the winner has, or may have, a part in {@code group}, which has no result of it. */
   private CompletableFuture<Void> checkNoPart(int group, DecisionKey decision) {
-    return getReplicas()
-        .runQuery(
+    return runQuery(
             getConfig().getGroup(decision.getHome()),
             Query.newBuilder().setOutcome(decision).build())
         .thenCompose(
-            result ->
+            answer ->
                 BranchParts.checkAbsence(
                     getConfig().groupCount(),
                     decision,
-                    result.answer().getOutcome().getOutcome(),
+                    answer.getOutcome().getOutcome(),
                     other -> readAppliedAnswer(other, decision),
                     group));
   }
 
   private CompletableFuture<AppliedEffectsAnswer> readAppliedAnswer(
       int group, DecisionKey decision) {
-    return getReplicas()
-        .runQuery(group, Query.newBuilder().setAppliedEffects(decision).build())
-        .thenApply(result -> result.answer().getAppliedEffects());
+    return runQuery(group, Query.newBuilder().setAppliedEffects(decision).build())
+        .thenApply(Answer::getAppliedEffects);
   }
 
   /** As the operator, makes the service refuse a resource's commands, or accept them again. */
@@ -280,9 +279,17 @@ public final class LedgerClient implements AutoCloseable {
     }
   }
 
-  private synchronized ClusterOperations getReplicas() {
+  private CompletableFuture<Answer> runQuery(int group, Query query) {
+    ClusterOperations operations = getReplicas();
+    return operations == null
+        ? CompletableFuture.failedFuture(LedgerChannel.createClosedFailure())
+        : operations.runQuery(group, query).thenApply(result -> result.answer());
+  }
+
+  /** Returns null after {@link #close}. */
+  private synchronized @Nullable ClusterOperations getReplicas() {
     if (isClosed) {
-      throw new IllegalStateException(LedgerChannel.createClosedFailure());
+      return null;
     }
     if (replicas == null) {
       ownedClient =

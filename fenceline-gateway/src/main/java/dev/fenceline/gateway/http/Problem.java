@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +36,7 @@ public final class Problem extends RuntimeException {
       case FencelineException exception -> fromCode(exception.getCode().name(), detail);
       case RefusalException exception -> fromCode(exception.getRefusal().getCode().name(), detail);
       case IOException _ -> fromCode("UNAVAILABLE", detail);
+      case RejectedExecutionException _ -> fromCode("UNAVAILABLE", "the gateway is stopping");
       default -> {
         LOGGER.error("A request failed", failure);
         yield new Problem(
