@@ -56,10 +56,13 @@ final class ReplaceHostCommand implements Callable<Integer> {
     List<Principal> movedMembers = findMovedMembers(directory, bundleRoot);
     checkHistories(directory, movedMembers);
     ClusterConfig config = directory.getConfig().moveMembers(movedMembers, newHost);
-    // The old bundle's data directories claim that their replicas never voted, so they stay behind.
+    // A bundle's data directories claim that their replicas never voted, so they stay behind. The
+    // new host has a bundle too if it once had members.
     Path retiredBundle = Files.createTempDirectory(directory.getRoot(), "retired-");
-    if (Files.exists(bundleRoot.resolve(oldHost))) {
-      Files.move(bundleRoot.resolve(oldHost), retiredBundle.resolve(oldHost));
+    for (String host : List.of(oldHost, newHost)) {
+      if (Files.exists(bundleRoot.resolve(host))) {
+        Files.move(bundleRoot.resolve(host), retiredBundle.resolve(host));
+      }
     }
     ClusterDirectory bundle = ClusterDirectory.ofConfig(bundleRoot.resolve(newHost), config);
     directory.copyKeys(bundle, movedMembers);

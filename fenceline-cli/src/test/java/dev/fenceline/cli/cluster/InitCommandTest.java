@@ -233,6 +233,22 @@ class InitCommandTest {
   }
 
   @Test
+  void retiresTheStaleBundleOfAReplacementHost() throws IOException {
+    Path hosts =
+        Files.writeString(root.resolve("hosts.txt"), REPLICA_HOSTS.replace("host-", "127.0.0.1"));
+    initialize("--hosts=" + hosts, "--base-port=" + FreePorts.findRange(32)).getOutput();
+    Files.createDirectories(root.resolve("hosts/spare/keys"));
+    Files.createDirectories(root.resolve("hosts/spare/data/replica-0-0"));
+
+    runCommand("cluster", "replace-host", "--directory", root, "--old=127.0.0.10", "--new=spare")
+        .getOutput();
+
+    ClusterDirectory bundle = ClusterDirectory.open(root.resolve("hosts/spare"));
+    assertThat(bundle.getSigningKeyFile(Principal.ofReplica(0, 0))).exists();
+    assertThat(bundle.getDataRoot()).doesNotExist();
+  }
+
+  @Test
   void namesTheRecoveryOfALedgerShardOnAReplacedHost() throws IOException {
     Path hosts =
         Files.writeString(root.resolve("hosts.txt"), REPLICA_HOSTS.replace("host-", "127.0.0.1"));
