@@ -3,15 +3,11 @@ package dev.fenceline.cli;
 import dev.fenceline.server.process.ServerJvm;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.FileSystemException;
-import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -138,30 +134,15 @@ public final class Main {
 
   private static int reportFailure(
       Exception exception, CommandLine command, ParseResult parseResult) {
-    Throwable failure = exception;
-    while (failure.getCause() != null
-        && (failure instanceof CompletionException
-            || failure instanceof ExecutionException
-            || failure.getCause().toString().equals(failure.getMessage()))) {
-      failure = failure.getCause();
-    }
+    Throwable failure = Failures.unwrapFailure(exception);
     boolean isDefect =
         failure instanceof NullPointerException
             || failure instanceof IndexOutOfBoundsException
             || failure instanceof ClassCastException;
-    command.getErr().println("fenceline: " + describeFailure(failure));
+    command.getErr().println("fenceline: " + Failures.describeFailure(failure));
     if (isDefect || System.getenv("FENCELINE_DEBUG") != null) {
       exception.printStackTrace(command.getErr());
     }
     return ExitCode.SOFTWARE;
-  }
-
-  /** The message of a {@link FileSystemException} can be a bare path. */
-  private static String describeFailure(Throwable failure) {
-    return switch (failure) {
-      case NoSuchFileException missing -> missing.getFile() + " does not exist";
-      case FileSystemException _ -> failure.toString();
-      default -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());
-    };
   }
 }

@@ -298,7 +298,11 @@ final class Auditor {
           "group=%d has pruned the blocks of %d proofs, so they are compared only with each other"
               .formatted(group, prunedCount));
     }
-    if (!uncompared.isEmpty()) {
+    if (!uncompared.isEmpty() && getComparison(group).isAccessDenied()) {
+      failures.add(
+          "the blocks of %d proofs are not compared, because this member lacks a grant for a terminal of group=%d"
+              .formatted(uncompared.size(), group));
+    } else if (!uncompared.isEmpty()) {
       ChainComparison.Anchor last = uncompared.getLast();
       failures.add(
           "no replica of group=%d serves the blocks of %d proofs, such as sequence=%d from %s; %s"

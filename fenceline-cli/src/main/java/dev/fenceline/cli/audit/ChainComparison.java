@@ -2,6 +2,7 @@ package dev.fenceline.cli.audit;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.evidence.EvidenceVerifier;
 import dev.fenceline.protocol.evidence.ForkDetector;
@@ -36,6 +37,7 @@ final class ChainComparison {
   private enum Finding {
     COMPARED,
     PRUNED,
+    DENIED,
     NOT_SERVED
   }
 
@@ -49,6 +51,7 @@ final class ChainComparison {
 
   private final Set<ByteString> comparedReceipts = new HashSet<>();
   private final Set<ByteString> prunedReceipts = new HashSet<>();
+  private final Set<Principal> denyingReplicas = new HashSet<>();
 
   ChainComparison(
       int group, ForkDetector detector, EvidenceVerifier verifier, Consumer<String> warnings) {
@@ -77,6 +80,11 @@ final class ChainComparison {
         .toList();
   }
 
+  /** Returns whether an honest replica has refused its blocks for lack of a grant. */
+  boolean isAccessDenied() {
+    return denyingReplicas.size() >= Quorums.WEAK_QUORUM;
+  }
+
   long countPrunedAnchors() {
     return prunedReceipts.stream().filter(receipt -> !comparedReceipts.contains(receipt)).count();
   }
@@ -95,6 +103,15 @@ final class ChainComparison {
           servedReceipts.contains(receipt) || receipt.equals(replicaHead.getReceiptBytes())
               ? Finding.COMPARED
               : compareChain(probe, replica, anchor, head, servedReceipts);
+      if (finding == Finding.DENIED) {
+        denyingReplicas.add(replica);
+        if (isAccessDenied()) {
+          warnings.accept(
+              "a coordinator without a grant in group=%d cannot read its blocks; run the audit with the operator's keys"
+                  .formatted(group));
+        }
+        return;
+      }
       if (finding == Finding.NOT_SERVED) {
         warnings.accept(replica + " does not serve its blocks from sequence=" + anchor.sequence());
         return;
@@ -132,9 +149,7 @@ final class ChainComparison {
               .join()
               .orElse(StreamPage.getDefaultInstance());
       if (page.getRefusal().getCode() == ErrorCode.PERMISSION_DENIED) {
-        warnings.accept(
-            "a coordinator without a grant in group=%d cannot read its blocks; run the audit with the operator's keys"
-                .formatted(group));
+        return Finding.DENIED;
       }
       if (page.getBlocksCount() == 0) {
         return page.getRefusal().getCode() == ErrorCode.DATE_OUT_OF_RETENTION

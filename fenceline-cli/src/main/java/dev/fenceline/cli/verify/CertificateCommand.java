@@ -4,8 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.cli.DirectoryOption;
+import dev.fenceline.cli.Failures;
 import dev.fenceline.cli.PrincipalOption;
 import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateJson;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
@@ -18,8 +20,10 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -150,12 +154,23 @@ public final class CertificateCommand {
         selectedGroup == null
             ? IntStream.range(0, directory.getConfig().groupCount())
             : IntStream.of(selectedGroup);
+    Principal principal = principalOption.selectPrincipal(directory);
+    List<Integer> failedGroups = new ArrayList<>();
     for (int group : groups.toArray()) {
-      spec.commandLine()
-          .getOut()
-          .println(
-              ReceiptDownload.saveReceipts(
-                  directory, principalOption.selectPrincipal(directory), group, PAGE_TIMEOUT));
+      try {
+        spec.commandLine()
+            .getOut()
+            .println(ReceiptDownload.saveReceipts(directory, principal, group, PAGE_TIMEOUT));
+      } catch (IOException | CompletionException exception) {
+        spec.commandLine()
+            .getErr()
+            .printf("group=%d: %s%n", group, Failures.describeFailure(exception));
+        failedGroups.add(group);
+      }
+    }
+    if (!failedGroups.isEmpty()) {
+      throw new IOException(
+          "the receipts of the groups " + failedGroups + " are not saved completely");
     }
     return 0;
   }

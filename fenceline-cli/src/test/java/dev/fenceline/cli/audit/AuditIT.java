@@ -159,8 +159,10 @@ class AuditIT extends ScriptedReplicasFixture {
 
     auditor.searchCluster(Principal.ofCoordinator(0));
 
-    assertThat(auditor.listFailures()).hasSize(1);
-    assertThat(warnings).anyMatch(warning -> warning.contains("without a grant in group=0"));
+    assertThat(auditor.listFailures()).singleElement().asString().contains("lacks a grant");
+    assertThat(warnings)
+        .anyMatch(warning -> warning.contains("without a grant in group=0"))
+        .noneMatch(warning -> warning.contains("does not serve"));
   }
 
   @Test

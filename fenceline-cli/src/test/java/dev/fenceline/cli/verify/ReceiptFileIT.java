@@ -8,7 +8,11 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateJson;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Refusal;
+import dev.fenceline.protocol.wire.StreamPage;
+import dev.fenceline.testkit.fixture.StreamSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +23,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -91,6 +96,31 @@ class ReceiptFileIT extends ScriptedReplicasFixture {
     String repaired = Files.readString(path);
     saveReceipts(Duration.ofMinutes(1));
     assertThat(Files.readString(path)).isEqualTo(repaired);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, through sequence=6.", "4, 'It has a gap of pruned blocks, through sequence=4.'"})
+  void reportsAGapOnlyIfAnUnsavedBlockIsPruned(long prunedSequence, String expectedEnd)
+      throws Exception {
+    IntStream.range(0, 3).forEach(_ -> group.appendBlock());
+    saveReceipts(Duration.ofMinutes(1));
+    IntStream.range(0, 3).forEach(_ -> group.appendBlock());
+    StreamPage refusal =
+        StreamPage.newBuilder()
+            .setRefusal(Refusal.newBuilder().setCode(ErrorCode.DATE_OUT_OF_RETENTION))
+            .setPrunedSequence(prunedSequence)
+            .build();
+    for (StreamSource source : sources) {
+      source.setPageFilter(
+          page ->
+              page.getFromSequence() > prunedSequence
+                  ? page
+                  : refusal.toBuilder().setFromSequence(page.getFromSequence()).build());
+    }
+
+    assertThat(saveReceipts(Duration.ofMinutes(1))).endsWith(expectedEnd);
+    var file = new ReceiptFile(directory.withConfig(pinReceipt(6)), 0);
+    assertThat(file.linksToPin(group.getBlock(1).receiptBytes())).isEqualTo(prunedSequence == 3);
   }
 
   @Test
