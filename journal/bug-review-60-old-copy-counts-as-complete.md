@@ -18,6 +18,10 @@ lacked a command. Reproduction scripts that restart the shard need the same step
 The status page's restore test restarts the shard, so it makes that declaration too. The original scripts of restore/1, 2, 3, 5, 8, 10
 and 11 now stop at the refusal; copies that follow its advice pass.
 
+Those declarations removed three paths from the tests, as a model-run reader found. They are back as further cases, and needed no change of the product:
+an intact restarted shard without a declaration (`RestoreIT.resumeAnIntactShardWithoutADeclaration`), a shard on an untouched journal of 0.1.0
+(`ReleasedDataIT`), and a shard that starts before the restored replicas (`restore_scenario.py`).
+
 ## A recovery over an unfinished one
 
 A model-run reviewer suspected two remainders, and a model-run tester of the APIs showed the second on real processes (api/23): after a

@@ -43,7 +43,11 @@ class RestoreScenario:
         self.cluster.kill_members(self.replicas)
         fault: Json = {"kind": "restore", "group": self.group, "start_us": get_time_us()}
         fault |= {"has_no_quorum": True, "kept_sequence": kept_sequence}
+        # The shard's position check races with the start of the restored replicas.
+        self.cluster.start_members([LEDGER_NAME])
         self.restore_group(kept_sequence)
+        self.check_unverified_ledger()
+        self.cluster.kill_members([LEDGER_NAME])
         self.run_group_command("external", "recover", "--index", 0, "--commands", "execute")
         self.cluster.start_members([LEDGER_NAME])
         self.wait_for_ledger(kept_sequence)
@@ -103,6 +107,20 @@ class RestoreScenario:
             lambda: any(c["response"].get("code") == "RESTORE_PENDING" for c in self.calls[index:]),
             PROGRESS_TIMEOUT_SECONDS,
         )
+
+    def check_unverified_ledger(self) -> None:
+        """A shard that started after the failure must not count as a complete holder."""
+        options = ["--directory", self.cluster.directory]
+        if not wait_until(
+            lambda: "RESTORE_PENDING" in record_command("external", "status", *options)["output"],
+            PROGRESS_TIMEOUT_SECONDS,
+        ):
+            raise TimeoutError("P5: the ledger did not report RESTORE_PENDING")
+        if not wait_until(
+            lambda: "may be an old copy" in record_command("audit", *options)["output"],
+            PROGRESS_TIMEOUT_SECONDS,
+        ):
+            raise TimeoutError("P2: the audit did not report the ledger's unverified position")
 
     def save_certificates(self, certificates: dict[str, Json]) -> list[Path]:
         directory = self.cluster.directory.with_name("certificates")

@@ -65,11 +65,14 @@ class ReleasedDataIT extends ReleasedDataTestBase {
     }
   }
 
-  /** The backup's block 173 has a prepare certificate and no commit proof. */
+  /**
+   * The backup's block 173 has a prepare certificate and no commit proof. Without {@code
+   * declaresCurrentData}, the shard starts on the journal as release 0.1.0 left it.
+   */
   @ParameterizedTest
-  @CsvSource({"172, false", "173, true"})
-  void restoresABackupAndImportsItsLossFromTheLedger(long sequence, boolean keepsPreparedBlocks)
-      throws Exception {
+  @CsvSource({"172, false, true", "173, true, true", "172, false, false", "173, true, false"})
+  void restoresABackupAndImportsItsLossFromTheLedger(
+      long sequence, boolean keepsPreparedBlocks, boolean declaresCurrentData) throws Exception {
     Path backup = root.resolve("backup-0");
     Path history = root.resolve("history.jsonl");
     for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
@@ -86,12 +89,28 @@ class ReleasedDataIT extends ReleasedDataTestBase {
             "--keep-prepared-blocks=" + keepsPreparedBlocks)
         .getOutput();
     try (LocalCluster cluster = new LocalCluster(directory)) {
-      cluster.start(directory.getConfig().getPrincipals(Principal.Role.REPLICA));
-      runOnCluster("external", "recover", "--index=0", "--group=0", "--commands=execute")
-          .getOutput();
+      if (declaresCurrentData) {
+        cluster.start(directory.getConfig().getPrincipals(Principal.Role.REPLICA));
+        runOnCluster("external", "recover", "--index=0", "--group=0", "--commands=execute")
+            .getOutput();
+      }
       cluster.startWithoutGateway();
+      if (!declaresCurrentData) {
+        CommandResult refused =
+            runOnCluster("group", "accept-restore", "--group=0", "--history", history);
+        assertThat(refused.exitCode()).isEqualTo(1);
+        assertThat(refused.output())
+            .containsOnlyOnce("UNREACHABLE")
+            .contains("its data may be an old copy");
+      }
       assertThat(
-              runOnCluster("group", "accept-restore", "--group=0", "--history", history)
+              runOnCluster(
+                      "group",
+                      "accept-restore",
+                      "--group=0",
+                      "--history",
+                      history,
+                      "--ignore-unreachable=" + !declaresCurrentData)
                   .getOutput())
           .contains("without a certificate")
           .doesNotContain("MISSING");
