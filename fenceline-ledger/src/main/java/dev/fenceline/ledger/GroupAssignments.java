@@ -5,10 +5,13 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.wire.LedgerAssignment;
+import dev.fenceline.protocol.wire.MemberChange;
 import dev.fenceline.protocol.wire.MemberEntry;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.SignedChange;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,27 @@ public final class GroupAssignments {
     return config.listLedgerShards().stream()
         .filter(shard -> config.getMember(shard).consumedGroups().contains(group))
         .toList();
+  }
+
+  /**
+   * Returns false if a group without a shard is known never to have had one. The log omits the
+   * members of the first cluster file, so a removed consumer that it has not added may be a shard.
+   */
+  public static boolean mayHaveHadShard(ClusterConfig config) {
+    Set<Integer> applications = new HashSet<>();
+    for (SignedChange signed : config.log().listChangesAfter(0)) {
+      MembershipChange change = MembershipLog.parseChange(signed);
+      MemberChange member = change.getMember();
+      if (change.hasMember()
+          && Principal.decode(member.getPrincipal()).role() == Principal.Role.CONSUMER) {
+        if (member.hasEntry() && member.getEntry().getPort() == 0) {
+          applications.add(member.getPrincipal());
+        } else if (member.hasEntry() || !applications.contains(member.getPrincipal())) {
+          return true;
+        }
+      }
+    }
+    return !config.listLedgerShards().isEmpty();
   }
 
   static LedgerAssignment getAssignment(ClusterConfig config, Principal shard, int group) {

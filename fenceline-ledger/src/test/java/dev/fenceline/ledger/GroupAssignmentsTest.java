@@ -1,5 +1,6 @@
 package dev.fenceline.ledger;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.protocol.Principal;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,11 +69,33 @@ final class GroupAssignmentsTest {
     assertThatThrownBy(() -> openGroup(SECOND)).hasMessageContaining("each would run its commands");
   }
 
+  @Test
+  void remembersThatRevokedConsumersMayHaveBeenShards() {
+    setMember(FIRST, null);
+    setMember(SECOND, null);
+    assertThat(GroupAssignments.mayHaveHadShard(directory.getConfig())).isTrue();
+  }
+
+  @Test
+  void takesNoAddedApplicationForAShard(@TempDir Path root) throws IOException {
+    ClusterConfig.Member application =
+        new ClusterConfig.Member(
+            directory.getConfig().getPublicKey(FIRST), "", 0, 0, Set.of(), List.of(0));
+    directory =
+        new ClusterGenerator(ClusterLayout.createLocal(1, 1, 1, 0, 15_900), Map.of())
+            .writeTo(root.resolve("other"));
+    setMember(FIRST, application);
+    setMember(FIRST, null);
+    assertThat(GroupAssignments.mayHaveHadShard(directory.getConfig())).isFalse();
+  }
+
   private void setGroups(Principal shard, Integer... groups) {
+    setMember(shard, directory.getConfig().getMember(shard).withAccess(Set.of(), List.of(groups)));
+  }
+
+  private void setMember(Principal principal, ClusterConfig.@Nullable Member member) {
     ClusterConfig config = directory.getConfig();
-    var change =
-        MembershipChanges.createMemberChange(
-            config, shard, config.getMember(shard).withAccess(Set.of(), List.of(groups)));
+    var change = MembershipChanges.createMemberChange(config, principal, member);
     directory =
         directory.withConfig(
             MembershipChanges.applyChanges(

@@ -42,7 +42,7 @@ interface HolderAccess {
 
   Page readPage(int group, long afterSequence) throws IOException;
 
-  /** Returns nothing if no shard of the external service consumes {@code group}. */
+  /** Returns nothing only if no shard of the external service has ever consumed {@code group}. */
   Optional<LedgerStatus> readLedgerStatus(int group) throws IOException;
 
   LedgerRecordPage readRecordPage(int group, LedgerRecordQuery query) throws IOException;

@@ -14,6 +14,7 @@ import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.client.stream.StreamConsumer;
 import dev.fenceline.client.stream.StreamListener;
 import dev.fenceline.client.stream.StreamPosition;
+import dev.fenceline.ledger.GroupAssignments;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
@@ -146,9 +147,15 @@ final class NetworkHolderAccess implements HolderAccess, AutoCloseable {
 
   @Override
   public Optional<LedgerStatus> readLedgerStatus(int group) throws IOException {
-    return ledger.isConsumed(group)
-        ? Optional.of(RestoreSession.awaitResult(ledger.readStatus(group)))
-        : Optional.empty();
+    if (ledger.isConsumed(group)) {
+      return Optional.of(RestoreSession.awaitResult(ledger.readStatus(group)));
+    }
+    if (GroupAssignments.mayHaveHadShard(verifier.getConfig())) {
+      throw new IOException(
+          "group=%d has no shard, but an earlier one may have delivered lost blocks. Give the group to a shard that has the earlier one's group-%1$d directory, or add --ignore-unreachable if it never had a shard"
+              .formatted(group));
+    }
+    return Optional.empty();
   }
 
   @Override

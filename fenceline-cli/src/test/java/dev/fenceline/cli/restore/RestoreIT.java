@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.cli.CommandResult;
 import dev.fenceline.cli.cluster.FreePorts;
 import dev.fenceline.cli.cluster.LocalCluster;
+import dev.fenceline.cli.verify.LostReceipts;
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.Compensation;
@@ -23,6 +24,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateJson;
 import dev.fenceline.protocol.config.ClusterLayout;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.server.storage.backup.BackupManifest;
@@ -89,7 +91,9 @@ class RestoreIT {
         commitTransfers(4);
         runCommand("backup", "--group=0", "--output", getBackup(0)).getOutput();
         importFromTheExternalService();
+        resumeAnIntactShardWithoutADeclaration();
         importFromAnotherGroupAndFiles();
+        saveReceiptsAfterAFailingGroup();
       }
     }
   }
@@ -133,6 +137,12 @@ class RestoreIT {
     assertThat(unverified.exitCode()).isEqualTo(1);
     assertThat(unverified.output()).contains("its data may be an old copy");
     cluster.stopMember(LEDGER);
+    runCommand("member", "edit", LEDGER, "--groups=1").getOutput();
+    CommandResult unassigned = runCommand("group", "accept-restore", "--group=0");
+    assertThat(unassigned.exitCode()).isEqualTo(1);
+    assertThat(unassigned.output())
+        .contains("UNREACHABLE: the external service: group=0 has no shard");
+    runCommand("member", "edit", LEDGER, "--groups=0,1").getOutput();
     startLedgerWithCurrentData();
     assertThat(runCommand("group", "accept-restore", "--group=0").getOutput())
         .contains("NOT ASKED: " + APPLICATION, "Accepted");
@@ -165,6 +175,28 @@ class RestoreIT {
         .isEqualTo(LongStream.rangeClosed(1, transferCount).boxed().toList());
   }
 
+  /** A restarted shard that has run every lost command needs no choice about them. */
+  private void resumeAnIntactShardWithoutADeclaration() throws Exception {
+    commitBranch(0, "delivered", createCommand(0, "before the restore"));
+    commitTransfers(1);
+    awaitDelivery();
+    cluster.stopMember(LEDGER);
+    restoreGroup(0);
+    cluster.start(List.of(LEDGER));
+
+    assertThat(
+            runCommand("group", "accept-restore", "--group=0", "--ignore-unreachable").getOutput())
+        .contains("its data may be an old copy")
+        .doesNotContain("MISSING");
+    subscribeAgain();
+    commitBranch(0, "new", createCommand(0, "after the restore"));
+    commitTransfers(1);
+    assertHealthy();
+    assertThat(runCommand("external", "record", "--group=0").getOutput())
+        .containsOnlyOnce("before the restore")
+        .containsOnlyOnce("after the restore");
+  }
+
   /** The same backup again, after commits that the external service has not received. */
   private void importFromAnotherGroupAndFiles() throws Exception {
     Outcome.Committed reversed = commitBranch(0, "reversed", createLease(200));
@@ -181,6 +213,8 @@ class RestoreIT {
             new Effect.PostLedgerLine(zones.get(1) + "/fees", 5, 0, ""));
     Outcome.Committed recorded = commitBranch(1, "recorded", createLease(100));
     client.awaitApplied(remote).join();
+    var withheld =
+        (Outcome.Certified) client.abort(client.createDecisionId(zones.get(0), "withheld")).join();
 
     Path history = writeHistory(recorded, createLease(100));
     restoreGroup(0);
@@ -219,6 +253,37 @@ class RestoreIT {
     assertSubscriptionFails("does not cover this consumer's position");
     commitTransfers(4);
     assertHealthy();
+    recordLostCertificateAfterResumption(withheld);
+  }
+
+  private void recordLostCertificateAfterResumption(Outcome.Certified lost) throws IOException {
+    ByteString receipt = lost.certificate().getProof().getReceipts(0);
+    String hash = Digests.formatHex(Digests.computeDigest(Digests.Domain.RECEIPT, receipt));
+    assertThat(readPublishedLostReceipts()).doesNotContain(hash);
+    assertThat(
+            runCommand(
+                    "group", "accept-restore", "--group=0", "--certificate", writeCertificate(lost))
+                .getOutput())
+        .contains("already accepted");
+    assertThat(readPublishedLostReceipts()).contains(hash);
+  }
+
+  /** Returns the list that the next key replacement in group 0 would name. */
+  private List<String> readPublishedLostReceipts() throws IOException {
+    Path directory = cluster.getDirectory().getRoot();
+    String digest = Digests.formatHex(LostReceipts.publishRecord(directory, 0));
+    return Files.readAllLines(directory.resolve("receipts/lost-" + digest + ".txt"));
+  }
+
+  private void saveReceiptsAfterAFailingGroup() throws IOException {
+    Path receipts = Files.createDirectories(cluster.getDirectory().getRoot().resolve("receipts"));
+    Files.writeString(receipts.resolve("group-0.txt"), "another format\n");
+
+    CommandResult save = runCommand("certificate", "save-receipts");
+
+    assertThat(save.exitCode()).isEqualTo(1);
+    assertThat(save.errors()).contains("group-0.txt does not start with", "groups [0]");
+    assertThat(save.output()).contains("group-1.txt has the receipts through");
   }
 
   private void restoreGroup(int group) throws Exception {
