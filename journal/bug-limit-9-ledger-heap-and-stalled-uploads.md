@@ -32,6 +32,5 @@ steady stream of new requests keep every large one from finishing. This rule can
 **Test.** `HttpServerTest.servesALargeRequestBesideStalledUploads` and `cancelsOnlyAsManyUploadsThatStallNearTheirEndAsANewBodyNeeds`.
 `boundsAllRequestBodiesAndStillServesSmallOnes` required that heads alone fill the budget; it now fills it with bytes.
 
-**Cost.** With the budget full, an upload can get its 429 after `100 Continue`. A client that does not read a large response held its
-share in the same way, for 2 minutes; it now loses its connection by the same rule
-(`closesAConnectionThatDoesNotReadItsResponseOnceANewBodyNeedsTheSpace`).
+**Cost.** With the budget full, an upload can get its 429 after `100 Continue`. A response that its client does not read still holds its
+share until the connection has been idle for 2 minutes; [the same rule is unsound for it](bug-api-42-slow-reader-loses-response.md).

@@ -12,20 +12,17 @@ import java.util.function.LongSupplier;
 final class BufferBudget {
   static final int MAX_BYTES = 64 << 20;
 
-  /** A transfer that reports no progress for this long loses its share if another body needs it. */
+  /** An upload that reports no progress for this long loses its share if another body needs it. */
   static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
-
-  /** A smaller increase is no progress, so that a trickle of bytes counts as a stall. */
-  static final int PROGRESS_BYTES = 32 << 10;
 
   private static final int UNCOUNTED_BODY_BYTES = 32 << 10;
 
-  private record Progress(long nanos, Runnable cancelTransfer) {}
+  private record Progress(long nanos, Runnable cancelUpload) {}
 
   private final LongSupplier monotonicNanos;
 
-  /** The incomplete uploads and responses, in the order of their latest progress. */
-  private final LinkedHashMap<Reservation, Progress> transfers = new LinkedHashMap<>();
+  /** The incomplete uploads, in the order of their latest progress. */
+  private final LinkedHashMap<Reservation, Progress> uploads = new LinkedHashMap<>();
 
   private long countedBytes;
 
@@ -41,7 +38,7 @@ final class BufferBudget {
     boolean tryResize(int bodyBytes) {
       int newByteCount = Math.max(0, bodyBytes - UNCOUNTED_BODY_BYTES);
       while (countedBytes - byteCount + newByteCount > MAX_BYTES) {
-        if (!cancelStalledTransfer(this)) {
+        if (!cancelStalledUpload(this)) {
           return false;
         }
       }
@@ -50,37 +47,34 @@ final class BufferBudget {
       return true;
     }
 
-    /** {@code cancelTransfer} runs after a stall, once this reservation is released. */
-    void reportProgress(Runnable cancelTransfer) {
-      transfers.putLast(this, new Progress(monotonicNanos.getAsLong(), cancelTransfer));
+    /** {@code cancelUpload} must release this reservation. */
+    void reportProgress(Runnable cancelUpload) {
+      uploads.putLast(this, new Progress(monotonicNanos.getAsLong(), cancelUpload));
     }
 
     /** Keeps the share of a complete body until {@link #release}. */
-    void endTransfer() {
-      transfers.remove(this);
+    void endUpload() {
+      uploads.remove(this);
     }
 
     void release() {
-      endTransfer();
+      endUpload();
       tryResize(0);
     }
   }
 
-  /** Returns false if no transfer with a share, other than {@code requester}, has stalled. */
-  private boolean cancelStalledTransfer(Reservation requester) {
-    Map.Entry<Reservation, Progress> oldest =
-        transfers.entrySet().stream()
-            .filter(
-                transfer -> !transfer.getKey().equals(requester) && transfer.getKey().byteCount > 0)
+  /** Returns false if no upload with a share, other than {@code requester}, has stalled. */
+  private boolean cancelStalledUpload(Reservation requester) {
+    Progress oldest =
+        uploads.entrySet().stream()
+            .filter(upload -> !upload.getKey().equals(requester) && upload.getKey().byteCount > 0)
+            .map(Map.Entry::getValue)
             .findFirst()
             .orElse(null);
-    if (oldest == null
-        || monotonicNanos.getAsLong() - oldest.getValue().nanos() < STALL_TIMEOUT.toNanos()) {
+    if (oldest == null || monotonicNanos.getAsLong() - oldest.nanos() < STALL_TIMEOUT.toNanos()) {
       return false;
     }
-    Progress progress = oldest.getValue();
-    oldest.getKey().release();
-    progress.cancelTransfer().run();
+    oldest.cancelUpload().run();
     return true;
   }
 

@@ -1,13 +1,10 @@
 package dev.fenceline.gateway.http;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
-import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -178,22 +175,16 @@ final class Exchange {
   private void writeResponse(Response.Complete response) {
     // Without 100 Continue, the next bytes may be either the body or another request.
     isKeepAlive &= isRequestRead || !isContinueExpected;
-    var head =
-        new DefaultHttpResponse(
-            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()));
-    addCommonHeaders(head);
-    response.headers().forEach(head.headers()::set);
-    HttpUtil.setContentLength(head, response.body().remaining());
-    ByteBuf body = isHeadMethod ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(response.body());
-    reservation.reportProgress(channel::close);
-    channel.write(head);
-    while (body.readableBytes() > BufferBudget.PROGRESS_BYTES) {
-      channel
-          .write(new DefaultHttpContent(body.readRetainedSlice(BufferBudget.PROGRESS_BYTES)))
-          .addListener(_ -> reservation.reportProgress(channel::close));
-    }
+    var encoded =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(response.status()),
+            isHeadMethod ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(response.body()));
+    addCommonHeaders(encoded);
+    response.headers().forEach(encoded.headers()::set);
+    HttpUtil.setContentLength(encoded, response.body().remaining());
     channel
-        .writeAndFlush(new DefaultLastHttpContent(body))
+        .writeAndFlush(encoded)
         .addListener(
             _ -> {
               reservation.release();

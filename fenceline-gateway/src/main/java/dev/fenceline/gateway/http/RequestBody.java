@@ -8,6 +8,9 @@ import java.util.Arrays;
  * Problem} instead of exceeding a limit.
  */
 final class RequestBody {
+  /** A smaller increase is no progress, so that a trickle of bytes counts as a stall. */
+  private static final int PROGRESS_BYTES = 32 << 10;
+
   private final BufferBudget.Reservation reservation;
   private final Runnable cancelUpload;
   private final int maxCapacity;
@@ -39,8 +42,7 @@ final class RequestBody {
       bytes = Arrays.copyOf(bytes, capacity);
     }
     content.readBytes(bytes, length, count);
-    if (length == 0
-        || newLength / BufferBudget.PROGRESS_BYTES > length / BufferBudget.PROGRESS_BYTES) {
+    if (length == 0 || newLength / PROGRESS_BYTES > length / PROGRESS_BYTES) {
       reservation.reportProgress(cancelUpload);
     }
     length = newLength;
@@ -48,7 +50,7 @@ final class RequestBody {
 
   /** Ends the upload. The reservation remains. */
   byte[] takeBytes() {
-    reservation.endTransfer();
+    reservation.endUpload();
     return length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
   }
 

@@ -117,22 +117,20 @@ class HttpServerTest {
   }
 
   @Test
-  void closesAConnectionThatDoesNotReadItsResponseOnceANewBodyNeedsTheSpace() throws IOException {
+  void keepsAResponseWhoseReaderPausesWhileTheBudgetIsFull() throws IOException {
     String request = "GET /large HTTP/1.1\r\nConnection: close\r\n\r\n";
-    List<Socket> stalled = List.of(sendText(request), sendText(request));
-    for (Socket socket : stalled) {
-      assertThat(readHead(socket)).startsWith("HTTP/1.1 200");
+    List<Socket> readers = List.of(sendText(request), sendText(request));
+    for (Socket reader : readers) {
+      assertThat(readHead(reader)).startsWith("HTTP/1.1 200");
     }
 
-    await()
-        .until(
-            () -> {
-              nanos.addAndGet(BufferBudget.STALL_TIMEOUT.toNanos());
-              return readHead(sendText(request)).startsWith("HTTP/1.1 200");
-            });
-    assertThat(List.of(readToEnd(stalled.getFirst()), readToEnd(stalled.getLast())))
-        .map(body -> body.length() == BufferBudget.MAX_BYTES * 2 / 5)
-        .containsExactlyInAnyOrder(true, false);
+    for (int count = 0; count < 3; count++) {
+      nanos.addAndGet(BufferBudget.STALL_TIMEOUT.toNanos());
+      assertThat(readHead(sendText(request))).startsWith("HTTP/1.1 429");
+    }
+    for (Socket reader : readers) {
+      assertThat(readToEnd(reader).length()).isEqualTo(BufferBudget.MAX_BYTES * 2 / 5);
+    }
   }
 
   @Test
