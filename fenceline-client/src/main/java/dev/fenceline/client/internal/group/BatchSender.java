@@ -181,7 +181,7 @@ final class BatchSender {
       int replicaIndex, SentBatch batch, Refusal refusal, Consumer<List<Submission>> resubmitter) {
     if (refusal.getCode() == ErrorCode.MISSING_PARTS
         && (batch.partRecipientMask & 1 << replicaIndex) == 0) {
-      batch.sendToReplica(replicaIndex);
+      batch.sendWithParts(replicaIndex);
     } else if (RefusalTally.isTransient(refusal)) {
       if (replicaIndex == view.getLeaderIndex()) {
         onLeaderRefusal(batch, refusal);

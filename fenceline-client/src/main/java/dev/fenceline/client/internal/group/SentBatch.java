@@ -10,13 +10,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A signed batch that has no verified reply yet. */
 final class SentBatch extends PendingRequest {
+  private static final int MAX_REPEATED_PART_BYTES = 128 << 10;
+
   final Batches.Signed signed;
   final List<Submission> submissions;
   final RefusalTally refusals = new RefusalTally();
 
   long latencyStartNanos;
 
-  /** The replicas that were sent the batch with all its parts. */
+  /** The replicas whose latest copy of the batch had all its parts. */
   int partRecipientMask;
 
   /** Whether the leader has let the batch time out, or has sent an invalid reply. */
@@ -54,13 +56,31 @@ final class SentBatch extends PendingRequest {
     return count;
   }
 
+  /**
+   * Omits large parts, whose copies could fill a slow link faster than it drains. A replica that
+   * lacks one answers with {@code MISSING_PARTS}.
+   */
   @Override
   protected void sendToReplica(int replicaIndex) {
+    if (getFrameWithParts().getSerializedSize() - signed.batch().getSerializedSize()
+        > MAX_REPEATED_PART_BYTES) {
+      partRecipientMask &= ~(1 << replicaIndex);
+      router.sendFrame(replicaIndex, createFrame(part -> false));
+    } else {
+      sendWithParts(replicaIndex);
+    }
+  }
+
+  void sendWithParts(int replicaIndex) {
+    partRecipientMask |= 1 << replicaIndex;
+    router.sendFrame(replicaIndex, getFrameWithParts());
+  }
+
+  private Frame getFrameWithParts() {
     if (frameWithParts == null) {
       frameWithParts = createFrame(part -> true);
     }
-    partRecipientMask |= 1 << replicaIndex;
-    router.sendFrame(replicaIndex, frameWithParts);
+    return frameWithParts;
   }
 
   @Override
