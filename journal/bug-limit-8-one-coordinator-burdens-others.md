@@ -36,8 +36,8 @@ reserved until it was resolved. A sender's own verdicts now count against it. Th
 such load, an attempt that arrives over 1 s after its verdict is reserved, and then resolved as before.
 
 **The disk's reserve.** A nearly full group still ordered every `Resolve` and `Finalize`, and the client resolves each refused
-commit. So plain retries stored results until the writes would fail and the replicas exit. Coordinators now share a quarter of
-`min_free_disk_bytes` (`DiskReserve`), counted since the disk became nearly full or the replica started. Test: `DiskReserveScenarioTest`.
+commit. So plain retries stored results until the writes would fail and the replicas exit. Coordinators now have shares
+(`DiskReserve`) of the last quarter of `min_free_disk_bytes`. At first they began at the setting itself, which was [too early](bug-api-40-low-disk-fails-lookups-again.md). Test: `DiskReserveScenarioTest`.
 Cost: past its share, a coordinator's lookups fail and its commits are unknown, until the disk has room.
 
 ## What stays open

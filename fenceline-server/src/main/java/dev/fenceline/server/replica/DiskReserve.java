@@ -10,10 +10,12 @@ import dev.fenceline.server.storage.StateStore;
 
 /**
  * Guards the space below {@code min_free_disk_bytes}. It admits no new work. The coordinators'
- * other requests leave results too, so they share a part of it, and the rest stays for the
- * settlements and acknowledgements after which the group can prune.
+ * other requests leave results too, so once the free space is critical they share a part of it, and
+ * the rest stays for the settlements and acknowledgements after which the group can prune.
  */
 final class DiskReserve {
+  private static final int CRITICAL_SPACE_DIVISOR = 4;
+  private static final long MAX_CRITICAL_BYTES = 256L << 20;
   private static final int COORDINATOR_SHARE_DIVISOR = 4;
 
   /** The receipt and the proof of a block that a batch may have to itself. */
@@ -21,15 +23,17 @@ final class DiskReserve {
 
   private final StateStore store;
   private final Principal self;
+  private final long criticalBytes;
 
-  /** What each coordinator has stored since the disk became nearly full. */
+  /** What each coordinator has stored since the free space fell below {@link #criticalBytes}. */
   private final SharedCapacity<Principal> storedBytes;
 
   DiskReserve(Environment environment, StateStore store) {
     this.store = store;
     self = environment.keyring().getPrincipal();
     long reserveBytes = environment.config().getSetting(Setting.MIN_FREE_DISK_BYTES);
-    storedBytes = new SharedCapacity<>(reserveBytes / COORDINATOR_SHARE_DIVISOR, 0);
+    criticalBytes = Math.min(reserveBytes / CRITICAL_SPACE_DIVISOR, MAX_CRITICAL_BYTES);
+    storedBytes = new SharedCapacity<>(criticalBytes / COORDINATOR_SHARE_DIVISOR, 0);
   }
 
   /** A follower times what it forwards, and would depose a leader whose count of bytes differs. */
@@ -43,7 +47,8 @@ final class DiskReserve {
     Principal sender = pending.batch.sender();
     if (!isForwarded
         && sender.role() == Principal.Role.COORDINATOR
-        && !storedBytes.hasRoom(sender)) {
+        && !storedBytes.hasRoom(sender)
+        && isSpaceCritical()) {
       throw new RefusalException(
           ErrorCode.DISK_FULL,
           "the disk of %s is nearly full, and %s has used its share of min_free_disk_bytes"
@@ -52,7 +57,7 @@ final class DiskReserve {
   }
 
   void onBlockCommitted(CommittedBlock block) {
-    if (!store.isNearlyFull()) {
+    if (!isSpaceCritical()) {
       storedBytes.clear();
       return;
     }
@@ -65,5 +70,9 @@ final class DiskReserve {
         storedBytes.addUsage(range.sender(), byteCount);
       }
     }
+  }
+
+  private boolean isSpaceCritical() {
+    return store.isNearlyFull() && store.getFreeDiskBytes() < criticalBytes;
   }
 }

@@ -36,6 +36,7 @@ public final class MemoryStateStore implements StateStore {
   private Version durable;
   private long crashCount;
   private boolean isNearlyFull;
+  private long freeDiskBytes = Long.MAX_VALUE;
 
   /** Creates an empty store whose delays come from a fixed seed. */
   public MemoryStateStore(Scheduler scheduler) {
@@ -71,6 +72,10 @@ public final class MemoryStateStore implements StateStore {
 
   public void setNearlyFull(boolean value) {
     isNearlyFull = value;
+  }
+
+  public void setFreeDiskBytes(long value) {
+    freeDiskBytes = value;
   }
 
   @Override
@@ -180,6 +185,11 @@ public final class MemoryStateStore implements StateStore {
   @Override
   public boolean isNearlyFull() {
     return isNearlyFull;
+  }
+
+  @Override
+  public long getFreeDiskBytes() {
+    return freeDiskBytes;
   }
 
   @Override

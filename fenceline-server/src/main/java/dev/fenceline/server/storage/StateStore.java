@@ -62,6 +62,9 @@ public interface StateStore extends StateReader {
   /** Returns whether so little space is left that new commits must be refused. */
   boolean isNearlyFull();
 
+  /** Measures the free space of the store's volume. */
+  long getFreeDiskBytes();
+
   /** Runs slow work off the scheduler thread, in call order, and then {@code onDone} on it. */
   void runInBackground(Runnable work, Runnable onDone);
 }

@@ -26,7 +26,7 @@ final class DiskReserveScenarioTest {
   @Test
   void keepsTheReserveFromACoordinatorThatRetriesRefusedCommits() {
     scenario.commitCommands(0, 1, Duration.ofSeconds(1));
-    setNearlyFull(true);
+    setFreeDiskBytes(RESERVE_BYTES / 4 - 1);
     for (int index = 0; index < 50; index++) {
       assertThat(runCommit(1)).isDone();
     }
@@ -37,12 +37,21 @@ final class DiskReserveScenarioTest {
     }
 
     assertThat(getCommittedSequence() - sequence).isLessThan(10);
-    assertThat(runCommit(0).exceptionNow())
-        .isInstanceOfSatisfying(
-            FencelineException.class,
-            failure -> assertThat(failure.getCode()).isEqualTo(FencelineException.Code.DISK_FULL));
-    setNearlyFull(false);
+    assertDiskFull(runCommit(0));
+    setFreeDiskBytes(RESERVE_BYTES);
     scenario.commitCommands(1, 1, Duration.ZERO);
+  }
+
+  @Test
+  void answersEveryRetryWhileAQuarterOfTheReserveIsFree() {
+    Branch branch = Scenario.createLease("vessel", 0);
+    scenario.awaitCommit(scenario.startCommit(0, "booking", branch));
+    setFreeDiskBytes(RESERVE_BYTES / 4);
+
+    for (int index = 0; index < 100; index++) {
+      scenario.awaitCommit(scenario.startCommit(0, "booking", branch));
+      assertDiskFull(runCommit(0));
+    }
   }
 
   /** The disks have room for 50 decisions above their reserve. */
@@ -74,6 +83,18 @@ final class DiskReserveScenarioTest {
 
   private long getCommittedSequence() {
     return scenario.cluster.getLeader(0).getStatus().getCommittedSequence();
+  }
+
+  private static void assertDiskFull(CompletableFuture<Outcome> call) {
+    assertThat(call.exceptionNow())
+        .isInstanceOfSatisfying(
+            FencelineException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(FencelineException.Code.DISK_FULL));
+  }
+
+  private void setFreeDiskBytes(long byteCount) {
+    setNearlyFull(byteCount < RESERVE_BYTES);
+    scenario.cluster.listReplicas(0).forEach(node -> node.getStore().setFreeDiskBytes(byteCount));
   }
 
   private void setNearlyFull(boolean isNearlyFull) {

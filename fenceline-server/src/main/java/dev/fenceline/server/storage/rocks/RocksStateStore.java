@@ -271,6 +271,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   }
 
   /** Any thread may call it. */
+  @Override
   public long getFreeDiskBytes() {
     try {
       return volume.getUsableSpace();

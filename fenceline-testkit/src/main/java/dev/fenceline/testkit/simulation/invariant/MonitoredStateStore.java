@@ -88,6 +88,11 @@ public final class MonitoredStateStore implements StateStore {
   }
 
   @Override
+  public long getFreeDiskBytes() {
+    return store.getFreeDiskBytes();
+  }
+
+  @Override
   public void runInBackground(Runnable work, Runnable onDone) {
     store.runInBackground(work, onDone);
   }
