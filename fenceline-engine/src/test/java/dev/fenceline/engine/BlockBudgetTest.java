@@ -268,6 +268,35 @@ class BlockBudgetTest {
     assertThat(isCommitted(replies.getLast())).isTrue();
   }
 
+  /** Each vote is from another block, so it has its own proof, as the votes of 250 groups do. */
+  @Test
+  void commitsTheAttemptsPastASendersProofLimitInTheNextBlock() {
+    List<Attempt> attempts = Stream.generate(this::createCrossGroupAttempt).limit(250).toList();
+    int proofLimit = BlockBudget.LIMIT / 2 / BlockBudget.PROOF_COST;
+
+    List<Reply> verdicts = commitWithSeparateVotes(attempts);
+
+    assertThat(verdicts.subList(0, proofLimit)).allMatch(BlockBudgetTest::isCommitted);
+    assertThat(verdicts.subList(proofLimit, attempts.size()))
+        .allMatch(reply -> reply.getReleaseReason() == ReleaseReason.QUOTA_EXCEEDED);
+    List<Attempt> retries = attempts.stream().skip(proofLimit).map(cluster::createRetry).toList();
+    assertThat(commitWithSeparateVotes(retries)).allMatch(BlockBudgetTest::isCommitted);
+  }
+
+  @Test
+  void settlesEveryVerdictThatAReplicaOrdersPastTheProofLimit() {
+    Request[] requests = new Request[Limits.MAX_REQUESTS_PER_BATCH];
+    for (int index = 0; index < requests.length; index++) {
+      Attempt attempt = createCrossGroupAttempt();
+      requests[index] =
+          createFinalize(cluster.commitAttempt(attempt, cluster.reserveAttempt(1, attempt)));
+    }
+
+    group.executeBlock(List.of(group.createBatch(Principal.ofReplica(1, 0), requests)));
+
+    assertThat(group.readResource(ACCOUNT).getBalance()).isEqualTo(requests.length);
+  }
+
   @Test
   void sharesTheMemoryOfVotesAmongCoordinators() {
     ExpiringRecords records = new ExpiringRecords(new MemoryStateReader(), 0);
@@ -283,6 +312,20 @@ class BlockBudgetTest {
     assertThat(voteCount * vote.size()).isLessThan(ExpiringRecords.LIMIT_BYTES);
     records.removeExpired(1);
     assertThat(records.hasRoom(0)).isTrue();
+  }
+
+  private Attempt createCrossGroupAttempt() {
+    return cluster.createAttempt(postLine(ACCOUNT, 1));
+  }
+
+  private List<Reply> commitWithSeparateVotes(List<Attempt> attempts) {
+    Request[] commits =
+        attempts.stream()
+            .map(
+                attempt -> createCommit(attempt, null, List.of(cluster.reserveAttempt(1, attempt))))
+            .toArray(Request[]::new);
+    TestGroup home = cluster.getGroup(0);
+    return home.executeBlock(List.of(home.createBatch(Principal.ofCoordinator(0), commits)));
   }
 
   private List<Effect> createNewResources() {
