@@ -5,7 +5,7 @@ committed the same window on `berth` with a trailing space, and on `berth` with 
 
 **Cause.** Only clients applied the name rules, and they allowed any mix of scripts.
 
-**Fix.** Under rules version 3, replicas refuse a launch or an attempt that would create a resource with an ambiguous name
+**Fix.** Under rules version 3, replicas refuse an attempt that would create a resource with an ambiguous name
 (`AmbiguousNames.describeNewResource`). A resource with a version is exempt, so stored names keep working, and imports of a restore
 are not checked. The characters are fixed lists. Normalization is checked only within ranges that JDK 25 has fully assigned, for
 which Unicode guarantees the same result for ever. A homoglyph counts only beside an ASCII letter, so every script stays usable.

@@ -138,13 +138,13 @@ final class ResourceTable {
     }
   }
 
-  /** Like {@link #resolvePart}, but the next call overwrites the effects of the result. */
+  /**
+   * Like {@link #resolvePart}, but the next call overwrites the effects of the result. It accepts a
+   * look-alike name: the launch may precede the retry of a decision that has an outcome.
+   */
   ResolvedPart[] resolveTransientParts(Principal coordinator, List<byte[]> parts)
       throws RefusalException {
     ResolvedPart[] resolved = bindParts(coordinator, parts, true);
-    for (ResolvedPart part : resolved) {
-      checkNewNames(part);
-    }
     resolver.findFreeWindows();
     resolver.searchCalendars(false);
     return resolved;

@@ -4,19 +4,15 @@ import static dev.fenceline.engine.TestCluster.acquireLease;
 import static dev.fenceline.engine.TestCluster.postLine;
 import static dev.fenceline.engine.TestCluster.releaseLease;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.engine.TestGroup.Reply;
 import dev.fenceline.protocol.AmbiguousNames;
-import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.effect.Effect;
-import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,15 +44,27 @@ class LookAlikeNameTest {
   }
 
   @Test
-  void refusesALookAlikeAtItsLaunchAndInAParticipant() {
-    List<byte[]> parts = List.of(PartCodec.encodePart(List.of(postLine(LOOK_ALIKE, 1))));
+  void refusesALookAlikeInAParticipant() {
     Attempt attempt = cluster.createAttempt(postLine("T01/z1/b\u0435rth", 1));
 
-    assertThatThrownBy(
-            () -> cluster.getGroup(0).engine.speculateParts(Principal.ofCoordinator(0), parts))
-        .hasMessageContaining("U+0435 at index 8");
-    assertThat(cluster.reserveAttempt(1, attempt).getReleaseReason())
-        .isEqualTo(ReleaseReason.INVALID_ATTEMPT);
+    Reply reply = cluster.reserveAttempt(1, attempt);
+
+    assertThat(reply.getReleaseReason()).isEqualTo(ReleaseReason.INVALID_ATTEMPT);
+    assertThat(reply.getVote().getDeclined().getMessage()).contains("U+0435 at index 8");
+  }
+
+  @Test
+  void appliesALookAlikeThatWasReservedUnderVersion2() {
+    String resource = "T01/z1/b\u0435rth";
+    Attempt attempt = cluster.createAttempt(postLine(resource, 1));
+    cluster.getGroup(1).rules = RulesVersion.V2;
+    Reply vote = cluster.reserveAttempt(1, attempt);
+    cluster.getGroup(1).rules = RulesVersion.CURRENT;
+
+    assertThat(cluster.reserveAttempt(1, attempt).getVote()).isEqualTo(vote.getVote());
+    cluster.finalizeVerdict(1, cluster.commitAttempt(attempt, vote));
+
+    assertThat(cluster.getGroup(1).readResource(resource).getBalance()).isEqualTo(1);
   }
 
   @Test

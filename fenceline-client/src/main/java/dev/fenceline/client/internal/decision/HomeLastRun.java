@@ -53,7 +53,9 @@ final class HomeLastRun extends AttemptRun {
   }
 
   private void onVote(int group, Vote vote, Certificate certificate) {
-    if (vote.hasDeclined()) {
+    // An invalid attempt ends the call, so the home must judge it. Unlike Resolve, Commit finds an
+    // outcome on another date, or an earlier attempt that may still commit.
+    if (vote.hasDeclined() && vote.getDeclined().getReason() != ReleaseReason.INVALID_ATTEMPT) {
       cancel(vote.getDeclined());
       return;
     }
