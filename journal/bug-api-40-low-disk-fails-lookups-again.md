@@ -11,6 +11,6 @@ Only then do the shares begin, so a flooding coordinator still cannot end the re
 **Test.** `DiskReserveScenarioTest.answersEveryRetryWhileAQuarterOfTheReserveIsFree`. `keepsTheReserveFromACoordinatorThatRetriesRefusedCommits`
 keeps its assertions, and now runs just below that threshold.
 
-**Cost.** A certified lookup stores a result, so a disk that nobody frees still ends lookups, at the tester's 190 bytes each after about
-4 million with the default setting (extrapolated). Without a limit, the replicas would exit soon after. A nearly full replica measures its
+**Cost.** A certified lookup stores a result, so a disk that nobody frees still ends lookups. 34,353 lookups took 15 MiB, so that is after about
+1.7 million with the default setting (extrapolated). Without a limit, the replicas would exit soon after. A nearly full replica measures its
 free space once for each block.
