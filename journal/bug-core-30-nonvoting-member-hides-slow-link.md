@@ -21,3 +21,7 @@ each with 1 leader change, the return to replica 0.
 
 **Cost.** One field in `PeerStatus`. After 3 slow leaders in a row, a slow or censoring leader is detected later, for up to 3 minutes. A group that needs the
 backoff changes its leader every 3 minutes, and several times at the onset.
+
+**What remains.** Behind a member that casts no vote, very slow syncs still need a higher `max_leader_timeout_ms` (`commitsBehindANonvotingMemberWhileOneDiskTakes20Seconds`,
+expected to fail). Letting the slowest member raise the cap covered that, but allowed [core/40](bug-core-40-censors-use-backoff.md). A follower sees the same in both:
+failed epochs, one peer that reports slow syncs, and a leader whose block does not commit.

@@ -55,7 +55,7 @@ final class Timeouts {
   private long votingRoundTripNanos;
   private long groupRoundTripNanos;
   private long quorumSyncLatencyNanos;
-  private long slowestRoundNanos;
+  private long backoffMaximumNanos;
   private long remainingWarmUpBlockCount = WARM_UP_BLOCK_COUNT;
 
   Timeouts(
@@ -135,25 +135,27 @@ final class Timeouts {
     long claimedNanos = selectQuorumValue(votingPeers, peer -> peer.claimedVotingRoundTripNanos);
     groupRoundTripNanos = Math.max(roundTripNanos, Math.max(votingRoundTripNanos, claimedNanos));
     quorumSyncLatencyNanos = selectQuorumValue(votingPeers, Timeouts::getBoundedSyncLatencyNanos);
-    slowestRoundNanos = estimateSlowestRoundNanos(heardPeers);
+    backoffMaximumNanos = computeBackoffMaximumNanos(heardPeers);
   }
 
   /**
-   * Returns a round of the slowest member, which no liar can lower. A liar can raise it by no more
-   * than the bounds of a round trip and a sync.
+   * Returns the cap on a backoff. It covers the round that a quorum needs, which no liar can raise.
+   * A member that casts no vote may hide a slower one, but that one may also be lying, so the
+   * slowest member raises the cap to at most 1.5 times {@code max_leader_timeout_ms}.
    */
-  private long estimateSlowestRoundNanos(List<Peer> heardPeers) {
-    long syncNanos =
+  private long computeBackoffMaximumNanos(List<Peer> heardPeers) {
+    long quorumSyncNanos =
         Math.max(
             getSyncLatencyNanos(),
             selectQuorumValue(heardPeers, peer -> peer.claimedSyncLatencyNanos));
-    long linkNanos = 0;
+    long slowestNanos = 0;
     for (Peer peer : heardPeers) {
-      syncNanos = Math.max(syncNanos, getBoundedSyncLatencyNanos(peer));
-      linkNanos =
-          Math.max(linkNanos, Math.max(peer.roundTripNanos, peer.claimedVotingRoundTripNanos));
+      long linkNanos = Math.max(peer.roundTripNanos, peer.claimedVotingRoundTripNanos);
+      slowestNanos = Math.max(slowestNanos, peer.claimedSyncLatencyNanos + linkNanos);
     }
-    return syncNanos + linkNanos;
+    return Math.max(
+        BACKOFF_MAXIMUM_ROUNDS * (quorumSyncNanos + groupRoundTripNanos),
+        Math.clamp(BACKOFF_MAXIMUM_ROUNDS * slowestNanos, maximumNanos, maximumNanos * 3 / 2));
   }
 
   private static long getBoundedSyncLatencyNanos(Peer peer) {
@@ -232,8 +234,7 @@ final class Timeouts {
   /** Returns the time allowed for a commit after {@code failedEpochCount} epochs without one. */
   long getCommitTimeoutNanos(long failedEpochCount, boolean isFirstBlock) {
     int backoffCount = backoff.getDoublingCount(isFirstBlock, activeNanos);
-    long limitNanos =
-        Math.max(maximumNanos, backoffCount > 0 ? BACKOFF_MAXIMUM_ROUNDS * slowestRoundNanos : 0);
+    long limitNanos = Math.max(maximumNanos, backoffCount > 0 ? backoffMaximumNanos : 0);
     int doublingCount =
         Math.clamp(failedEpochCount, backoffCount, TimeoutBackoff.MAX_DOUBLING_COUNT);
     return Math.min(limitNanos, getUndoubledTimeoutNanos() << doublingCount);

@@ -4,12 +4,14 @@ import static dev.fenceline.consensus.EventQueue.MILLISECOND;
 import static dev.fenceline.consensus.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fenceline.protocol.wire.ConsensusMessage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Timeouts that 3 leaders have missed grow, whatever the members claim, and shrink again. */
 final class TimeoutBackoffTests {
@@ -19,7 +21,7 @@ final class TimeoutBackoffTests {
 
   /** Each change follows the backoff's lifetime, or is a return to a preferred leader. */
   @ParameterizedTest
-  @CsvSource({"15, 0", "40, 0", "100, 0", "300, 0", "900, 0", "0, 60", "0, 1200", "0, 6000"})
+  @CsvSource({"15, 0", "40, 0", "100, 0", "300, 0", "900, 0", "0, 60", "0, 1200", "0, 2500"})
   void rarelyChangesLeaderBehindANonvotingMember(long delayMillis, long syncMillis) {
     hideSlowFollower(delayMillis, syncMillis);
     group.runLoad(100 * SECOND, 200 * MILLISECOND);
@@ -42,6 +44,43 @@ final class TimeoutBackoffTests {
     for (int count = 0; count < 3; count++) {
       group.commitRequest(900 * SECOND);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The disk that a nonvoting member hides cannot be told from a liar's claim",
+      withExceptions = AssertionError.class)
+  void commitsBehindANonvotingMemberWhileOneDiskTakes20Seconds() {
+    hideSlowFollower(0, 20_000);
+    TestGroup.MessageFilter voteFilter = group.filter;
+    // As a leader, it would vote for its own blocks.
+    group.filter =
+        (senderIndex, recipientIndex, message) ->
+            senderIndex == 5 && message.hasProposal()
+                ? null
+                : voteFilter.filterMessage(senderIndex, recipientIndex, message);
+    for (int count = 0; count < 3; count++) {
+      group.commitRequest(300 * SECOND);
+    }
+  }
+
+  /** Two faulty leaders can each use the timeout for a first block and for a request. */
+  @Test
+  void boundsTheTimeoutAfterAnOutageDespiteClaimsOfSlowDisks() {
+    group.filter =
+        (senderIndex, _, message) -> {
+          ConsensusMessage.Builder filtered = message.toBuilder().clearPrepareVotes();
+          if (senderIndex <= 1 && message.hasStatus()) {
+            filtered
+                .getStatusBuilder()
+                .setSyncLatencyNanos(Long.MAX_VALUE)
+                .setVotingRoundTripNanos(Long.MAX_VALUE);
+          }
+          return filtered.build();
+        };
+    group.runLoad(300 * SECOND, SECOND);
+
+    assertThat(4 * getMedianTimeoutNanos()).isBetween(32 * SECOND, 50 * SECOND);
   }
 
   @Test
