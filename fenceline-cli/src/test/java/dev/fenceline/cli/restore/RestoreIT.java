@@ -170,9 +170,7 @@ class RestoreIT {
             Compensation.Status.REVERSED);
     commitTransfers(40);
     assertHealthy();
-    await().atMost(TIMEOUT).until(() -> deliveredVersions.contains((long) transferCount));
-    assertThat(deliveredVersions)
-        .isEqualTo(LongStream.rangeClosed(1, transferCount).boxed().toList());
+    assertEachVersionIsDelivered();
   }
 
   /** A restarted shard that has run every lost command needs no choice about them. */
@@ -180,8 +178,8 @@ class RestoreIT {
     commitBranch(0, "delivered", createCommand(0, "before the restore"));
     commitTransfers(1);
     awaitDelivery();
-    cluster.stopMember(LEDGER);
     restoreGroup(0);
+    cluster.stopMember(LEDGER);
     cluster.start(List.of(LEDGER));
 
     assertThat(
@@ -195,6 +193,14 @@ class RestoreIT {
     assertThat(runCommand("external", "record", "--group=0").getOutput())
         .containsOnlyOnce("before the restore")
         .containsOnlyOnce("after the restore");
+    assertEachVersionIsDelivered();
+  }
+
+  /** Afterward the subscription's position is in the new history, so its sequence is comparable. */
+  private void assertEachVersionIsDelivered() {
+    await().atMost(TIMEOUT).until(() -> deliveredVersions.contains((long) transferCount));
+    assertThat(deliveredVersions)
+        .isEqualTo(LongStream.rangeClosed(1, transferCount).boxed().toList());
   }
 
   /** The same backup again, after commits that the external service has not received. */
