@@ -51,9 +51,16 @@ final class OperatorSession implements AutoCloseable {
 
   OperatorSession(ClusterDirectory openedDirectory, Principal principal, Duration timeout)
       throws IOException {
+    this(openedDirectory, principal, timeout, Duration.ZERO);
+  }
+
+  /** {@code lockTimeout} limits the wait for another command in the same directory. */
+  OperatorSession(
+      ClusterDirectory openedDirectory, Principal principal, Duration timeout, Duration lockTimeout)
+      throws IOException {
     this.principal = principal;
     this.timeout = timeout;
-    lock = openedDirectory.acquireMembershipLock();
+    lock = openedDirectory.acquireMembershipLock(lockTimeout);
     try {
       directory = openedDirectory.reloadFiles();
       StagedKeys.installKeys(directory);

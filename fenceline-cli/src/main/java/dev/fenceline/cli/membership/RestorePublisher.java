@@ -16,7 +16,8 @@ public final class RestorePublisher {
   /** Returns a configuration whose log has {@code restore}. It may be repeated. */
   public static ClusterConfig publishRestore(
       ClusterDirectory directory, int group, Restore restore, Duration timeout) throws IOException {
-    try (var session = new OperatorSession(directory, Principal.OPERATOR, timeout)) {
+    try (var session =
+        new OperatorSession(directory, Principal.OPERATOR, timeout, /* lockTimeout= */ timeout)) {
       session.fetchChanges(/* isExclusive= */ true);
       if (session.getConfig().log().getRestartEpoch(group) < restore.getRestartEpoch()) {
         session.publishChange(

@@ -1,5 +1,6 @@
 package dev.fenceline.cli.membership;
 
+import dev.fenceline.cli.Failures;
 import dev.fenceline.cli.cluster.LocalCluster;
 import dev.fenceline.cli.verify.ExpiringReceipts;
 import dev.fenceline.cli.verify.LostReceipts;
@@ -20,6 +21,7 @@ import dev.fenceline.protocol.wire.ReplicaStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -60,6 +62,7 @@ final class RotateCommand extends MemberChangeCommand {
       if (last == null || last.pin() != null || !last.replica().equals(principal)) {
         if (!acceptsReceiptGap) {
           ExpiringReceipts.saveRequiredReceipts(session.getDirectory(), principal, getTimeout());
+          ExpiringReceipts.checkLostReceipts(session.getDirectory(), principal);
         }
         replaceKey(session, principal);
       } else {
@@ -92,9 +95,16 @@ final class RotateCommand extends MemberChangeCommand {
     }
     if (getMember().role() == Principal.Role.REPLICA) {
       printLine("Saving the receipts that link earlier certificates to the pin.");
-      printLine(
-          ReceiptDownload.saveReceipts(
-              session.getDirectory(), Principal.OPERATOR, getMember().group(), getTimeout()));
+      try {
+        printLine(
+            ReceiptDownload.saveReceipts(
+                session.getDirectory(), Principal.OPERATOR, getMember().group(), getTimeout()));
+      } catch (IOException | CompletionException exception) {
+        throw new IOException(
+            "the replacement and its pin are signed, so a repetition would replace the key again; run `fenceline certificate save-receipts` instead. The receipts are not saved: "
+                + Failures.describeFailure(exception),
+            exception);
+      }
     }
   }
 

@@ -103,6 +103,11 @@ public final class AcceptRestoreCommand implements Callable<Integer> {
                       source, exception.getMessage());
             }
           });
+      if (!files.isEmpty()) {
+        for (Restore restore : head.getRestoresList()) {
+          lostReceipts.addRestore(restore.getRestartEpoch());
+        }
+      }
     }
   }
 

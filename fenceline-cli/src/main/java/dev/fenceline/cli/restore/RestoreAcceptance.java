@@ -40,6 +40,7 @@ final class RestoreAcceptance {
       new MissingEffects(session, group, report).reportMissingParts(lost, otherHeads);
       return false;
     }
+    report.lostReceipts.addRestore(restored.getRestore().getRestartEpoch());
     signAndAnnounce(otherHeads.keySet());
     progress.println("Importing the lost decisions...");
     new LossImport(session, restored, report, otherHeads).runImport(lost);

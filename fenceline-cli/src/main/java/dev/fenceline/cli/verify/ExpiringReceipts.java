@@ -11,6 +11,8 @@ import dev.fenceline.protocol.wire.ReceiptPin;
 import dev.fenceline.protocol.wire.Restore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 
 /** Checks that the certificates of the key sets that a replacement expires stay verifiable. */
@@ -44,6 +46,37 @@ public final class ExpiringReceipts {
         }
       }
       previous = pin;
+    }
+  }
+
+  /**
+   * Checks that this directory has recorded the lost receipts of each key set that replacing the
+   * key of {@code replica} expires. It needs the receipts of {@link #saveRequiredReceipts}.
+   */
+  public static void checkLostReceipts(ClusterDirectory directory, Principal replica)
+      throws IOException {
+    MembershipLog log = directory.getConfig().log();
+    int group = replica.group();
+    long keyEpoch = 0;
+    for (KeyReplacement replacement : log.listReplacements(group)) {
+      ReceiptPin pin = replacement.pin();
+      if (pin != null && log.wouldExpireKeySet(replica, keyEpoch)) {
+        List<Long> restartEpochs = new ArrayList<>(List.of(pin.getRestartEpoch()));
+        new ReceiptFile(directory, group)
+            .findReceipt(pin.getReceiptHash())
+            .getRestoresList()
+            .forEach(restore -> restartEpochs.add(restore.getRestartEpoch()));
+        for (long restartEpoch : restartEpochs) {
+          if (restartEpoch > keyEpoch
+              && !LostReceipts.hasRestore(directory.getRoot(), group, restartEpoch)) {
+            throw new IOException(
+                ("replacing the key of %s would expire the keys of the blocks that the restore with restart_epoch=%d has lost, but %s has no record of them, so their certificates would never verify again. "
+                        + "Copy `restores` from the directory that accepted the restore, or run `fenceline group accept-restore --group %d` with the saved certificates, or pass --accept-receipt-gap")
+                    .formatted(replica, restartEpoch, directory.getRoot(), group));
+          }
+        }
+      }
+      keyEpoch = replacement.startEpoch();
     }
   }
 

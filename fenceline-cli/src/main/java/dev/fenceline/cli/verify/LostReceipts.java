@@ -15,13 +15,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
-import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * The hashes of a group's verified receipts that restores have discarded. No chain leads from them
@@ -29,44 +29,74 @@ import java.util.Objects;
  * key replacement names the digest of a copy, which a verifier needs once their key set expires.
  */
 public final class LostReceipts implements Closeable {
+  private static final String RESTORE_PREFIX = "restart_epoch=";
+
   private final int group;
   private final Path file;
-  private final Writer writer;
+
+  /** Unbuffered, so that the lines of simultaneous commands do not interleave. */
+  private final OutputStream recordOutput;
 
   /** Opens the record of {@code group} for appending. It is as trusted as the operator's key. */
   public LostReceipts(Path clusterRoot, int group) throws IOException {
     this.group = group;
     file = getRecordPath(clusterRoot, group);
     DurableFiles.createDirectories(Objects.requireNonNull(file.getParent()));
-    writer = Files.newBufferedWriter(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    recordOutput =
+        Files.newOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+  }
+
+  public void addHash(ByteString receiptHash) throws IOException {
+    appendLine(Digests.formatHex(receiptHash));
+  }
+
+  /** Records that the preceding lines have what the holders have shown of a restore's loss. */
+  public void addRestore(long restartEpoch) throws IOException {
+    syncFile();
+    appendLine(RESTORE_PREFIX + restartEpoch);
+  }
+
+  /** Returns whether {@link #addRestore} has run in this directory. */
+  static boolean hasRestore(Path clusterRoot, int group, long restartEpoch) throws IOException {
+    Path recorded = getRecordPath(clusterRoot, group);
+    if (!DurableFiles.isPresent(recorded)) {
+      return false;
+    }
+    try (Stream<String> lines = Files.lines(recorded, ISO_8859_1)) {
+      return lines.anyMatch((RESTORE_PREFIX + restartEpoch)::equals);
+    }
   }
 
   /** The newline comes first, so that an interrupted write damages no later line. */
-  public void addHash(ByteString receiptHash) throws IOException {
-    writer.write("\n" + Digests.formatHex(receiptHash));
+  private void appendLine(String line) throws IOException {
+    recordOutput.write(("\n" + line).getBytes(ISO_8859_1));
   }
 
-  /** Records the blocks of a verified {@code certificate} that a restore of {@code head} lost. */
+  /**
+   * Records the blocks of a verified {@code certificate} that a restore of {@code head} lost. A
+   * kept block counts too if its proof ends in a lost one, which leads to no pin.
+   */
   public void addCertificate(Receipt head, Certificate certificate) throws IOException {
     for (Certificate part : VoteCertificates.splitCertificate(certificate)) {
       ByteString bytes = part.getProof().getReceipts(0);
       Receipt receipt = Receipt.parseFrom(bytes);
+      Receipt signed = Restores.parseSignedReceipt(part.getProof());
+      Receipt decisive = Restores.isProvisional(signed) ? receipt : signed;
       if (receipt.getGroup() == group
-          && Restores.findLoss(head, receipt.getEpoch(), receipt.getSequence()) != null) {
+          && Restores.findLoss(head, decisive.getEpoch(), decisive.getSequence()) != null) {
         addHash(Digests.computeDigest(Digests.Domain.RECEIPT, bytes));
       }
     }
   }
 
   public void syncFile() throws IOException {
-    writer.flush();
     DurableFiles.syncFile(file);
     DurableFiles.syncFile(Objects.requireNonNull(file.getParent()));
   }
 
   @Override
   public void close() throws IOException {
-    try (writer) {
+    try (recordOutput) {
       syncFile();
     }
   }

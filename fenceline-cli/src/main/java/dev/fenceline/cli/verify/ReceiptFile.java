@@ -39,8 +39,6 @@ final class ReceiptFile {
   /** Holds two lines of the largest receipt. */
   private static final int TAIL_BYTES = 4096;
 
-  private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(50);
-
   private record SavedReceipt(ByteString bytes, Receipt receipt) {
     ByteString computeHash() {
       return Digests.computeDigest(Digests.Domain.RECEIPT, bytes);
@@ -153,20 +151,14 @@ final class ReceiptFile {
   }
 
   /** Waits until no other command writes the file. Every write needs this lock. */
-  LockFile acquireLock(Duration timeout) throws IOException, InterruptedException {
+  LockFile acquireLock(Duration timeout) throws IOException {
     Path parent = Objects.requireNonNull(getPath().getParent());
     DurableFiles.createDirectories(parent);
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (true) {
-      LockFile lock = LockFile.tryAcquire(parent, "group-" + group + ".lock");
-      if (lock != null) {
-        return lock;
-      }
-      if (System.nanoTime() - deadlineNanos > 0) {
-        throw new IOException("another command is still writing " + getPath());
-      }
-      Thread.sleep(LOCK_POLL_INTERVAL);
+    LockFile lock = LockFile.tryAcquire(parent, "group-" + group + ".lock", timeout);
+    if (lock == null) {
+      throw new IOException("another command is still writing " + getPath());
     }
+    return lock;
   }
 
   /**

@@ -1,22 +1,28 @@
 package dev.fenceline.cli.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.cli.CommandResult;
 import dev.fenceline.cli.ScriptedReplicasFixture;
+import dev.fenceline.cli.verify.ExpiringReceipts;
 import dev.fenceline.cli.verify.LostReceipts;
+import dev.fenceline.cli.verify.ReceiptDownload;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.ReceiptPin;
 import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.testkit.fixture.StreamSource;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +87,53 @@ class ReplacementChecksIT extends ScriptedReplicasFixture {
 
     assertThat(directory.reloadFiles().getConfig().log().collectLostReceiptsDigests(0))
         .containsExactly(LostReceipts.publishRecord(root, 0));
+  }
+
+  @Test
+  void refusesToExpireAKeySetWhoseLostReceiptsAreNotRecorded() throws Exception {
+    group.appendBlock();
+    group.restoreInPlace(1);
+    ReceiptPin.Builder pin = createPin(group, group.getHeadSequence());
+    ReceiptDownload.saveReceipts(directory, Principal.OPERATOR, 0, Duration.ofMinutes(1));
+    directory = directory.withConfig(replaceKey(replaceKey(directory.getConfig(), 5, pin), 6, pin));
+    directory.saveClusterFile();
+
+    assertRefused("has no record of them", "member", "rotate", "replica-0-0", "--timeout-ms=5000");
+
+    try (var lostReceipts = new LostReceipts(root, 0)) {
+      lostReceipts.addRestore(group.getBlock(2).receipt().getEpoch());
+    }
+    ExpiringReceipts.checkLostReceipts(directory, Principal.ofReplica(0, 0));
+  }
+
+  @Test
+  void advisesAgainstARepetitionIfOnlyTheSaveOfTheReceiptsFails() throws IOException {
+    Files.writeString(Files.createDirectory(root.resolve("receipts")).resolve("group-0.txt"), "?");
+    setStatuses(
+        sources,
+        status ->
+            status
+                .getPinBuilder()
+                .setStartEpoch(directory.reloadFiles().getConfig().log().getKeyEpoch(0)));
+    group.appendBlock();
+
+    assertThat(runOnCluster("member", "rotate", "replica-0-0", "--timeout-ms=3000").errors())
+        .contains("a repetition would replace the key again");
+  }
+
+  @Test
+  void publishesARestoreAfterAnotherCommandReleasesTheDirectory() throws Exception {
+    Restore restore = Restore.newBuilder().setRestartEpoch(1_000).build();
+    var publication =
+        new FutureTask<>(
+            () -> RestorePublisher.publishRestore(directory, 0, restore, Duration.ofMinutes(1)));
+    try (var _ = directory.acquireMembershipLock()) {
+      Thread thread = Thread.ofPlatform().start(publication);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> publication.isDone() || thread.getState() == Thread.State.TIMED_WAITING);
+    }
+    assertThat(publication.get().log().getRestartEpoch(0)).isEqualTo(1_000);
   }
 
   private void assertRefused(String expectedError, Object... arguments) {

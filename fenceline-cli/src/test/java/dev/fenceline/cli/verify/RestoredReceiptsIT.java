@@ -12,6 +12,7 @@ import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.ReceiptPin;
@@ -131,6 +132,33 @@ class RestoredReceiptsIT extends ScriptedReplicasFixture {
     Files.copy(root.resolve("restores/group-0-lost-receipts.txt"), list, REPLACE_EXISTING);
     assertThatThrownBy(() -> LinkedCertificates.verifyCertificate(directory, verifier, forged))
         .isInstanceOf(InvalidCertificateException.class);
+  }
+
+  @Test
+  void recordsAKeptReceiptWhoseProofEndsInALostOne() throws IOException {
+    ByteString kept = group.getBlock(2).receiptBytes();
+    CommitProof.Builder proof = group.createProof(3).toBuilder().clearReceipts();
+    proof.addReceipts(kept).addReceipts(group.getBlock(3).receiptBytes());
+    recordCertificate(Certificate.newBuilder().setProof(proof).build());
+
+    ClusterConfig config =
+        replaceKey(
+            directory.getConfig(), 0, createPin(restored, 3), LostReceipts.publishRecord(root, 0));
+    assertThat(LostReceipts.isListed(directory.withConfig(config), 0, kept)).isTrue();
+  }
+
+  @Test
+  void keepsTheLinesOfSimultaneousCommandsWhole() throws IOException {
+    ByteString hash = createPin(group, 3).getReceiptHash();
+    try (var first = new LostReceipts(root, 0);
+        var second = new LostReceipts(root, 0)) {
+      for (int count = 0; count < 1_000; count++) {
+        first.addHash(hash);
+        second.addHash(hash);
+      }
+    }
+    assertThat(Files.readAllLines(root.resolve("restores/group-0-lost-receipts.txt")))
+        .containsOnly("", Digests.formatHex(hash));
   }
 
   private long getRestartEpoch() {

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -130,7 +131,12 @@ public final class ClusterDirectory {
 
   /** Acquires the lock that a command needs to rewrite the cluster file, or throws. */
   public LockFile acquireMembershipLock() throws IOException {
-    LockFile lock = LockFile.tryAcquire(root, "membership.lock");
+    return acquireMembershipLock(Duration.ZERO);
+  }
+
+  /** Waits up to {@code timeout} for another command to release the lock. */
+  public LockFile acquireMembershipLock(Duration timeout) throws IOException {
+    LockFile lock = LockFile.tryAcquire(root, "membership.lock", timeout);
     if (lock == null) {
       throw new IOException("another command is changing the members of " + root);
     }

@@ -1,9 +1,11 @@
 package dev.fenceline.protocol.config;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -13,12 +15,31 @@ public final class LockFile implements AutoCloseable {
   /** Closing any channel of a file releases the process's lock, so none is opened twice. */
   private static final Set<Path> OPEN_FILES = ConcurrentHashMap.newKeySet();
 
+  private static final long POLL_INTERVAL_MS = 50;
+
   private final Path file;
   private final FileChannel channel;
 
   private LockFile(Path file, FileChannel channel) {
     this.file = file;
     this.channel = channel;
+  }
+
+  /** Returns null if the lock is still held after {@code timeout}. */
+  public static @Nullable LockFile tryAcquire(Path directory, String name, Duration timeout)
+      throws IOException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    LockFile lock = tryAcquire(directory, name);
+    while (lock == null && System.nanoTime() - deadlineNanos < 0) {
+      try {
+        Thread.sleep(POLL_INTERVAL_MS);
+      } catch (InterruptedException exception) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("interrupted while waiting for " + name);
+      }
+      lock = tryAcquire(directory, name);
+    }
+    return lock;
   }
 
   /** Returns null if the lock is held. {@code directory} must exist. */

@@ -1,0 +1,20 @@
+# ops/40: rotations expired imported certificates in a directory without the record of lost receipts
+
+Found by a model-run tester of the operator's tools. `accept-restore` ran in a copy of the operator's directory, or under 834f8e4.
+Three rotations then exited with 0, and the imported certificates were `INVALID` for good.
+
+**Cause.** `member rotate` took an absent record for an empty one.
+
+**Fix.** An acceptance, and a repetition with files, end their part of the record with a line that names the restart epoch. `member rotate` refuses
+to expire a key set whose pin declares a restore during that set, unless the record has the line or `--accept-receipt-gap` is given.
+
+The tester also suspected three faults nearby, which are fixed with it:
+
+- A certificate of a kept block whose proof ends in a lost block was not recorded, and no chain leads from that block to a pin.
+- Two commands that appended to the record at once split each other's lines. Each line is now one write.
+- If only the final save of the receipts failed, the operator would repeat `member rotate` and replace the key again. The error now names `save-receipts`.
+
+**Test.** `ReplacementChecksIT.refusesToExpireAKeySetWhoseLostReceiptsAreNotRecorded` and `advisesAgainstARepetitionIfOnlyTheSaveOfTheReceiptsFails`;
+`RestoredReceiptsIT.recordsAKeptReceiptWhoseProofEndsInALostOne` and `keepsTheLinesOfSimultaneousCommandsWhole`.
+
+**Cost.** One more refusal, and one write for each lost block. Nothing shows whether a repetition was given every certificate.
