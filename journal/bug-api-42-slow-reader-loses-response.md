@@ -12,3 +12,4 @@ hide a steady reader in the same way, and a truncated response is worse than the
 **Test.** `HttpServerTest.keepsAResponseWhoseReaderPausesWhileTheBudgetIsFull`.
 
 **Cost.** Unread responses can hold the budget for up to 2 minutes, as in the earlier releases.
+`HttpServerTest.servesALargeResponseBesideOnesThatAreUnreadForAMinute` is expected to fail.

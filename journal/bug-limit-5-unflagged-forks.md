@@ -19,4 +19,7 @@ verifier sees the two does not help, since a certificate can be shown at any lat
 A rule on commit timestamps above the restart epoch was rejected on paper. It catches only honest replicas, which now stop, and a
 fast clock before the failure would raise a false alarm.
 
-**Not attempted.** A neighbor that accepted a proof by its MACs may hold no evidence. That is [beyond the fault model](../docs/fault-model.md).
+**A proof with valid MACs on invalid signatures.** With 3 colluders in a group and a faulty leader in its neighbor, the neighbor acts on one side
+of a fork and holds no evidence of it. No safety promise applies, but such a fork [should be flagged](../docs/fault-model.md#beyond-the-model).
+A follower would have to verify every signature, which is the cost that the MACs exist to save. That was not built.
+`MacEvidenceTest.provesAForkWithTheProofThatANeighborHasAccepted` is expected to fail.

@@ -22,6 +22,7 @@ a second through a gateway. None of those failed. All shared 10 cores of a machi
 
 The last case stays slow, and deposes leaders. A page costs the same units whether or not it is cached, so a lower limit would also
 refuse the blocks of a saturated group. Pacing at admission would not shorten the single block that causes the change. Neither was built.
+`SharedCostTest.loadsAtMostASecondOfPagesForOneSenderInABlock` is expected to fail: one block loads 6,912 pages. It shows the cause, and no leader change.
 
 ## Fixes
 
@@ -33,7 +34,8 @@ Cost: a block with more distinct proofs of one coordinator releases its later at
 **Tombstones.** After one coordinator had filled the 131,072 entries, another's attempt that arrived after its own abort was
 reserved until it was resolved. A sender's own verdicts now count against it. Those that replicas forward name no coordinator, so past
 8,192 entries new ones last 1 s instead of 30, and only the verdicts of one second can add up. Test: `TombstoneLimitTest`. Cost: under
-such load, an attempt that arrives over 1 s after its verdict is reserved, and then resolved as before.
+such load, an attempt that arrives over 1 s after its verdict is reserved, and then resolved as before. A burst of 131,072 forwarded verdicts within a second
+still reaches the limit: `SharedCostTest.declinesALateAttemptAfterABurstOfAnotherCoordinatorsForwardedVerdicts` is expected to fail.
 
 **The disk's reserve.** A nearly full group still ordered every `Resolve` and `Finalize`, and the client resolves each refused
 commit. So plain retries stored results until the writes would fail and the replicas exit. Coordinators now have shares

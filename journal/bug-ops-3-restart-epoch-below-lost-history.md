@@ -22,3 +22,4 @@ until the time has passed its epoch.
 
 **What no fix can do.** Suppose that the operator's directory and every host predate the first restore. Restoring at time 100
 after a restore at 200 then gives every process the same inputs as a first restore at 100, which must succeed.
+`RestoreLimitsTest.declaresTheLossOfAnEarlierRestoreThatNoMembershipLogKnows` is expected to fail.

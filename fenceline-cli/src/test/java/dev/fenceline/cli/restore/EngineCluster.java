@@ -80,7 +80,7 @@ final class EngineCluster implements HolderAccess {
   boolean ignoresUnreachable;
 
   /** By group, the restores in the membership log of the operator's cluster file. */
-  private final Map<Integer, List<Restore>> acceptedRestores = new HashMap<>();
+  final Map<Integer, List<Restore>> acceptedRestores = new HashMap<>();
 
   private final CertificateVerifier verifier =
       new CertificateVerifier(config, new DigestKeyring(Principal.OPERATOR));

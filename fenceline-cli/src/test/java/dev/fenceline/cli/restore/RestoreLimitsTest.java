@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores with a slow clock, a replaced block or a dropped mark. */
 class RestoreLimitsTest {
@@ -26,6 +27,18 @@ class RestoreLimitsTest {
 
   @Test
   void declaresTheLossOfAnEarlierRestoreThatNoHolderKnows() throws IOException {
+    checkSecondRestoreWithLowerEpoch(true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the clock orders two restores if nothing has a record of the first",
+      withExceptions = AssertionError.class)
+  void declaresTheLossOfAnEarlierRestoreThatNoMembershipLogKnows() throws IOException {
+    checkSecondRestoreWithLowerEpoch(false);
+  }
+
+  private void checkSecondRestoreWithLowerEpoch(boolean keepsMembershipLog) throws IOException {
     planner.commitEffects(0, false, Planner.createLine(0));
     EngineGroup original = cluster.groups.get(0);
     cluster.restoreGroup(original, 1);
@@ -35,6 +48,9 @@ class RestoreLimitsTest {
     List.of(1, 2)
         .forEach(group -> cluster.groups.set(group, new EngineGroup(cluster.config, group)));
     cluster.groups.set(0, original.createRestored(1, lost.getEpoch() - 1));
+    if (!keepsMembershipLog) {
+      cluster.acceptedRestores.clear();
+    }
 
     boolean hasResumed = cluster.acceptRestore(0, directory, List.of()).hasResumed();
 

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore has cut 40 blocks back to 2, and a key is replaced afterward. */
 class RestoredReceiptsIT extends ScriptedReplicasFixture {
@@ -70,6 +71,28 @@ class RestoredReceiptsIT extends ScriptedReplicasFixture {
         .isEqualTo(41);
     assertThatThrownBy(() -> LinkedCertificates.verifyCertificate(directory, verifier, late))
         .hasMessageContaining("end with another receipt");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Neither a pin from before rules version 3 nor the cut declares the restore",
+      withExceptions = AssertionError.class)
+  void verifiesALostCertificateAfterAnOlderPinOfTheCut() throws Exception {
+    Certificate lost = commitDecision(group, "imported");
+    var verifier =
+        new CertificateVerifier(
+            replaceKey(
+                directory.getConfig(),
+                6,
+                createPin(restored, 2),
+                ByteString.EMPTY,
+                getRestartEpoch()),
+            directory.loadKeyring(Principal.OPERATOR));
+    sources.forEach(source -> source.setGroup(restored));
+    ReceiptDownload.saveReceipts(directory, Principal.OPERATOR, 0, Duration.ofMinutes(1));
+
+    assertThatCode(() -> LinkedCertificates.verifyCertificate(directory, verifier, lost))
+        .doesNotThrowAnyException();
   }
 
   @ParameterizedTest

@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** HTTP framing and memory limits, over raw loopback sockets. */
 class HttpServerTest {
@@ -131,6 +132,19 @@ class HttpServerTest {
     for (Socket reader : readers) {
       assertThat(readToEnd(reader).length()).isEqualTo(BufferBudget.MAX_BYTES * 2 / 5);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An unread response holds its share until its connection is idle for 2 minutes",
+      withExceptions = AssertionError.class)
+  void servesALargeResponseBesideOnesThatAreUnreadForAMinute() throws IOException {
+    String request = "GET /large HTTP/1.1\r\n\r\n";
+    readHead(sendText(request));
+    readHead(sendText(request));
+    nanos.addAndGet(TimeUnit.MINUTES.toNanos(1));
+
+    assertThat(readHead(sendText(request))).startsWith("HTTP/1.1 200");
   }
 
   @Test
