@@ -6,11 +6,17 @@ whose command had run since. It was applied after `external copy-state`, and the
 **Cause.** A copy covered only the blocks up to its position. A recovery covers every command from before the group's resumption,
 but the copy's position is after the restore, so the shard saw none.
 
-**Fix.** `StateCopy` has the group's `restartEpoch`. If it is not 0, the shard skips the commands with at most the copy's
-`maxCommitTimestamp`, which is not below the time of the resumption. Their state was `UNKNOWN` already, and the record now lists
-them as skipped. The first skipped command no longer narrows the copy's range of unknown commands.
+**First fix.** If the group was ever restored, the shard skipped the commands with at most the copy's `maxCommitTimestamp`. That also
+skipped the commands in flight during any later copy, although they had never run.
 
-**Test.** `RestoredCommandsTest.skipsAReservationOfTheBackupThatAppliesAfterACopyOfTheState`.
+**Fix.** Under rules version 3, the first block after a resumption records the highest of the group's clock and its reservations' timestamp
+limits. No commit of the backup or the import can exceed that. `StateCopy.maxRestoredTimestamp` has it, and the shard skips only the commands up to it.
+The resumption's own timestamp was rejected, since an unsettled reservation can commit above it. A group that an earlier release restored records
+the bound at the upgrade. A reservation without a timestamp window postpones it, and until then the first fix applies.
+The first skipped command no longer narrows the copy's range of unknown commands.
 
-**Cost.** In a group that was ever restored, a command that is in flight during a copy is skipped although it has never run. An
-application that starts from a copy must apply the same rule itself.
+**Test.** `RestoredTimestampTest`, `RestoredCommandsTest.skipsAReservationOfTheBackupThatAppliesAfterACopyOfTheState` and
+`runsANewCommandThatIsInFlightDuringACopyOfTheState`.
+
+**Cost.** A field in the restore's row and in `GroupTimeAnswer`. A new command is still skipped if it commits within the timestamp window of a
+reservation of the backup, and applies after the copy. An application that starts from a copy must apply the same rule itself.

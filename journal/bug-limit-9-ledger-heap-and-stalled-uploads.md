@@ -17,7 +17,23 @@ the database from it. So it needs no sync, no recovery and no place in a copy of
 1,024,000 resources and 3 kills without a violation, and its resident memory peaked at 300 MiB.
 
 **Cost.** Beyond the limit, an effect on a new or evicted resource reads the database and writes another resource to it, and the disk
-holds the evicted ones twice. The leases of the resources in the heap, and `copy-state`, still need heap in proportion to their number.
+holds the evicted ones twice.
+
+**What stays open.** Eviction counts resources, so their leases can still fill the heap: `ResourceTableTest.boundsTheHeapOfIdleLeases` is expected to
+fail, with 105 MB for 300,000 leases. Weighing a resource by its leases was rejected on paper. A resource moves to disk as one value, so once the
+busy calendars exceed the limit, each effect would read and write a whole calendar. A shard's groups have equal shares, so that would begin long
+before its heap is full, and one calendar would stay unbounded. A fix must evict chunks of a calendar.
+
+## `copy-state` hung with a state beyond its heap
+
+Found by a model-run fixer. With 150,000 leases and heaps of 24 to 48 MiB, `OutOfMemoryError` hit the event loops, and all 7 runs were killed after 20 s.
+Catching the error, the first attempt, helped only where it hit the main thread.
+
+**Fix.** The copy estimates the heap of each page that it reads, and fails at half of the heap limit. The command names the group and the option, and exits with 1.
+
+**Test.** `StateCopyIT.reportsAStateThatExceedsTheHeapAndKeepsTheShardsData`.
+
+**Cost.** A state between half of the heap and all of it needs a larger `-Xmx`. The blocks that the copy replays are not counted.
 
 ## Sixteen stalled uploads of 4 MiB took the gateway's body budget
 

@@ -11,7 +11,7 @@ public final class Failures {
   private Failures() {}
 
   /** Removes the wrappers that add no message. */
-  static Throwable unwrapFailure(Throwable exception) {
+  public static Throwable unwrapFailure(Throwable exception) {
     Throwable failure = exception;
     while (failure.getCause() != null
         && (failure instanceof CompletionException

@@ -143,6 +143,9 @@ final class GroupState {
       decisions.names.startIndex();
     }
     restores.startBlock(block.restartEpoch(), lastReceipt, clock.getTimestamp(), rules);
+    if (rules.isAtLeast(RulesVersion.V3)) {
+      restores.recordMaxRestoredTimestamp(clock.getTimestamp(), reservations);
+    }
     GroupConfig blockConfig = block.config();
     if (blockConfig != null && (groupConfig == null || !rules.isAtLeast(RulesVersion.V2))) {
       applyConfig(blockConfig);

@@ -109,7 +109,8 @@ final class Queries {
             answer
                 .getGroupTimeBuilder()
                 .setTimestamp(state.clock.getTimestamp())
-                .setRestartEpoch(Restores.getRestartEpoch(state.lastReceipt));
+                .setRestartEpoch(Restores.getRestartEpoch(state.lastReceipt))
+                .setMaxRestoredTimestamp(state.restores.getMaxRestoredTimestamp());
         case KIND_NOT_SET -> throw new IllegalArgumentException("the query has no known kind");
       }
     } catch (RefusalException exception) {

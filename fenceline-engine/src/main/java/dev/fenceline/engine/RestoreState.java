@@ -59,6 +59,7 @@ final class RestoreState {
         restore.setKeptEpoch(lastReceipt.getEpoch());
       }
       updateProgress().clear().setKeptTimestamp(lastTimestamp);
+      row.clearMaxRestoredTimestamp();
     }
     if (restores.size() == Restores.MAX_RESTORES_PER_RECEIPT) {
       restores.removeFirst();
@@ -139,6 +140,29 @@ final class RestoreState {
 
   void endSuspension() {
     isSuspended = false;
+  }
+
+  /** Returns 0 unless {@link #recordMaxRestoredTimestamp} has recorded it for the last restore. */
+  long getMaxRestoredTimestamp() {
+    return row.getMaxRestoredTimestamp();
+  }
+
+  /**
+   * Bounds, once after the resumption, the timestamps of the commits that the lost history may have
+   * applied too. A reservation without a timestamp window postpones that until it is settled.
+   */
+  void recordMaxRestoredTimestamp(long clockTimestamp, Reservations reservations) {
+    if (restores.isEmpty() || isSuspended || row.getMaxRestoredTimestamp() != 0) {
+      return;
+    }
+    long maxTimestamp =
+        reservations.listAttempts().stream()
+            .mapToLong(ReservedAttempt::getTimestampLimit)
+            .reduce(clockTimestamp, Math::max);
+    if (maxTimestamp != Long.MAX_VALUE) {
+      row.setMaxRestoredTimestamp(maxTimestamp);
+      isRowChanged = true;
+    }
   }
 
   RestoreProgress getProgress() {

@@ -95,7 +95,7 @@ final class LedgerDirectoryTest {
     try (GroupLedger ledger = openLedger()) {
       ledger.setOutage(outage);
     }
-    ledgerDirectory.installCopy(new StateCopy(new Position(0, 9, 0, ""), List.of(), 1, 0));
+    ledgerDirectory.installCopy(new StateCopy(new Position(0, 9, 0, ""), List.of(), 1, 0, 0));
     try (GroupLedger ledger = openLedger()) {
       assertThat(ledger.getDurableState().getStatus().getOutagesList()).containsExactly(outage);
     }

@@ -174,20 +174,22 @@ final class RestoredCommandsTest {
 
   @Test
   void skipsAReservationOfTheBackupThatAppliesAfterACopyOfTheState() throws IOException {
-    ledger.close();
-    directory = directory.resolveSibling("copy");
-    var copy = new StateCopy(BLOCKS.get(2).getPosition(), List.of(), 3, RESTART_EPOCH);
-    GroupState state = GroupState.fromCopy(copy, LedgerAssignment.getDefaultInstance());
-    Journal.formatAfter(directory, state);
-    new SnapshotFile(directory).writeState(state, List.of());
-    ledger = createLedger();
-    ledger.onPositionVerified(RESTART_EPOCH);
+    startFromCopy(3);
 
     applyBlocks(BLOCKS.subList(3, 5));
     assertThat(ledger.getDurableState().getStatus().getRecoveries(0).getSkippedCommandCount())
         .isOne();
     assertThat(readStates())
         .containsExactly(COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_EXECUTED);
+  }
+
+  @Test
+  void runsANewCommandThatIsInFlightDuringACopyOfTheState() throws IOException {
+    startFromCopy(4);
+
+    applyBlocks(BLOCKS.subList(3, 5));
+    assertThat(ledger.getDurableState().getStatus().getRecoveries(0).getSkippedCommandCount())
+        .isOne();
   }
 
   /** The reservation stays unsettled until the group has been restored again. */
@@ -202,6 +204,19 @@ final class RestoredCommandsTest {
     applyBlocks(BLOCKS.subList(3, 5));
     assertThat(readStates())
         .containsExactly(COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_EXECUTED);
+  }
+
+  /** Starts from a copy that precedes commands 3 and 4. */
+  private void startFromCopy(long maxCommitTimestamp) throws IOException {
+    ledger.close();
+    directory = directory.resolveSibling("copy");
+    var copy =
+        new StateCopy(BLOCKS.get(2).getPosition(), List.of(), maxCommitTimestamp, RESTART_EPOCH, 3);
+    GroupState state = GroupState.fromCopy(copy, LedgerAssignment.getDefaultInstance());
+    Journal.formatAfter(directory, state);
+    new SnapshotFile(directory).writeState(state, List.of());
+    ledger = createLedger();
+    ledger.onPositionVerified(RESTART_EPOCH);
   }
 
   private GroupLedger createLedger() throws IOException {

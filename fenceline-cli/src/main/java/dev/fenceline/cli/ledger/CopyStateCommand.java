@@ -1,5 +1,6 @@
 package dev.fenceline.cli.ledger;
 
+import dev.fenceline.cli.Failures;
 import dev.fenceline.client.delivery.StateCopy;
 import dev.fenceline.ledger.LedgerDirectory;
 import dev.fenceline.protocol.config.ClusterDirectory;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -30,18 +32,16 @@ final class CopyStateCommand implements Callable<Integer> {
     ClusterDirectory directory = options.openDirectory();
     try (var _ = options.lockShard(directory)) {
       for (int group : options.groups) {
-        StateCopy copy =
-            StateCopy.readState(directory.getRoot(), options.getShard(), group, REQUEST_TIMEOUT);
-        List<Outage> outages = new LedgerDirectory(directory, options.getShard()).installCopy(copy);
-        spec.commandLine()
-            .getOut()
-            .println(
-                Json.MAPPER
-                    .createObjectNode()
-                    .put("group", group)
-                    .put("sequence", copy.position().getSequence())
-                    .put("resource_count", copy.resources().size())
-                    .put("outage_count", outages.size()));
+        try {
+          copyGroup(directory, group);
+        } catch (OutOfMemoryError | CompletionException failure) {
+          if (!(Failures.unwrapFailure(failure) instanceof OutOfMemoryError)) {
+            throw failure;
+          }
+          throw new IOException(
+              "the state of group=%d is too large for a heap of %d MiB, and the shard's data of that group is unchanged. Repeat the command with a larger -Xmx in FENCELINE_JAVA_OPTIONS"
+                  .formatted(group, Runtime.getRuntime().maxMemory() >> 20));
+        }
       }
     }
     spec.commandLine()
@@ -49,5 +49,20 @@ final class CopyStateCommand implements Callable<Integer> {
         .println(
             "Only the outages in this shard's own intact data are kept. Start the shard, and check its outages with `external status`.");
     return 0;
+  }
+
+  private void copyGroup(ClusterDirectory directory, int group) throws IOException {
+    StateCopy copy =
+        StateCopy.readState(directory.getRoot(), options.getShard(), group, REQUEST_TIMEOUT);
+    List<Outage> outages = new LedgerDirectory(directory, options.getShard()).installCopy(copy);
+    spec.commandLine()
+        .getOut()
+        .println(
+            Json.MAPPER
+                .createObjectNode()
+                .put("group", group)
+                .put("sequence", copy.position().getSequence())
+                .put("resource_count", copy.resources().size())
+                .put("outage_count", outages.size()));
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.fenceline.cli.CommandResult;
+import dev.fenceline.cli.Main;
 import dev.fenceline.cli.cluster.LocalCluster;
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.ClientOptions;
@@ -11,6 +12,7 @@ import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.client.ledger.LedgerClient;
+import dev.fenceline.ledger.LedgerDirectory;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -22,6 +24,7 @@ import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
 import dev.fenceline.server.storage.DurableFiles;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -132,6 +135,51 @@ class StateCopyIT {
                     .getState())
             .isEqualTo(CommandState.COMMAND_UNKNOWN);
       }
+    }
+  }
+
+  @Test
+  void reportsAStateThatExceedsTheHeapAndKeepsTheShardsData() throws Exception {
+    try (LocalCluster cluster =
+            LocalCluster.initialize(root, 1, 1, 1, Map.of(Setting.MIN_FREE_DISK_BYTES, 0L));
+        FencelineClient client =
+            FencelineClient.open(
+                root, Principal.ofCoordinator(0), ClientOptions.DEFAULTS.withTimeout(TIMEOUT))) {
+      cluster.start(
+          cluster.listMembers().stream().filter(member -> member.isReplicaOf(0)).toList());
+      String holder = "h".repeat(Limits.MAX_NAME_BYTES);
+      for (int index = 0; index < 600; index++) {
+        String resource = BERTH + index % 30;
+        commitEffects(
+            client,
+            IntStream.range(index * 250, (index + 1) * 250)
+                .<Effect>mapToObj(
+                    start -> new Effect.AcquireLease(resource, start, start + 1L, holder))
+                .toList());
+      }
+
+      Path output = root.resolve("copy-state.log");
+      Process process =
+          new ProcessBuilder(
+                  Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                  "-Xmx40m",
+                  "-cp",
+                  System.getProperty("java.class.path"),
+                  Main.class.getName(),
+                  "external",
+                  "copy-state",
+                  "--directory=" + root,
+                  "--index=0",
+                  "--group=0")
+              .redirectErrorStream(true)
+              .redirectOutput(output.toFile())
+              .start();
+      process.waitFor(TIMEOUT);
+      process.destroyForcibly();
+
+      assertThat(process.waitFor()).as(Files.readString(output)).isOne();
+      assertThat(output).content().contains("the state of group=0 is too large for a heap of");
+      assertThat(new LedgerDirectory(cluster.getDirectory(), SHARD).isUnused()).isTrue();
     }
   }
 

@@ -15,18 +15,24 @@ import java.util.List;
  * @param position the block, after which a subscription continues
  * @param resources every resource that has a version, with all of its leases, in name order
  * @param maxCommitTimestamp at least the commit timestamp of every effect that the copy includes
- * @param restartEpoch that of the group's last restore, or 0. After a restore, a later delivery
- *     with at most {@code maxCommitTimestamp} can repeat a command that ran in the lost history.
+ * @param restartEpoch that of the group's last restore, or 0
+ * @param maxRestoredTimestamp a later delivery with at most this commit timestamp can repeat a
+ *     command that ran in the history that the restore lost; 0 if the group was never restored
  */
 public record StateCopy(
-    Position position, List<ResourceState> resources, long maxCommitTimestamp, long restartEpoch) {
+    Position position,
+    List<ResourceState> resources,
+    long maxCommitTimestamp,
+    long restartEpoch,
+    long maxRestoredTimestamp) {
   /**
    * Reads the state of {@code group} into memory while the group keeps committing. It trusts no
    * single replica.
    *
    * @param principal a consumer of the group, or the operator
    * @param timeout for each request
-   * @throws java.util.concurrent.CompletionException if a read or the stream fails
+   * @throws java.util.concurrent.CompletionException if a read or the stream fails, or with an
+   *     {@link OutOfMemoryError} as its cause if the state needs over half of the heap limit
    */
   public static StateCopy readState(
       Path directory, Principal principal, int group, Duration timeout) {

@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Reads each resource at a different time, and then replays the blocks that committed meanwhile,
@@ -35,6 +36,11 @@ import java.util.concurrent.CompletionException;
  */
 public final class StateCopier {
   private static final int CONCURRENT_READ_COUNT = 16;
+
+  /** The heap of a copied resource and of a lease, without the name and the holder. */
+  private static final int RESOURCE_BYTES = 256;
+
+  private static final int LEASE_BYTES = 128;
 
   private static final class CopiedResource {
     final NavigableMap<Long, ResourceState.Lease> leasesByStart = new TreeMap<>();
@@ -65,6 +71,7 @@ public final class StateCopier {
   private final int group;
   private final Duration timeout;
   private final Map<String, CopiedResource> resources = new TreeMap<>();
+  private final AtomicLong heapBytes = new AtomicLong();
 
   public StateCopier(
       EffectConsumer consumer, ClusterOperations operations, int group, Duration timeout) {
@@ -113,7 +120,12 @@ public final class StateCopier {
                     List.copyOf(resource.leasesByStart.values()),
                     false,
                     Optional.empty())));
-    return new StateCopy(end, List.copyOf(states), time.getTimestamp(), restartEpoch);
+    long maxRestoredTimestamp = time.getMaxRestoredTimestamp();
+    if (restartEpoch > 0 && maxRestoredTimestamp == 0) {
+      maxRestoredTimestamp = time.getTimestamp();
+    }
+    return new StateCopy(
+        end, List.copyOf(states), time.getTimestamp(), restartEpoch, maxRestoredTimestamp);
   }
 
   /**
@@ -135,6 +147,11 @@ public final class StateCopier {
         .thenCompose(
             answer -> {
               ResourceAnswer page = answer.getResource();
+              reserveHeap(
+                  RESOURCE_BYTES
+                      + name.length()
+                      + page.getSerializedSize()
+                      + (long) page.getLeasesCount() * LEASE_BYTES);
               resource.readVersion = page.getVersion();
               resource.version = page.getVersion();
               resource.balance = page.getBalance();
@@ -147,6 +164,16 @@ public final class StateCopier {
                   ? readResource(name, resource, page.getLeases(page.getLeasesCount() - 1).getEnd())
                   : CompletableFuture.completedFuture(null);
             });
+  }
+
+  /** Fails before the heap is full, which would end the event loops and leave the reads pending. */
+  private void reserveHeap(long byteCount) {
+    long maxBytes = Runtime.getRuntime().maxMemory() / 2;
+    if (heapBytes.addAndGet(byteCount) > maxBytes) {
+      throw new OutOfMemoryError(
+          "the state of group=%d needs more than %d bytes, which is half of the heap limit"
+              .formatted(group, maxBytes));
+    }
   }
 
   private void replayDelivery(Delivery delivery) {

@@ -80,7 +80,7 @@ public final class GroupState implements AutoCloseable {
       state.status.setUnverifiedRestore(
           UnverifiedRestore.newBuilder()
               .setRestartEpoch(copy.restartEpoch())
-              .setResumeTimestamp(copy.maxCommitTimestamp())
+              .setResumeTimestamp(copy.maxRestoredTimestamp())
               .setSkipsCommands(true));
     }
     return state;
