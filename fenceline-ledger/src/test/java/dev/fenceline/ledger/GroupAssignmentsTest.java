@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each of two shards starts with the group of its own index. */
 final class GroupAssignmentsTest {
@@ -74,6 +76,21 @@ final class GroupAssignmentsTest {
     setMember(FIRST, null);
     setMember(SECOND, null);
     assertThat(GroupAssignments.mayHaveHadShard(directory.getConfig())).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The membership log omits the members of the first cluster file",
+      withExceptions = AssertionError.class)
+  void remembersShardsThatAnUnsignedEditHasRemoved() {
+    ClusterConfig config = directory.getConfig();
+    var members = new HashMap<>(config.members());
+    members.keySet().removeAll(List.of(FIRST, SECOND));
+    var edited =
+        new ClusterConfig(
+            config.clusterId(), "", config.groupCount(), members, config.terminals(), Map.of());
+
+    assertThat(GroupAssignments.mayHaveHadShard(edited)).isTrue();
   }
 
   @Test
