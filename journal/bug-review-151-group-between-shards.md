@@ -12,3 +12,4 @@ The same applies to the record of another suspended group, and to `audit`'s list
 
 **Cost.** The log omits the members of the first cluster file. So a group that never had a shard needs `--ignore-unreachable` if another group
 has or had one, or if an application of the first file was revoked. A shard that is removed by an unsigned edit of every entry, or edited to have no port, is not detected.
+`GroupAssignmentsTest.remembersShardsThatAnUnsignedEditHasRemoved` is expected to fail.

@@ -12,4 +12,4 @@ Seen once by a model-run fixer, and confirmed by a test. Build 834f8e4 restored 
 
 **Cost.** One scan of the receipts for each certificate that would have been refused. The refusal remains without the pinned receipt, and for an
 older pin of the cut itself (ops/25), whose receipt declares no restore. `audit` still skips such a certificate with a warning.
-`RestoredReceiptsIT.verifiesALostCertificateAfterAnOlderPinOfTheCut` is expected to fail.
+`RestoredReceiptsIT.verifiesALostCertificateAfterAnOlderPinOfTheCut` and `verifiesALostCertificateAfterAnOlderPinWithoutItsReceipt` are expected to fail.

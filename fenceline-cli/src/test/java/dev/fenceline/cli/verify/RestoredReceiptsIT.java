@@ -95,6 +95,21 @@ class RestoredReceiptsIT extends ScriptedReplicasFixture {
         .doesNotThrowAnyException();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Only the receipt of a pin from before rules version 3 has its restart epoch",
+      withExceptions = AssertionError.class)
+  void verifiesALostCertificateAfterAnOlderPinWithoutItsReceipt() throws Exception {
+    Certificate lost = commitDecision(group, "imported");
+    ReceiptPin.Builder pin = createPin(restored, restored.getHeadSequence());
+    ClusterConfig config =
+        replaceKey(directory.getConfig(), 6, pin, ByteString.EMPTY, 2 * getRestartEpoch());
+    var verifier = new CertificateVerifier(config, directory.loadKeyring(Principal.OPERATOR));
+
+    assertThatCode(() -> LinkedCertificates.verifyCertificate(directory, verifier, lost))
+        .doesNotThrowAnyException();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void linksAKeptReceiptToAPinInEitherHistory(boolean isLossImported) throws Exception {
