@@ -144,7 +144,8 @@ final class GroupState {
     }
     restores.startBlock(block.restartEpoch(), lastReceipt, clock.getTimestamp(), rules);
     if (rules.isAtLeast(RulesVersion.V3)) {
-      restores.recordMaxRestoredTimestamp(clock.getTimestamp(), reservations);
+      // A group that resumed under earlier rules has no bound yet.
+      restores.recordMaxRestoredTimestamp(clock, reservations);
     }
     GroupConfig blockConfig = block.config();
     if (blockConfig != null && (groupConfig == null || !rules.isAtLeast(RulesVersion.V2))) {

@@ -110,7 +110,8 @@ final class Queries {
                 .getGroupTimeBuilder()
                 .setTimestamp(state.clock.getTimestamp())
                 .setRestartEpoch(Restores.getRestartEpoch(state.lastReceipt))
-                .setMaxRestoredTimestamp(state.restores.getMaxRestoredTimestamp());
+                .setMaxRestoredTimestamp(
+                    state.restores.getMaxRestoredTimestamp(state.reservations));
         case KIND_NOT_SET -> throw new IllegalArgumentException("the query has no known kind");
       }
     } catch (RefusalException exception) {

@@ -74,6 +74,10 @@ record ReservedAttempt(
     return attempt.computeTimestampLimit(proposedTimestamp);
   }
 
+  boolean hasTimestampLimit() {
+    return getTimestampLimit() != Long.MAX_VALUE;
+  }
+
   /** Lists each resource once for every reserved candidate that uses it. */
   List<Resource> listResources() {
     List<Resource> resources = new ArrayList<>();

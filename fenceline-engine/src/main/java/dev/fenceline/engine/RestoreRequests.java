@@ -127,6 +127,7 @@ final class RestoreRequests {
         state.restores.endSuspension();
         parallelAttempts.settleImportedOutcomes();
         if (state.rules.isAtLeast(RulesVersion.V3)) {
+          state.restores.recordMaxRestoredTimestamp(state.clock, state.reservations);
           return encodeAnswer(
               request, RestoreAnswer.newBuilder().setResumeTimestamp(state.clock.getTimestamp()));
         }

@@ -28,6 +28,9 @@ final class RestoreState {
   private boolean isSuspended;
   private boolean isRowChanged;
 
+  /** For the receipt of the executing block. */
+  private long unboundedCommitTimestamp;
+
   RestoreState(int group, StateReader reader, Receipt lastReceipt) {
     this.group = group;
     restores = new ArrayList<>(lastReceipt.getRestoresList());
@@ -42,6 +45,7 @@ final class RestoreState {
   /** Suspends the group if the block after {@code lastReceipt} names a new restart epoch. */
   void startBlock(
       long restartEpoch, Receipt lastReceipt, long lastTimestamp, ExecutionRules rules) {
+    unboundedCommitTimestamp = 0;
     if (restartEpoch <= Restores.getRestartEpoch(lastReceipt)) {
       return;
     }
@@ -142,27 +146,52 @@ final class RestoreState {
     isSuspended = false;
   }
 
-  /** Returns 0 unless {@link #recordMaxRestoredTimestamp} has recorded it for the last restore. */
-  long getMaxRestoredTimestamp() {
-    return row.getMaxRestoredTimestamp();
+  /**
+   * Returns 0 unless {@link #recordMaxRestoredTimestamp} has recorded it for the last restore, and
+   * each reservation without a timestamp window from before then is settled.
+   */
+  long getMaxRestoredTimestamp(Reservations reservations) {
+    boolean isUnbounded =
+        reservations.listAttempts().stream()
+            .takeWhile(this::precedesResumption)
+            .anyMatch(reserved -> reserved.hasReservedPart() && !reserved.hasTimestampLimit());
+    return isUnbounded ? 0 : row.getMaxRestoredTimestamp();
   }
 
   /**
-   * Bounds, once after the resumption, the timestamps of the commits that the lost history may have
-   * applied too. A reservation without a timestamp window postpones that until it is settled.
+   * Bounds, once at the resumption, the timestamps of the commits that the lost history may have
+   * applied too. It advances {@code clock} to that bound, so that every new commit exceeds it.
    */
-  void recordMaxRestoredTimestamp(long clockTimestamp, Reservations reservations) {
+  void recordMaxRestoredTimestamp(GroupClock clock, Reservations reservations) {
     if (restores.isEmpty() || isSuspended || row.getMaxRestoredTimestamp() != 0) {
       return;
     }
-    long maxTimestamp =
-        reservations.listAttempts().stream()
-            .mapToLong(ReservedAttempt::getTimestampLimit)
-            .reduce(clockTimestamp, Math::max);
-    if (maxTimestamp != Long.MAX_VALUE) {
-      row.setMaxRestoredTimestamp(maxTimestamp);
+    reservations.listAttempts().stream()
+        .filter(ReservedAttempt::hasTimestampLimit)
+        .forEach(reserved -> clock.observeTimestamp(reserved.getTimestampLimit()));
+    row.setResumeTimestamp(clock.getTimestamp()).setMaxRestoredTimestamp(clock.getTimestamp());
+    isRowChanged = true;
+  }
+
+  /**
+   * Declares in the receipt a commit that the recorded bound may not cover: {@code reserved} has no
+   * timestamp window, or a reconstructed outcome has the timestamp of a later attempt.
+   */
+  void onReservationCommitted(ReservedAttempt reserved, long commitTimestamp) {
+    boolean isBounded =
+        reserved.hasTimestampLimit() && commitTimestamp <= reserved.getTimestampLimit();
+    if (isBounded || !precedesResumption(reserved)) {
+      return;
+    }
+    unboundedCommitTimestamp = Math.max(unboundedCommitTimestamp, commitTimestamp);
+    if (row.getMaxRestoredTimestamp() != 0 && commitTimestamp > row.getMaxRestoredTimestamp()) {
+      row.setMaxRestoredTimestamp(commitTimestamp);
       isRowChanged = true;
     }
+  }
+
+  private boolean precedesResumption(ReservedAttempt reserved) {
+    return reserved.proposedTimestamp() <= row.getResumeTimestamp();
   }
 
   RestoreProgress getProgress() {
@@ -221,7 +250,10 @@ final class RestoreState {
 
   /** Returns a receipt that holds only the declaration of the restores. */
   Receipt.Builder startReceipt() {
-    return Receipt.newBuilder().addAllRestores(restores).setIsSuspended(isSuspended);
+    return Receipt.newBuilder()
+        .addAllRestores(restores)
+        .setIsSuspended(isSuspended)
+        .setUnboundedCommitTimestamp(unboundedCommitTimestamp);
   }
 
   void captureChanges(Checkpoint checkpoint) {

@@ -174,6 +174,7 @@ final class Settlements {
       commit.admittedTimestamp = winner.proposedTimestamp();
       LeaseOrigins.assignOrigins(state, winner.attempt(), commit);
       state.commitOrder.addCommit(commit);
+      state.restores.onReservationCommitted(winner, outcome.getCommitTimestamp());
     }
   }
 

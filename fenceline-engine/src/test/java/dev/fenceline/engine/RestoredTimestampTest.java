@@ -4,10 +4,14 @@ import static dev.fenceline.engine.TestCluster.postLine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.protocol.wire.Attempt;
+import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.GroupTimeQuery;
 import dev.fenceline.protocol.wire.Query;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The bound on the commits that a restored group may apply a second time. */
 class RestoredTimestampTest {
@@ -18,10 +22,7 @@ class RestoredTimestampTest {
 
   @Test
   void coversAReservationOfTheBackupAndNoLaterCommit() {
-    Attempt attempt =
-        cluster.createAttempt(postLine(ACCOUNT, 1)).toBuilder()
-            .setTimestampWindowMs(WINDOW_MS)
-            .build();
+    Attempt attempt = createWindowedAttempt();
     long proposal = cluster.reserveAttempt(1, attempt).getVote().getProposedTimestamp();
     assertThat(readBoundAfterBlock()).isZero();
 
@@ -54,6 +55,89 @@ class RestoredTimestampTest {
     assertThat(readBoundAfterBlock()).isZero();
     restore.importEverything();
     assertThat(readBoundAfterBlock()).isGreaterThanOrEqualTo(timestamp);
+  }
+
+  @Test
+  void resumesAboveACommitOfAHomeWhoseClockIsAheadAndBelowANewCommit() {
+    cluster.getGroup(0).clockSkewMs = WINDOW_MS / 2;
+    Attempt attempt = createWindowedAttempt();
+    TestGroup.Reply verdict = cluster.commitAttempt(attempt, cluster.reserveAttempt(1, attempt));
+    long resumeTimestamp = restoreAndReadResumeTimestamp();
+    assertThat(resumeTimestamp).isGreaterThanOrEqualTo(verdict.getOutcome().getCommitTimestamp());
+
+    cluster.finalizeVerdict(1, verdict);
+    assertThat(getUnboundedTimestamp()).isZero();
+    assertThat(commitLine()).isGreaterThan(resumeTimestamp);
+    assertThat(getUnboundedTimestamp()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void declaresTheCommitOfAReservationWithoutAWindow(int restoreCount) {
+    cluster.getGroup(0).clockSkewMs = WINDOW_MS / 2;
+    Attempt attempt = cluster.createAttempt(postLine(ACCOUNT, 1));
+    TestGroup.Reply verdict = cluster.commitAttempt(attempt, cluster.reserveAttempt(1, attempt));
+    long timestamp = verdict.getOutcome().getCommitTimestamp();
+    for (int index = 0; index < restoreCount; index++) {
+      assertThat(restoreAndReadResumeTimestamp()).isLessThan(timestamp);
+    }
+
+    cluster.finalizeVerdict(1, verdict);
+    assertThat(getUnboundedTimestamp()).isEqualTo(timestamp);
+    assertThat(readBoundAfterBlock()).isEqualTo(timestamp);
+    assertThat(getUnboundedTimestamp()).isZero();
+  }
+
+  @Test
+  void declaresAReconstructedCommitAboveTheLimitOfItsReservation() {
+    TestGroup.Reply verdict = reconstructOutcomeOfRetry();
+    cluster.finalizeVerdict(1, verdict);
+    assertThat(getUnboundedTimestamp()).isEqualTo(verdict.getOutcome().getCommitTimestamp());
+  }
+
+  /** A shard reads the receipt of that commit, but an application has only the copy's bound. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void coversAReconstructedCommitBeforeItApplies() {
+    TestGroup.Reply verdict = reconstructOutcomeOfRetry();
+    long bound = readBoundAfterBlock();
+    assertThat(bound == 0 || bound >= verdict.getOutcome().getCommitTimestamp()).isTrue();
+  }
+
+  /**
+   * Restores group 1 with the reservation of a first attempt. Then the restored home imports the
+   * outcome of a retry, without its attempt id.
+   */
+  private TestGroup.Reply reconstructOutcomeOfRetry() {
+    Attempt attempt = createWindowedAttempt();
+    DecisionOutcome outcome =
+        cluster.commitAttempt(attempt, cluster.reserveAttempt(1, attempt)).getOutcome();
+    long retryTimestamp = restoreAndReadResumeTimestamp() + 10_000L * WINDOW_MS;
+    var home = new TestRestore(cluster, 0, cluster.getGroup(0).blockResults.size() - 1);
+    home.acceptRestore();
+    return home.importOutcome(
+        attempt.getDecision(),
+        outcome.toBuilder().clearAttemptId().setCommitTimestamp(retryTimestamp).build());
+  }
+
+  private Attempt createWindowedAttempt() {
+    return cluster.createAttempt(postLine(ACCOUNT, 1)).toBuilder()
+        .setTimestampWindowMs(WINDOW_MS)
+        .build();
+  }
+
+  private long restoreAndReadResumeTimestamp() {
+    TestRestore restore = restoreGroup();
+    restore.acceptRestore();
+    return restore
+        .runStep(restore.createStep().setResumeAfterTimestamp(0))
+        .result()
+        .getRestore()
+        .getResumeTimestamp();
+  }
+
+  private long getUnboundedTimestamp() {
+    return cluster.getGroup(1).engine.getLastReceipt().getUnboundedCommitTimestamp();
   }
 
   private TestRestore restoreGroup() {

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 
 /** Divides a delivery into journal entries, each with one rule for its commands. */
 final class DeliveryPlan {
@@ -47,7 +48,7 @@ final class DeliveryPlan {
     List<Step> steps = new ArrayList<>();
     for (DeliveredBlock delivered : delivery.blocks()) {
       StreamBlock block = ((VerifiedBlock) delivered).block();
-      restore = updateRestore(state, group, restore, block);
+      restore = raiseTimestamps(updateRestore(state, group, restore, block), block.receipt());
       CommandPolicy policy = recoveries.getPolicy(restore);
       long maxTimestamp = Recoveries.getMaxTimestamp(restore);
       long maxSkippedTimestamp = restore.getMaxSkippedTimestamp();
@@ -94,6 +95,19 @@ final class DeliveryPlan {
     return isResumed
         ? updated.toBuilder().setResumeTimestamp(readResumeTimestamp(block)).build()
         : updated;
+  }
+
+  /** Extends each bound that {@code restore} has to the backup's reservations in this block. */
+  private static UnverifiedRestore raiseTimestamps(UnverifiedRestore restore, Receipt receipt) {
+    long timestamp = receipt.getUnboundedCommitTimestamp();
+    if (timestamp == 0) {
+      return restore;
+    }
+    LongUnaryOperator raiseBound = bound -> bound == 0 ? 0 : Math.max(bound, timestamp);
+    return restore.toBuilder()
+        .setResumeTimestamp(raiseBound.applyAsLong(restore.getResumeTimestamp()))
+        .setMaxSkippedTimestamp(raiseBound.applyAsLong(restore.getMaxSkippedTimestamp()))
+        .build();
   }
 
   /** Before rules version 3 no result has it, and the time of the restore stands in. */

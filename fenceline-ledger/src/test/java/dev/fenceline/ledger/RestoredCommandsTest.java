@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Command N has the commit timestamp N. The restore keeps command 1 and imports command 2, a
@@ -55,6 +56,15 @@ final class RestoredCommandsTest {
           createBlock(createRestoredReceipt(3), createResumption(3)),
           createBlock(createRestoredReceipt(4), createCommand(3)),
           createBlock(createRestoredReceipt(5), createCommand(4)));
+
+  /** Command 3 commits above the resume timestamp. */
+  private static final List<DeliveredBlock> UNBOUNDED_BLOCKS =
+      List.of(
+          BLOCKS.get(0),
+          BLOCKS.get(1),
+          createBlock(createRestoredReceipt(3), createResumption(2)),
+          createBlock(createRestoredReceipt(4).setUnboundedCommitTimestamp(3), createCommand(3)),
+          BLOCKS.get(4));
 
   private Path directory;
   private GroupLedger ledger;
@@ -204,6 +214,52 @@ final class RestoredCommandsTest {
     applyBlocks(BLOCKS.subList(3, 5));
     assertThat(readStates())
         .containsExactly(COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_EXECUTED);
+  }
+
+  @Test
+  void skipsAReservationThatCommitsAboveTheResumeTimestamp() throws IOException {
+    addRecovery(1, RESTART_EPOCH, true);
+    ledger.onPositionVerified(RESTART_EPOCH);
+    applyBlocks(UNBOUNDED_BLOCKS);
+    assertThat(readStates())
+        .containsExactly(COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_EXECUTED);
+  }
+
+  @Test
+  void needsAChoiceForAReservationThatCommitsAboveTheResumeTimestamp() throws IOException {
+    applyBlocks(UNBOUNDED_BLOCKS.subList(0, 1));
+    ledger.onPositionVerified(RESTART_EPOCH);
+    applyBlocks(
+        List.of(
+            createBlock(createRestoredReceipt(2).setIsSuspended(true), Result.getDefaultInstance()),
+            UNBOUNDED_BLOCKS.get(2)));
+    assertThatThrownBy(() -> applyBlocks(UNBOUNDED_BLOCKS.subList(3, 5)))
+        .hasMessageStartingWith("COMMANDS_UNCERTAIN");
+  }
+
+  @Test
+  void skipsAnUnboundedReservationAfterASecondRestoreThatExecutesCommands() throws IOException {
+    addRecovery(1, RESTART_EPOCH, true);
+    ledger.onPositionVerified(RESTART_EPOCH);
+    applyBlocks(UNBOUNDED_BLOCKS.subList(0, 3));
+    addRecovery(3, RESTART_EPOCH + 1, false);
+    ledger.onPositionVerified(RESTART_EPOCH + 1);
+    applyBlocks(UNBOUNDED_BLOCKS.subList(3, 5));
+    assertThat(readStates())
+        .containsExactly(COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_EXECUTED);
+  }
+
+  /** No block has a resume timestamp, and the home's clock was ahead of the restart epoch. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void skipsACommandAboveTheTimeOfARestoreUnderEarlierRules() throws IOException {
+    addRecovery(1, RESTART_EPOCH, true);
+    ledger.onPositionVerified(RESTART_EPOCH);
+    applyBlocks(BLOCKS.subList(0, 2));
+    applyBlocks(
+        List.of(createBlock(createRestoredReceipt(3), createCommand(RESTART_EPOCH * 1000 + 1))));
+    assertThat(ledger.getDurableState().getStatus().getRecoveries(0).getSkippedCommandCount())
+        .isEqualTo(3);
   }
 
   /** Starts from a copy that precedes commands 3 and 4. */

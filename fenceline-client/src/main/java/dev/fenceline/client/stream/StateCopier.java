@@ -120,12 +120,12 @@ public final class StateCopier {
                     List.copyOf(resource.leasesByStart.values()),
                     false,
                     Optional.empty())));
-    long maxRestoredTimestamp = time.getMaxRestoredTimestamp();
-    if (restartEpoch > 0 && maxRestoredTimestamp == 0) {
-      maxRestoredTimestamp = time.getTimestamp();
-    }
     return new StateCopy(
-        end, List.copyOf(states), time.getTimestamp(), restartEpoch, maxRestoredTimestamp);
+        end,
+        List.copyOf(states),
+        time.getTimestamp(),
+        restartEpoch,
+        getMaxRestoredTimestamp(group, time));
   }
 
   /**
@@ -195,6 +195,18 @@ public final class StateCopier {
         .join()
         .getResourceList()
         .getResourcesList();
+  }
+
+  /** Throws while the group has no bound on the commands that it may deliver a second time. */
+  static long getMaxRestoredTimestamp(int group, GroupTimeAnswer time) {
+    if (time.getRestartEpoch() > 0 && time.getMaxRestoredTimestamp() == 0) {
+      throw new CompletionException(
+          new DeliveryException(
+              DeliveryException.Code.UNAVAILABLE,
+              group,
+              "a reservation from before the group's restore has no timestamp limit and is unsettled; retry once its home group runs"));
+    }
+    return time.getMaxRestoredTimestamp();
   }
 
   private GroupTimeAnswer readTime() {

@@ -1,0 +1,24 @@
+# A reservation of the backup committed above the resume timestamp, and its command ran again
+
+Found by a model's review of the fix for `copy-state`, and confirmed by unit tests of the engine and the shard, not on real processes.
+
+**Cause.** After a restore, a shard skips, or asks about, the commands up to the resume timestamp. That was the group's clock after the import. A home that is
+unreachable during `accept-restore`, and whose clock is ahead, holds a commit above it. For a reservation without a timestamp window, a copy used the clock too.
+
+**Fix.** Under rules version 3, the resumption advances the clock to the reservations' timestamp limits, so new commits exceed it. The recovery and the copy use that one bound.
+Two commits can still exceed it: that of a reservation without a window, and that of a reconstructed outcome, which can have a later attempt's timestamp.
+The receipt of their block has `unbounded_commit_timestamp`, and the shard raises its bound before it applies that block. A copy is refused while a reservation
+of the first kind is unsettled. Skipping every command until then was rejected, since a home can be down for long.
+
+The SQLite example has no such gap by its code: it skips through `readHead`, which waits for every reservation (`HeadScenarioTest.followsTheBlockThatAppliesAnEarlierCommit`).
+
+**Test.** `RestoredTimestampTest.resumesAboveACommitOfAHomeWhoseClockIsAheadAndBelowANewCommit` and `declares*`,
+`RestoredCommandsTest.skipsAReservationThatCommitsAboveTheResumeTimestamp` and the two after it, and `StateCopierTest`.
+
+**Cost.** A receipt field in those rare blocks, and a field in the restore's row. The hybrid clock can jump by up to a window, 60 s at most.
+A raised bound also skips new commands that apply later with a lower timestamp.
+
+**Open.** An application has only the bound of its copy, which a reconstructed outcome can exceed later (`RestoredTimestampTest.coversAReconstructedCommitBeforeItApplies`).
+Refusing a copy beside any reservation of the backup would close that, but would keep a shard down during another group's outage.
+The blocks of a restore that an earlier release accepted have no resume timestamp, so a recovery that replays them uses the time of the restore
+(`RestoredCommandsTest.skipsACommandAboveTheTimeOfARestoreUnderEarlierRules`).
