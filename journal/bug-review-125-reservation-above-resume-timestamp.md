@@ -13,10 +13,10 @@ of the first kind is unsettled. Skipping every command until then was rejected, 
 The SQLite example has no such gap by its code: it skips through `readHead`, which waits for every reservation (`HeadScenarioTest.followsTheBlockThatAppliesAnEarlierCommit`).
 
 **Test.** `RestoredTimestampTest.resumesAboveACommitOfAHomeWhoseClockIsAheadAndBelowANewCommit` and `declares*`,
-`RestoredCommandsTest.skipsAReservationThatCommitsAboveTheResumeTimestamp` and the two after it, and `StateCopierTest`.
+`RestoredCommandsTest.skipsAReservationThatCommitsAboveTheResumeTimestamp` and the one after it, and `StateCopierTest`.
 
 **Cost.** A receipt field in those rare blocks, and a field in the restore's row. The hybrid clock can jump by up to a window, 60 s at most.
-A raised bound also skips new commands that apply later with a lower timestamp.
+A raised bound also skips new commands that apply later with a lower timestamp. Until such a reservation applies, the shard reports its command as `PENDING`, and then as `UNKNOWN`.
 
 **Open.** An application has only the bound of its copy, which a reconstructed outcome can exceed later (`RestoredTimestampTest.coversAReconstructedCommitBeforeItApplies`).
 Refusing a copy beside any reservation of the backup would close that, but would keep a shard down during another group's outage.

@@ -1,6 +1,7 @@
 package dev.fenceline.ledger;
 
 import static dev.fenceline.protocol.wire.CommandState.COMMAND_EXECUTED;
+import static dev.fenceline.protocol.wire.CommandState.COMMAND_PENDING;
 import static dev.fenceline.protocol.wire.CommandState.COMMAND_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -203,15 +204,18 @@ final class RestoredCommandsTest {
   }
 
   /** The reservation stays unsettled until the group has been restored again. */
-  @Test
-  void skipsAReservationOfAnEarlierRestoreAfterASecondOneThatExecutesCommands() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void skipsAReservationOfAnEarlierRestoreAfterASecondOneThatExecutesCommands(boolean isBounded)
+      throws IOException {
+    List<DeliveredBlock> blocks = isBounded ? BLOCKS : UNBOUNDED_BLOCKS;
     addRecovery(1, RESTART_EPOCH, true);
     ledger.onPositionVerified(RESTART_EPOCH);
-    applyBlocks(BLOCKS.subList(0, 3));
+    applyBlocks(blocks.subList(0, 3));
     addRecovery(3, RESTART_EPOCH + 1, false);
     ledger.onPositionVerified(RESTART_EPOCH + 1);
-    assertThat(readStates().get(2)).isEqualTo(COMMAND_UNKNOWN);
-    applyBlocks(BLOCKS.subList(3, 5));
+    assertThat(readStates().get(2)).isEqualTo(isBounded ? COMMAND_UNKNOWN : COMMAND_PENDING);
+    applyBlocks(blocks.subList(3, 5));
     assertThat(readStates())
         .containsExactly(COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_EXECUTED);
   }
@@ -235,18 +239,6 @@ final class RestoredCommandsTest {
             UNBOUNDED_BLOCKS.get(2)));
     assertThatThrownBy(() -> applyBlocks(UNBOUNDED_BLOCKS.subList(3, 5)))
         .hasMessageStartingWith("COMMANDS_UNCERTAIN");
-  }
-
-  @Test
-  void skipsAnUnboundedReservationAfterASecondRestoreThatExecutesCommands() throws IOException {
-    addRecovery(1, RESTART_EPOCH, true);
-    ledger.onPositionVerified(RESTART_EPOCH);
-    applyBlocks(UNBOUNDED_BLOCKS.subList(0, 3));
-    addRecovery(3, RESTART_EPOCH + 1, false);
-    ledger.onPositionVerified(RESTART_EPOCH + 1);
-    applyBlocks(UNBOUNDED_BLOCKS.subList(3, 5));
-    assertThat(readStates())
-        .containsExactly(COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_EXECUTED);
   }
 
   /** No block has a resume timestamp, and the home's clock was ahead of the restart epoch. */
