@@ -9,7 +9,7 @@ credit.
 later effect, which no committed version reaches.
 
 **Fix.** Under rules version 3 that check only chooses between `INFEASIBLE` and `BLOCKED`. The result names the first
-effect that fails on the committed state.
+effect that fails on the committed state, [on the resource of that check](bug-api-50-rejection-names-feasible-effect.md).
 
 **Test.** `AdmissionTest.namesTheFirstEffectThatFailsOnTheCommittedState`, under both rules versions.
 

@@ -58,9 +58,11 @@ final class Admission {
         return isBlocked(part, decisionId, own, age) ? BLOCKED : ADMITTED;
       }
       if (part.touchesReservedResource()) {
-        // The certain failure may be at an effect that the committed state never reaches.
-        Feasibility.Failure certain = Feasibility.findCertainFailure(part, own);
-        failure = certain != null && rules.isAtLeast(RulesVersion.V3) ? failure : certain;
+        failure = Feasibility.findCertainFailure(part, own);
+        if (failure != null && rules.isAtLeast(RulesVersion.V3)) {
+          // The committed state may never reach that effect, because an earlier one fails.
+          failure = Feasibility.findResourceFailure(part, failure.effectIndex());
+        }
       }
     }
     return failure == null

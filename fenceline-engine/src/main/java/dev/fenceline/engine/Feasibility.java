@@ -37,6 +37,20 @@ final class Feasibility {
     return findFirstFailure(part, true, own);
   }
 
+  /** Like {@link #findFailure}, for the resource of the effect at {@code effectIndex}. */
+  static @Nullable Failure findResourceFailure(ResolvedPart part, int effectIndex) {
+    for (ResolvedEffect effect : part.effects) {
+      if (effect.index == effectIndex) {
+        ResolvedEffect chain = effect;
+        while (chain.previous != null) {
+          chain = chain.previous;
+        }
+        return checkChain(chain, null, null);
+      }
+    }
+    throw new IllegalArgumentException("the part has no effect with index=" + effectIndex);
+  }
+
   /**
    * Returns the first ledger line of a chain that fails if the chain starts from {@code balance}.
    */

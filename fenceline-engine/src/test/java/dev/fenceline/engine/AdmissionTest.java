@@ -322,6 +322,18 @@ class AdmissionTest {
   }
 
   @Test
+  void namesNoResourceWhoseFailureAReservationCanPrevent() {
+    cluster.commitRemotely(postLine(ACCOUNT, 7));
+    reserveEffects(postLine(ACCOUNT, 70));
+    Attempt attempt =
+        cluster.createAttempt(postLine(ACCOUNT, -32, 0), postLine(ACCOUNT + "-empty", -1, 0));
+
+    CandidateVote vote = cluster.reserveAttempt(1, attempt).getVote().getCandidates(0);
+    assertThat(vote.getStatus()).isEqualTo(INFEASIBLE);
+    assertThat(vote.getFailure().getEffectIndex()).isOne();
+  }
+
+  @Test
   void keepsFundsForABlockedDebitAfterAPastClockJump() {
     advanceHybridClock();
     cluster.commitRemotely(postLine(ACCOUNT, 100));
