@@ -54,6 +54,9 @@ final class BlockFetcher {
 
   private static final long MAX_PAGE_TIMEOUT_NANOS = 120_000_000_000L;
 
+  /** Sources that drop requests block the catch-up for this time at most. */
+  private static final long PAGE_TIMEOUT_LIFETIME_NANOS = 30_000_000_000L;
+
   private final NodeContext context;
   private final CertificateInbox inbox;
   private final List<Source> sources;
@@ -65,6 +68,9 @@ final class BlockFetcher {
 
   /** The time that a page needs on this replica's link, or 0 if that is within the timeout. */
   private long pageTimeoutNanos;
+
+  /** When {@link #pageTimeoutNanos} was last raised, or needed by a transfer. */
+  private long pageTimeoutStartNanos;
 
   /** The committed sequence at the latest request for a snapshot, or -1. */
   private long snapshotRequestSequence = -1;
@@ -116,6 +122,7 @@ final class BlockFetcher {
   }
 
   void onTick() {
+    expirePageTimeout();
     for (Source source : sources) {
       source.isCoolingDown = false;
       long waitNanos = context.timeouts.getActiveNanos() - source.requestActiveNanos;
@@ -164,12 +171,13 @@ final class BlockFetcher {
         source.failureNumber = 0;
         source.nanosPerBlock = 1 + elapsedNanos / page.getBlocksCount();
         polledSource = source;
+        pageTimeoutStartNanos = context.timeouts.getActiveNanos();
       } else {
         recordFailure(source);
       }
     }
-    if (isLate && !hasAdvanced) {
-      // Another copy came first. The source works, so its next page is waited for.
+    if (isLate && !hasAdvanced && elapsedNanos < pageTimeoutNanos) {
+      // Another copy came first. The own link explains the delay, so its next page is waited for.
       source.failureNumber = 0;
       source.nanosPerBlock = elapsedNanos;
     }
@@ -191,9 +199,28 @@ final class BlockFetcher {
     if (lateReplies.getCount() >= Quorums.WEAK_QUORUM) {
       pageTimeoutNanos =
           Math.clamp(2 * lateReplies.getMin(), pageTimeoutNanos, MAX_PAGE_TIMEOUT_NANOS);
+      pageTimeoutStartNanos = context.timeouts.getActiveNanos();
       sources.forEach(other -> other.lateReplyNanos = 0);
     } else if (4 * elapsedNanos < pageTimeoutNanos) {
       pageTimeoutNanos /= 2;
+    }
+  }
+
+  /**
+   * A page in transit silences its source. If 3 requested sources are silent, one of them is
+   * honest, so the own link is still slow. Otherwise only an advance of the chain keeps the
+   * timeout.
+   */
+  private void expirePageTimeout() {
+    long nowNanos = context.timeouts.getActiveNanos();
+    long silentCount =
+        sources.stream()
+            .filter(source -> source.unansweredSequence != 0 && !context.isHeard(source.peer))
+            .count();
+    if (silentCount >= Quorums.WEAK_QUORUM) {
+      pageTimeoutStartNanos = nowNanos;
+    } else if (nowNanos - pageTimeoutStartNanos > PAGE_TIMEOUT_LIFETIME_NANOS) {
+      pageTimeoutNanos = 0;
     }
   }
 

@@ -31,7 +31,7 @@ public interface Consensus {
   /** Signals that the execution of {@link Application#startExecution} has ended. */
   void onExecutionFinished();
 
-  /** Returns how long a forwarded request may wait before {@link #suspectLeader}. It adapts. */
+  /** Returns how long a forwarded request may wait before {@link #onRequestTimeout}. It adapts. */
   long getRequestTimeoutNanos();
 
   /** Reports a small forwarded request's time to commit. A sustained delay deposes the leader. */
@@ -45,6 +45,9 @@ public interface Consensus {
 
   /** Suspects the current leader for a short time; call it again while the cause persists. */
   void suspectLeader(String reason);
+
+  /** Like {@link #suspectLeader}, but it counts toward the backoff of the request timeout. */
+  void onRequestTimeout(String reason);
 
   /** As leader, hands over, and declines the leadership for 10 minutes. Otherwise does nothing. */
   void startHandover();

@@ -153,7 +153,7 @@ public final class ConsensusNode implements Consensus {
   @Override
   public void recordRequestLatency(long latencyNanos) {
     if (epoch.monitor.recordRequestLatency(latencyNanos)) {
-      suspectLeader("requests are persistently slow");
+      onRequestTimeout("requests are persistently slow");
     }
   }
 
@@ -163,9 +163,16 @@ public final class ConsensusNode implements Consensus {
   }
 
   @Override
-  public void suspectLeader(String reason) {
+  public void onRequestTimeout(String reason) {
     if (!isLeader()) {
       context.timeouts.recordTimeout();
+      suspectLeader(reason);
+    }
+  }
+
+  @Override
+  public void suspectLeader(String reason) {
+    if (!isLeader()) {
       epoch.suspicion.addCause(reason);
       context.scheduleStep();
     }
@@ -247,6 +254,9 @@ public final class ConsensusNode implements Consensus {
     }
     if (context.isClockSkewed()) {
       return "its clock is further than clock_tolerance_ms from most of its peers' clocks";
+    }
+    if (context.receivesUntimelyStatuses()) {
+      return "most of its peers' messages arrive too late for a vote; check the delay of its links";
     }
     // Peers that have become active with this replica say so in their next status.
     long ageNanos = context.timeouts.getActiveNanos() - activityChangeNanos;

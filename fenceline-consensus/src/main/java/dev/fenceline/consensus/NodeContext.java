@@ -11,6 +11,7 @@ import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.Frame;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The state and services that the parts of a {@link ConsensusNode} share. */
@@ -126,12 +127,21 @@ final class NodeContext {
 
   /**
    * Returns whether at least 3 peers' clocks, and more than agree with it, are further than {@code
-   * clock_tolerance_ms} from this replica's. It then refuses most leaders' blocks.
+   * clock_tolerance_ms} from this replica's, whatever the delay of the links.
    */
   boolean isClockSkewed() {
+    return holdsForMostPeers(peer -> peer.hasSkewedClock);
+  }
+
+  /** Returns whether it refuses most leaders' blocks, because of its clock or its links. */
+  boolean receivesUntimelyStatuses() {
+    return holdsForMostPeers(peer -> peer.hasUntimelyStatus);
+  }
+
+  private boolean holdsForMostPeers(Predicate<Peer> condition) {
     List<Peer> heardPeers = listHeardPeers();
-    long skewedCount = heardPeers.stream().filter(peer -> peer.hasSkewedClock).count();
-    return skewedCount >= Quorums.WEAK_QUORUM && 2 * skewedCount > heardPeers.size();
+    long matchCount = heardPeers.stream().filter(condition).count();
+    return matchCount >= Quorums.WEAK_QUORUM && 2 * matchCount > heardPeers.size();
   }
 
   /** Returns the peers that claim to be active, and with which messages pass in both directions. */

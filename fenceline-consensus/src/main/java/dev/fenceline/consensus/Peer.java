@@ -26,6 +26,9 @@ final class Peer {
   boolean claimsToVote;
 
   /** Whether the time in its latest status was outside {@code clock_tolerance_ms}. */
+  boolean hasUntimelyStatus;
+
+  /** Whether that time was outside it by more than the status can have spent in transit. */
   boolean hasSkewedClock;
 
   long claimedHistoryBoundary;

@@ -58,9 +58,10 @@ final class StatusExchange {
     link.needsNewEpoch = status.getHasForgottenVotes() || status.getRequestsHandover();
     link.peerClockNanos = status.getClockNanos();
     // An echo from before the recipient's restart is on another clock; a probe discards it.
-    if (status.getEchoedClockNanos() != 0 && recovery.getProbeNonce(peer) == 0) {
-      peer.roundTripNanos =
-          Math.clamp(link.receivedNanos - status.getEchoedClockNanos(), 0, MAX_ROUND_TRIP_NANOS);
+    boolean hasEcho = status.getEchoedClockNanos() != 0 && recovery.getProbeNonce(peer) == 0;
+    long echoAgeNanos = link.receivedNanos - status.getEchoedClockNanos();
+    if (hasEcho) {
+      peer.roundTripNanos = Math.clamp(echoAgeNanos, 0, MAX_ROUND_TRIP_NANOS);
     }
     peer.claimedQuorumRoundTripNanos = status.getQuorumRoundTripNanos();
     peer.claimedVotingRoundTripNanos =
@@ -70,9 +71,13 @@ final class StatusExchange {
     long nowMillis = context.scheduler.getWallClockMillis();
     long toleranceMillis = context.config.getSetting(Setting.CLOCK_TOLERANCE_MS);
     long readDelayMillis = context.timeouts.getMaxReadDelayNanos(link.receivedNanos) / 1_000_000;
+    long earliestMillis = nowMillis - toleranceMillis - readDelayMillis;
+    boolean isAhead = status.getWallClockMs() > nowMillis + toleranceMillis;
+    peer.hasUntimelyStatus = isAhead || status.getWallClockMs() < earliestMillis;
+    // The round trip includes this status's time in transit.
+    long transitMillis = Math.max(0, echoAgeNanos) / 1_000_000;
     peer.hasSkewedClock =
-        status.getWallClockMs() > nowMillis + toleranceMillis
-            || status.getWallClockMs() < nowMillis - toleranceMillis - readDelayMillis;
+        isAhead || (hasEcho && status.getWallClockMs() < earliestMillis - transitMillis);
     peer.claimsToVote = status.getIsActive() && status.getHearsRecipient();
     peer.claimedHistoryBoundary = Math.max(0, status.getHistoryBoundary());
     long claimedSequence = peer.claimedProof == null ? 0 : peer.claimedProof.rank().sequence();
@@ -173,7 +178,9 @@ final class StatusExchange {
             .setVotingRoundTripNanos(context.timeouts.getVotingRoundTripNanos())
             .setSyncLatencyNanos(context.timeouts.getSyncLatencyNanos())
             .setIsActive(
-                context.isActive && !context.log.hasOverdueSync() && !context.isClockSkewed())
+                context.isActive
+                    && !context.log.hasOverdueSync()
+                    && !context.receivesUntimelyStatuses())
             .setHearsRecipient(context.isHeard(peer))
             .setHistoryBoundary(context.application.getHistoryBoundary())
             .setLastVote(lastOwnVote)

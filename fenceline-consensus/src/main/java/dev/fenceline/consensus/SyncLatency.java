@@ -15,10 +15,13 @@ final class SyncLatency {
   /** A lower median hardly extends the timeouts, so it is not measured again in an idle log. */
   private static final long SLOW_NANOS = 20_000_000;
 
-  /** An idle log waits for this many medians before a measurement, which may delay a vote. */
-  private static final int IDLE_MEDIAN_COUNT = 8;
+  /** An idle log waits for this many times its last sync, since a measurement may delay a vote. */
+  private static final int IDLE_SYNC_COUNT = 8;
 
   private static final long MIN_IDLE_NANOS = 5_000_000_000L;
+
+  /** Bounds the time for which a stalling leader can use the timeouts of a recovered disk. */
+  private static final long MAX_IDLE_NANOS = 10_000_000_000L;
 
   private final Deque<Long> pendingStartNanos = new ArrayDeque<>();
   private final Scheduler scheduler;
@@ -44,10 +47,11 @@ final class SyncLatency {
 
   /** Returns whether the median is high, and no sync has confirmed it recently. */
   boolean isStale() {
+    long lastDurationNanos = sampleNanos[Math.floorMod(nextSampleIndex - 1, sampleNanos.length)];
     return medianNanos > SLOW_NANOS
         && pendingStartNanos.isEmpty()
         && scheduler.getMonotonicNanos() - lastSampleNanos
-            > Math.max(MIN_IDLE_NANOS, IDLE_MEDIAN_COUNT * medianNanos);
+            > Math.clamp(IDLE_SYNC_COUNT * lastDurationNanos, MIN_IDLE_NANOS, MAX_IDLE_NANOS);
   }
 
   /** Returns the callback for a sync that starts now. The log runs the callbacks in order. */

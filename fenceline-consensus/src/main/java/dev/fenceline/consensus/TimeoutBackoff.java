@@ -21,16 +21,18 @@ final class TimeoutBackoff {
   private final BitSet timedOutIndexes = new BitSet();
   private int doublingCount;
   private long expiryNanos;
+  private long epochStartNanos;
   private long windowStartNanos;
   private long peakLatencyNanos;
   private boolean hasLeaderTimedOut;
 
   /**
    * An epoch's first block also waits for the leader change, so it gets one more doubling. Its
-   * doublings do not expire, because on very slow disks it may outlast the lifetime.
+   * doublings do not expire within its epoch, because on very slow disks it may outlast the
+   * lifetime.
    */
   int getDoublingCount(boolean isFirstBlock, long nowNanos) {
-    if (isFirstBlock && doublingCount > 0) {
+    if (isFirstBlock && isInEffect(epochStartNanos)) {
       return Math.min(doublingCount + 1, MAX_DOUBLING_COUNT);
     }
     return isInEffect(nowNanos) ? doublingCount : 0;
@@ -47,6 +49,7 @@ final class TimeoutBackoff {
 
   /** {@code uncommittedEpochCount} includes the epoch that begins. */
   void recordEpochEnd(int leaderIndex, long uncommittedEpochCount, long nowNanos) {
+    epochStartNanos = nowNanos;
     if (!hasLeaderTimedOut) {
       return;
     }

@@ -1,12 +1,16 @@
 package dev.fenceline.consensus;
 
+import static dev.fenceline.consensus.EventQueue.MILLISECOND;
 import static dev.fenceline.consensus.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.config.Setting;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,17 +25,7 @@ final class LimitedBandwidthTests {
   @ParameterizedTest
   @CsvSource({"0, 1250000", "2, 1250000", "2, 250000"})
   void fetchesMostPagesOnce(int killedCount, long bytesPerSecond) {
-    TestReplica lagging = group.getReplica(4);
-    // Its replay must hold no block, since the attachments change.
-    while (lagging.disk.checkpoint.getSequence() < group.checker.getCommittedSequence()) {
-      group.commitRequest(SECOND);
-      group.waitUntilAllActive();
-    }
-    lagging.kill();
-    group.attachmentPadding = ByteString.copyFrom(new byte[MEGABYTE / 4]);
-    for (int count = 0; count < 160; count++) {
-      group.commitRequest(SECOND);
-    }
+    TestReplica lagging = createLaggingReplica(160);
     group.replicas.subList(7 - killedCount, 7).forEach(TestReplica::kill);
     group.inboundBytesPerSecond[4] = bytesPerSecond;
     lagging.receivedByteCount = 0;
@@ -61,5 +55,112 @@ final class LimitedBandwidthTests {
         30 * SECOND);
 
     assertThat(group.getReplica(6).receivedByteCount).isLessThan(8 * MEGABYTE);
+  }
+
+  @Test
+  void replacesSourcesThatDropRequestsLongAfterASlowCatchUp() {
+    TestReplica lagging = createLaggingReplica(32);
+    group.inboundBytesPerSecond[4] = 250_000;
+    lagging.start();
+    group.waitUntil("it is active", lagging::isActive, 300 * SECOND);
+    group.inboundBytesPerSecond[4] = 0;
+    group.runFor(40 * SECOND);
+    AtomicInteger requestCount = new AtomicInteger();
+    group.filter =
+        (_, _, message) ->
+            message.getRequestedPageSequence() > 0 && requestCount.incrementAndGet() <= 2
+                ? null
+                : message;
+
+    missAndFetchBlock(3 * SECOND);
+
+    assertThat(requestCount).hasValueGreaterThan(2);
+  }
+
+  @Test
+  void replacesASourceThatDropsARequestDuringASlowCatchUp() {
+    TestReplica lagging = createLaggingReplica(64);
+    group.inboundBytesPerSecond[4] = 250_000;
+    Set<Long> requestedSequences = new HashSet<>();
+    group.filter =
+        (senderIndex, _, message) ->
+            senderIndex == 4
+                    && message.getRequestedPageSequence() > 0
+                    && requestedSequences.add(message.getRequestedPageSequence())
+                    && requestedSequences.size() == 4
+                ? null
+                : message;
+    lagging.start();
+    group.waitUntil("a request is dropped", () -> requestedSequences.size() == 4, 300 * SECOND);
+    group.inboundBytesPerSecond[4] = 0;
+
+    group.waitUntil("it is active", lagging::isActive, 35 * SECOND);
+  }
+
+  @Test
+  void doesNotWaitForASourceWhoseLastPageWasLate() {
+    group.linkDelayNanos[1][4] = 500 * MILLISECOND;
+    assertThat(measureFetchAfterRequestToReplica1Nanos()).isGreaterThan(150 * MILLISECOND);
+    group.runFor(3 * SECOND);
+
+    assertThat(measureFetchAfterRequestToReplica1Nanos()).isLessThan(150 * MILLISECOND);
+  }
+
+  /** Makes replica 4 miss a block and ask replica 1 first, and returns its wait from then on. */
+  private long measureFetchAfterRequestToReplica1Nanos() {
+    AtomicInteger requestCount = new AtomicInteger();
+    group.filter =
+        (senderIndex, recipientIndex, message) -> {
+          if (recipientIndex == 1 && message.getRequestedPageSequence() > 0) {
+            requestCount.incrementAndGet();
+          }
+          return recipientIndex == 4 && senderIndex != 1 && requestCount.get() == 0
+              ? null
+              : message;
+        };
+    group.commitRequest(SECOND);
+    group.waitUntil("replica 1 is asked", () -> requestCount.get() > 0, 3 * SECOND);
+    return waitUntilReplica4HasEveryBlock(SECOND);
+  }
+
+  private long waitUntilReplica4HasEveryBlock(long timeoutNanos) {
+    ToyApplication application = group.getReplica(4).application;
+    return group.waitUntil(
+        "replica 4 has every block",
+        () -> application.committed.getSequence() == group.checker.getCommittedSequence(),
+        timeoutNanos);
+  }
+
+  /** Drops one proposal to replica 4, and waits until it has fetched that block. */
+  private void missAndFetchBlock(long timeoutNanos) {
+    TestGroup.MessageFilter filter = group.filter;
+    TestReplica lagging = group.getReplica(4);
+    group.filter =
+        (senderIndex, recipientIndex, message) ->
+            recipientIndex == 4 && message.hasProposal()
+                ? null
+                : filter.filterMessage(senderIndex, recipientIndex, message);
+    lagging.pause();
+    group.commitRequest(SECOND);
+    group.runFor(2 * SECOND);
+    group.filter = filter;
+    lagging.resume();
+    waitUntilReplica4HasEveryBlock(timeoutNanos);
+  }
+
+  /** Returns replica 4, which is killed and has missed {@code blockCount} blocks of 250 kB. */
+  private TestReplica createLaggingReplica(int blockCount) {
+    TestReplica lagging = group.getReplica(4);
+    // Its replay must hold no block, since the attachments change.
+    while (lagging.disk.checkpoint.getSequence() < group.checker.getCommittedSequence()) {
+      group.commitRequest(SECOND);
+      group.waitUntilAllActive();
+    }
+    lagging.kill();
+    group.attachmentPadding = ByteString.copyFrom(new byte[MEGABYTE / 4]);
+    for (int count = 0; count < blockCount; count++) {
+      group.commitRequest(SECOND);
+    }
+    return lagging;
   }
 }

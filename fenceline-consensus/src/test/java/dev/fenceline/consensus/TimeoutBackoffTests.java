@@ -169,6 +169,80 @@ final class TimeoutBackoffTests {
     assertThat(group.getReplica(3).disk.syncCount).isEqualTo(syncCount);
   }
 
+  @Test
+  void restoresTheTimeoutOfAnIdleGroupAfterSyncsOf10Seconds() {
+    Arrays.fill(group.extraSyncNanos, 10 * SECOND);
+    group.commitRequest(600 * SECOND);
+    group.runFor(20 * SECOND);
+    assertThat(getMedianTimeoutNanos()).isGreaterThan(60 * SECOND);
+
+    Arrays.fill(group.extraSyncNanos, 0);
+    group.runFor(20 * SECOND);
+
+    assertThat(getMedianTimeoutNanos()).isLessThanOrEqualTo(12 * SECOND);
+  }
+
+  @Test
+  void givesAFirstBlockNoBackoffThatExpiredInAnIdleGroup() {
+    raiseBackoff();
+    group.healNetwork();
+    group.getReplica(6).start();
+    group.runFor(240 * SECOND);
+    group.filter = (_, _, message) -> message.hasProposal() ? null : message;
+    long epoch = group.getHighestEpoch();
+    group.getReplica(group.getLeaderIndex()).kill();
+    group.waitUntil("the leader changes", () -> group.getHighestEpoch() > epoch, SECOND);
+    int stallingIndex = group.getLeaderIndex();
+
+    group.waitUntil(
+        "the stalling leader is deposed",
+        () -> group.getLeaderIndex() != stallingIndex,
+        2 * SECOND);
+  }
+
+  @Test
+  void startsNoBackoffForSuspicionsWithoutATimeout() {
+    for (int count = 0; count < 6; count++) {
+      group.replicas.forEach(replica -> replica.node.suspectLeader("no results"));
+      group.runLoad(2 * SECOND, 100 * MILLISECOND);
+    }
+
+    assertThat(group.getReplica(6).application.enteredEpochCount).isGreaterThan(4);
+    assertThat(getMedianTimeoutNanos()).isLessThan(MAX_HEALTHY_TIMEOUT_NANOS);
+  }
+
+  @Test
+  void replacesLeaderThatPausesBeforeItsAttachmentsWithinTheBackoffMaximum() {
+    assertThat(measurePauseBeforeAttachmentsNanos()).isLessThan(13 * SECOND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A follower cannot tell a paused leader from attachments in transit",
+      withExceptions = AssertionError.class)
+  void replacesLeaderThatPausesBeforeItsAttachmentsAsSoonAsWithoutABackoff() {
+    assertThat(measurePauseBeforeAttachmentsNanos()).isLessThan(SECOND);
+  }
+
+  /** Returns the time until a leader is replaced that pauses when it is asked for attachments. */
+  private long measurePauseBeforeAttachmentsNanos() {
+    raiseBackoff();
+    group.healNetwork();
+    group.getReplica(6).start();
+    group.runFor(4 * SECOND);
+    TestReplica leader = group.getReplica(group.getLeaderIndex());
+    group.filter =
+        (_, _, message) -> {
+          if (message.getRequestedAttachmentSequence() > 0) {
+            leader.pause();
+          }
+          return message;
+        };
+    leader.application.addRequest(-1);
+    return group.waitUntil(
+        "the leader changes", () -> group.getLeaderIndex() != leader.index, 60 * SECOND);
+  }
+
   private void raiseBackoff() {
     hideSlowFollower(600, 0);
     group.runLoad(30 * SECOND, 100 * MILLISECOND);

@@ -92,7 +92,7 @@ final class ToyApplication implements Application {
     long deadlineNanos = replica.getMonotonicNanos() - replica.node.getRequestTimeoutNanos();
     if (replica.node.isActive()
         && arrivalNanosByRequest.values().stream().anyMatch(nanos -> nanos < deadlineNanos)) {
-      replica.node.suspectLeader("a request is not committed");
+      replica.node.onRequestTimeout("a request is not committed");
     }
   }
 

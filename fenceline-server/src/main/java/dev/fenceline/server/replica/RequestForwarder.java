@@ -104,7 +104,7 @@ final class RequestForwarder {
       sendToLeader(pending);
     }
     if (now - forwarding.firstNanos > timeoutNanos) {
-      consensus.suspectLeader(
+      consensus.onRequestTimeout(
           "a forwarded batch of " + pending.batch.sender() + " is not committed");
     }
   }

@@ -1,0 +1,26 @@
+package dev.fenceline.consensus;
+
+import static dev.fenceline.consensus.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A replica blames its clock only for an offset that the delay of its links cannot explain. */
+final class StallCauseTests {
+  private final TestGroup group = TestGroup.createWarm(Map.of());
+
+  @ParameterizedTest
+  @CsvSource({"3, 0, links", "10, 0, links", "0, 3, clock", "0, -3, clock", "3, 30, clock"})
+  void distinguishesSlowLinksFromASkewedClock(
+      long delaySeconds, long offsetSeconds, String expectedCause) {
+    for (long[] delayNanos : group.linkDelayNanos) {
+      delayNanos[4] = delaySeconds * SECOND;
+    }
+    group.getReplica(4).wallClockOffsetMillis = 1_000 * offsetSeconds;
+    group.runFor(30 * SECOND);
+
+    assertThat(group.getReplica(4).node.getStallCause()).contains("its " + expectedCause);
+  }
+}
