@@ -96,12 +96,15 @@ public final class Main {
     try {
       return new CommandLine.RunLast().execute(parseResult);
     } finally {
-      parseResult.asCommandLineList().forEach(Main::transferDataFiles);
+      parseResult
+          .asCommandLineList()
+          .forEach(command -> transferDataFiles(command, command.getCommandSpec()));
     }
   }
 
-  private static void transferDataFiles(CommandLine command) {
-    for (CommandSpec mixin : command.getCommandSpec().mixins().values()) {
+  private static void transferDataFiles(CommandLine command, CommandSpec spec) {
+    for (CommandSpec mixin : spec.mixins().values()) {
+      transferDataFiles(command, mixin);
       if (mixin.userObject() instanceof DirectoryOption option && option.openedDataRoot != null) {
         try {
           DataOwnership.transferFiles(option.openedDataRoot);

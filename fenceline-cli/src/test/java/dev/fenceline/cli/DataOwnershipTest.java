@@ -11,22 +11,46 @@ import java.nio.file.Path;
 import java.nio.file.attribute.UserPrincipal;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class DataOwnershipTest {
   @TempDir Path root;
+  private UserPrincipal service;
+  private Path dataRoot;
+
+  @BeforeEach
+  void createDataRoot() throws IOException {
+    assumeTrue("root".equals(System.getProperty("user.name")), "only root can change an owner");
+    new ClusterGenerator(ClusterLayout.createLocal(1, 1, 1, 0, 20_000), Map.of()).writeTo(root);
+    service = root.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody");
+    dataRoot = Files.setOwner(Files.createDirectories(root.resolve("data")), service);
+  }
+
+  /** Its {@code --directory} is in a mixin of a mixin. */
+  @Test
+  void transfersTheJournalThatARecoveryCreates() throws IOException {
+    CommandResult.runCommand(
+            "external",
+            "recover",
+            "--directory",
+            root,
+            "--index=0",
+            "--group=0",
+            "--commands=execute",
+            "--through-sequence=0")
+        .getOutput();
+
+    assertThat(Files.getOwner(dataRoot.resolve("consumer-0/group-0"))).isEqualTo(service);
+  }
 
   @ParameterizedTest
   @CsvSource({"audit, --offline, 0", "certificate, verify, 1"})
   void transfersTheFilesOfRootAfterAnyCommand(String command, String argument, int exitCode)
       throws IOException {
-    assumeTrue("root".equals(System.getProperty("user.name")), "only root can change an owner");
-    new ClusterGenerator(ClusterLayout.createLocal(1, 1, 1, 0, 20_000), Map.of()).writeTo(root);
-    UserPrincipal service =
-        root.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody");
-    Path dataRoot = Files.setOwner(Files.createDirectories(root.resolve("data")), service);
     Path log = Files.createDirectories(dataRoot.resolve("replica-0-0/log"));
     List<Path> written =
         List.of(
