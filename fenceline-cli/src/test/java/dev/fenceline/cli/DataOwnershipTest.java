@@ -25,7 +25,7 @@ class DataOwnershipTest {
   @BeforeEach
   void createDataRoot() throws IOException {
     assumeTrue("root".equals(System.getProperty("user.name")), "only root can change an owner");
-    new ClusterGenerator(ClusterLayout.createLocal(1, 1, 1, 0, 20_000), Map.of()).writeTo(root);
+    new ClusterGenerator(ClusterLayout.createLocal(1, 1, 1, 1, 20_000), Map.of()).writeTo(root);
     service = root.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody");
     dataRoot = Files.setOwner(Files.createDirectories(root.resolve("data")), service);
   }
