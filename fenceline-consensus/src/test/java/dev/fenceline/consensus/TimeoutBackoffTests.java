@@ -21,7 +21,9 @@ final class TimeoutBackoffTests {
 
   /** Each change follows the backoff's lifetime, or is a return to a preferred leader. */
   @ParameterizedTest
-  @CsvSource({"15, 0", "40, 0", "100, 0", "300, 0", "900, 0", "0, 60", "0, 1200", "0, 2500"})
+  @CsvSource({
+    "15, 0", "40, 0", "100, 0", "300, 0", "900, 0", "0, 60", "0, 1200", "0, 2500", "0, 6000"
+  })
   void rarelyChangesLeaderBehindANonvotingMember(long delayMillis, long syncMillis) {
     hideSlowFollower(delayMillis, syncMillis);
     group.runLoad(100 * SECOND, 200 * MILLISECOND);
