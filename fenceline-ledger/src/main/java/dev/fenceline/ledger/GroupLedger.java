@@ -174,10 +174,13 @@ public final class GroupLedger implements Closeable {
     if (restartEpoch > state.getPosition(group).getEpoch()
         && restartEpoch > previous.getRestartEpoch()) {
       boolean isSkipping = state.getRecoveries().getPolicy(previous) == CommandPolicy.SKIP;
+      // An unfinished skip may cover an earlier restore that no process has noted.
+      boolean hasUnfinishedSkip = state.getRecoveries().getSkipEndSequence() > 0;
       UnverifiedRestore.Builder restore =
           UnverifiedRestore.newBuilder()
               .setRestartEpoch(restartEpoch)
-              .setSkipsCommands(isSkipping && previous.getResumeTimestamp() == 0)
+              .setSkipsCommands(
+                  hasUnfinishedSkip || (isSkipping && previous.getResumeTimestamp() == 0))
               .setMaxSkippedTimestamp(
                   isSkipping ? previous.getResumeTimestamp() : previous.getMaxSkippedTimestamp());
       appendEntry(createStepEntry().setUnverifiedRestore(restore));

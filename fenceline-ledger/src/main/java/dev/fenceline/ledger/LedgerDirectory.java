@@ -71,14 +71,22 @@ public final class LedgerDirectory {
     return true;
   }
 
+  /** Recovers {@code group} through its current head. */
+  public long recoverGroup(int group, LedgerRecovery recovery, boolean keepsIntactPrefix)
+      throws IOException {
+    return recoverGroup(group, recovery, keepsIntactPrefix, false);
+  }
+
   /**
    * Replaces a stopped shard's journal of {@code group} by one that ends with {@code recovery}, and
    * returns the last block in it. The previous directory stays under a new name.
    *
    * @param keepsIntactPrefix whether to keep the entries before the first damage
+   * @param isHeadLowered whether {@code recovery} ends at a sequence that the operator has chosen
    * @throws IOException if {@code recovery} would execute the commands of an unfinished skip
    */
-  public long recoverGroup(int group, LedgerRecovery recovery, boolean keepsIntactPrefix)
+  public long recoverGroup(
+      int group, LedgerRecovery recovery, boolean keepsIntactPrefix, boolean isHeadLowered)
       throws IOException {
     createRoot();
     Path directory = getGroupDirectory(group);
@@ -94,7 +102,10 @@ public final class LedgerDirectory {
     try (GroupLedger ledger = openOffline(replacement, group)) {
       ledger.setAssignment(GroupAssignments.getAssignment(config, principal, group));
       Recoveries previous = ledger.getDurableState().getRecoveries();
-      overriddenSkipSequence = recovery.getSkipsCommands() ? 0 : previous.getSkipEndSequence();
+      boolean coversSkip =
+          recovery.getSkipsCommands()
+              && (!isHeadLowered || recovery.getThroughSequence() >= previous.getSkipEndSequence());
+      overriddenSkipSequence = coversSkip ? 0 : previous.getSkipEndSequence();
       boolean hasLostEntries = !isCopyComplete || previous.hasLostEntries();
       ledger.addRecovery(recovery.toBuilder().setHasLostEntries(hasLostEntries).build());
       keptSequence = ledger.getDurableState().getPosition(group).getSequence();
@@ -102,7 +113,7 @@ public final class LedgerDirectory {
     if (overriddenSkipSequence > 0) {
       deleteGroupDirectory(replacement);
       throw new IOException(
-          "%s has an unfinished `--commands skip` through sequence=%d, so it lacks commands that may have run, and is unchanged. Use `--commands skip` again. If that skip was a mistake, first put back the directory that it renamed to %s.replaced-TIME, or add `--rebuild` if there is none"
+          "%s has an unfinished `--commands skip` through sequence=%d, so it lacks commands that may have run, and is unchanged. Use `--commands skip` again, without `--through-sequence`. If that skip was a mistake, first put back the directory that it renamed to %s.replaced-TIME, or add `--rebuild` if there is none"
               .formatted(directory, overriddenSkipSequence, directory.getFileName()));
     }
     replaceDirectory(directory, replacement);

@@ -85,6 +85,19 @@ final class LedgerDirectoryTest {
   }
 
   @Test
+  void refusesToShortenAnUnfinishedSkip() throws IOException {
+    LedgerRecovery skip = RECOVERY.toBuilder().setSkipsCommands(true).build();
+    LedgerRecovery shorter = skip.toBuilder().setThroughSequence(8).build();
+    ledgerDirectory.recoverGroup(0, skip, true);
+
+    assertThatThrownBy(() -> ledgerDirectory.recoverGroup(0, shorter, true, true))
+        .hasMessageContaining("unfinished `--commands skip` through sequence=9");
+    ledgerDirectory.recoverGroup(0, skip, true, true);
+    // The head of a restored group can be lower.
+    ledgerDirectory.recoverGroup(0, shorter, true, false);
+  }
+
+  @Test
   void keepsTheOutagesAcrossACopyOfTheState() throws IOException {
     Outage outage =
         Outage.newBuilder()

@@ -64,8 +64,10 @@ final class RecoverCommand implements Callable<Integer> {
         ConsumerEndpoint consumer = NettyClients.openConsumer(directory, shard, _ -> {})) {
       for (int group : options.groups) {
         LedgerRecovery recovery = createRecovery(consumer, group);
+        boolean isHeadLowered = Objects.equals(throughSequence, recovery.getThroughSequence());
         long keptSequence =
-            new LedgerDirectory(directory, shard).recoverGroup(group, recovery, !isRebuild);
+            new LedgerDirectory(directory, shard)
+                .recoverGroup(group, recovery, !isRebuild, isHeadLowered);
         spec.commandLine()
             .getOut()
             .println(
