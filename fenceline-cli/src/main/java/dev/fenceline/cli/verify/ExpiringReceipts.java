@@ -36,9 +36,9 @@ public final class ExpiringReceipts {
         return;
       }
       if (log.wouldExpireKeySet(replica, previous.getStartEpoch())
-          && !linksPins(file, previous, pin)) {
+          && !linksKeySet(file, log, previous, pin)) {
         ReceiptDownload.saveReceipts(directory, Principal.OPERATOR, replica.group(), timeout);
-        if (!linksPins(file, previous, pin)) {
+        if (!linksKeySet(file, log, previous, pin)) {
           throw new IOException(
               ("replacing the key of %s would expire the keys that signed up to sequence=%d, but %s has a gap after sequence=%d, "
                       + "so older certificates would never verify again. Supply a complete copy of that file, or pass --accept-receipt-gap")
@@ -61,9 +61,10 @@ public final class ExpiringReceipts {
     for (KeyReplacement replacement : log.listReplacements(group)) {
       ReceiptPin pin = replacement.pin();
       if (pin != null && log.wouldExpireKeySet(replica, keyEpoch)) {
-        List<Long> restartEpochs = new ArrayList<>(List.of(pin.getRestartEpoch()));
-        new ReceiptFile(directory, group)
-            .findReceipt(pin.getReceiptHash())
+        var file = new ReceiptFile(directory, group);
+        ReceiptPin chainEnd = findChainEnd(file, log, pin);
+        List<Long> restartEpochs = new ArrayList<>(List.of(chainEnd.getRestartEpoch()));
+        file.findReceipt(chainEnd.getReceiptHash())
             .getRestoresList()
             .forEach(restore -> restartEpochs.add(restore.getRestartEpoch()));
         for (long restartEpoch : restartEpochs) {
@@ -78,6 +79,39 @@ public final class ExpiringReceipts {
       }
       keyEpoch = replacement.startEpoch();
     }
+  }
+
+  /** Returns whether the kept blocks after {@code previous}, through {@code pin}, lead to a pin. */
+  static boolean linksKeySet(
+      ReceiptFile file, MembershipLog log, ReceiptPin previous, ReceiptPin pin) throws IOException {
+    return linksPins(file, previous, findChainEnd(file, log, pin));
+  }
+
+  /**
+   * Returns {@code pin}, unless a restore has lost its receipt before that was saved. The kept
+   * blocks of its key set then lead to the first saved pin after that restore.
+   */
+  private static ReceiptPin findChainEnd(ReceiptFile file, MembershipLog log, ReceiptPin pin)
+      throws IOException {
+    if (file.findReceipt(pin.getReceiptHash()).getSequence() == pin.getSequence()) {
+      return pin;
+    }
+    for (KeyReplacement replacement : log.listReplacements(pin.getGroup())) {
+      ReceiptPin later = replacement.pin();
+      if (later == null || later.getStartEpoch() <= pin.getStartEpoch()) {
+        continue;
+      }
+      Receipt pinned = file.findReceipt(later.getReceiptHash());
+      // A pinned cut does not declare its restore.
+      boolean isPinLost =
+          Restores.findLoss(pinned, pin.getStartEpoch(), pin.getSequence()) != null
+              || (later.getRestartEpoch() > pin.getStartEpoch()
+                  && later.getSequence() < pin.getSequence());
+      if (isPinLost && pinned.getSequence() == later.getSequence()) {
+        return later;
+      }
+    }
+    return pin;
   }
 
   /** If a restore has dropped the block of {@code previous}, the chain starts at its cut. */

@@ -12,6 +12,7 @@ import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
@@ -22,6 +23,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -145,6 +148,48 @@ class RestoredReceiptsIT extends ScriptedReplicasFixture {
                 ExpiringReceipts.saveRequiredReceipts(
                     rotated, Principal.ofReplica(0, 3), Duration.ofSeconds(1)))
         .doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void needsOnlyTheRecordOfLostReceiptsForALostPinThatIsNotSaved(boolean isCutPinned)
+      throws Exception {
+    ClusterDirectory rotated = replaceKeysAroundRestore(isCutPinned);
+    Principal replica = Principal.ofReplica(0, 2);
+
+    ExpiringReceipts.saveRequiredReceipts(rotated, replica, Duration.ofSeconds(1));
+    assertThat(new ReceiptFile(rotated, 0).linksToPin(group.getBlock(1).receiptBytes())).isTrue();
+    assertThatThrownBy(() -> ExpiringReceipts.checkLostReceipts(rotated, replica))
+        .hasMessageContaining("has no record of them");
+    try (var lostReceipts = new LostReceipts(root, 0)) {
+      lostReceipts.addRestore(getRestartEpoch());
+    }
+    ExpiringReceipts.checkLostReceipts(rotated, replica);
+  }
+
+  @Test
+  void findsAGapInTheKeptBlocksBeforeALostPin() throws Exception {
+    ClusterDirectory rotated = replaceKeysAroundRestore(false);
+    var file = new ReceiptFile(rotated, 0);
+    List<String> lines = new ArrayList<>(Files.readAllLines(file.getPath()));
+    lines.remove(2);
+    Files.write(file.getPath(), lines);
+
+    MembershipLog log = rotated.getConfig().log();
+    ReceiptPin lostPin = createPin(group, 40).setStartEpoch(1).build();
+    assertThat(ExpiringReceipts.linksKeySet(file, log, ReceiptPin.getDefaultInstance(), lostPin))
+        .isFalse();
+  }
+
+  /** Saves only the receipts of the restored history. */
+  private ClusterDirectory replaceKeysAroundRestore(boolean isCutPinned) throws Exception {
+    sources.forEach(source -> source.setGroup(restored));
+    ReceiptDownload.saveReceipts(directory, Principal.OPERATOR, 0, Duration.ofMinutes(1));
+    ReceiptPin.Builder laterPin =
+        createPin(restored, isCutPinned ? 2 : restored.getHeadSequence())
+            .setRestartEpoch(getRestartEpoch());
+    return directory.withConfig(
+        replaceKey(replaceKey(directory.getConfig(), 0, createPin(group, 40)), 1, laterPin));
   }
 
   @Test

@@ -1,0 +1,14 @@
+# A lost pin made `member rotate` report a false receipt gap
+
+Found by a model-run tester of the operator's tools. A group failed after a key replacement's pin and before the save of its receipts, and was
+restored from an earlier backup. The second replacement after that was refused for a gap that no file could fill.
+
+**Cause.** The check required a chain to the pin of each expiring key set, although no replica has the receipt of a lost pin.
+
+**Fix.** If the pin's receipt is not saved, and a later saved pin shows that a restore has lost it, the chain must lead to that later pin. It passes
+through the cut, so it has every kept block. The directory must also have recorded the lost receipts of the restores before that pin.
+
+**Test.** `RestoredReceiptsIT.needsOnlyTheRecordOfLostReceiptsForALostPinThatIsNotSaved` and `findsAGapInTheKeptBlocksBeforeALostPin`.
+
+**Cost.** Further scans of the receipts before a replacement that expires a key set. As after any restore, a lost block's certificate outlives
+its key set only if `accept-restore` has recorded its receipt.
