@@ -5,7 +5,7 @@ Three rotations then exited with 0, and the imported certificates were `INVALID`
 
 **Cause.** `member rotate` took an absent record for an empty one.
 
-**Fix.** An acceptance, and a repetition with files, end their part of the record with a line that names the restart epoch. `member rotate` refuses
+**Fix.** An acceptance, and a repetition with a valid certificate, end their part of the record with a line that names the restart epoch. `member rotate` refuses
 to expire a key set whose pin declares a restore during that set, unless the record has the line or `--accept-receipt-gap` is given.
 
 The tester also suspected three faults nearby, which are fixed with it:
@@ -13,6 +13,9 @@ The tester also suspected three faults nearby, which are fixed with it:
 - A certificate of a kept block whose proof ends in a lost block was not recorded, and no chain leads from that block to a pin.
 - Two commands that appended to the record at once split each other's lines. Each line is now one write.
 - If only the final save of the receipts failed, the operator would repeat `member rotate` and replace the key again. The error now names `save-receipts`.
+
+A later model-run tester suspected that a repetition with only invalid certificates wrote the line too, and so ended the refusal.
+It did; `LostReceiptRecordTest.marksARestoreAsRecordedOnlyAfterAValidCertificate` shows that it no longer does.
 
 **Test.** `ReplacementChecksIT.refusesToExpireAKeySetWhoseLostReceiptsAreNotRecorded` and `advisesAgainstARepetitionIfOnlyTheSaveOfTheReceiptsFails`;
 `RestoredReceiptsIT.recordsAKeptReceiptWhoseProofEndsInALostOne` and `keepsTheLinesOfSimultaneousCommandsWhole`.

@@ -11,8 +11,10 @@ import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Restore;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -79,7 +81,8 @@ public final class AcceptRestoreCommand implements Callable<Integer> {
                   "warning: the files are not imported, because the group has already resumed");
         }
         acceptance.repeatAcceptance();
-        recordLostCertificates(directory, access, restored.receipt());
+        recordLostCertificates(
+            directory.getRoot(), access, restored.receipt(), files, spec.commandLine().getErr());
         output.printf("The restore is already accepted, and group %d has resumed.%n", group);
       }
     }
@@ -87,23 +90,27 @@ public final class AcceptRestoreCommand implements Callable<Integer> {
   }
 
   /** Keeps the given certificates of lost blocks verifiable after their key set expires. */
-  private void recordLostCertificates(ClusterDirectory directory, HolderAccess access, Receipt head)
+  static void recordLostCertificates(
+      Path clusterRoot,
+      HolderAccess access,
+      Receipt head,
+      CertificateFiles files,
+      PrintWriter warnings)
       throws IOException {
-    try (var lostReceipts = new LostReceipts(directory.getRoot(), group)) {
+    var hasValidCertificate = new AtomicBoolean();
+    try (var lostReceipts = new LostReceipts(clusterRoot, head.getGroup())) {
       files.visitCertificates(
           (source, certificate) -> {
             try {
               access.verifySavedCertificate(certificate);
               lostReceipts.addCertificate(head, certificate);
+              hasValidCertificate.set(true);
             } catch (InvalidCertificateException exception) {
-              spec.commandLine()
-                  .getErr()
-                  .printf(
-                      "warning: %s has an invalid certificate: %s%n",
-                      source, exception.getMessage());
+              warnings.printf(
+                  "warning: %s has an invalid certificate: %s%n", source, exception.getMessage());
             }
           });
-      if (!files.isEmpty()) {
+      if (hasValidCertificate.get()) {
         for (Restore restore : head.getRestoresList()) {
           lostReceipts.addRestore(restore.getRestartEpoch());
         }
