@@ -14,4 +14,4 @@ A late duplicate clears the failure only if it came within the raised timeout.
 
 **Cost.** On a link that needs over 30 s for one page (2 MiB at about 0.5 Mbit/s), pages are again fetched from several sources.
 
-**Not tested.** From the code, a faulty source that advances the chain by one block just within each timeout keeps the timeout raised, and stays preferred while every other source's last request failed.
+**Open.** [A slow source can stay preferred](bug-core-50-slow-source-stays-preferred.md) while the timeout is raised.

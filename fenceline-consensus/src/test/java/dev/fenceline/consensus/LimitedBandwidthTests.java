@@ -6,14 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.config.Setting;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A transfer that outlasts its timeout is not repeated until the copies fill the link. */
 final class LimitedBandwidthTests {
@@ -95,6 +98,37 @@ final class LimitedBandwidthTests {
     group.inboundBytesPerSecond[4] = 0;
 
     group.waitUntil("it is active", lagging::isActive, 35 * SECOND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No other source is asked while the preferred one answers within the raised timeout",
+      withExceptions = AssertionError.class)
+  void replacesASlowSourceAfterTheOwnLinkRecovers() {
+    TestReplica lagging = createLaggingReplica(160);
+    group.inboundBytesPerSecond[4] = 500_000;
+    List<Integer> sourceIndexes = new ArrayList<>();
+    group.filter =
+        (senderIndex, recipientIndex, message) -> {
+          if (senderIndex == 4 && message.getRequestedPageSequence() > 0) {
+            sourceIndexes.add(recipientIndex);
+          }
+          return message;
+        };
+    lagging.start();
+    group.waitUntil(
+        "one source gets 3 successive requests",
+        () ->
+            sourceIndexes.size() >= 3
+                && sourceIndexes.reversed().stream().limit(3).distinct().count() == 1,
+        300 * SECOND);
+    group.inboundBytesPerSecond[4] = 0;
+    // Each page of this source takes 7 s, which is within the raised timeout.
+    group.linkDelayNanos[sourceIndexes.getLast()][4] = 7 * SECOND;
+
+    long catchUpNanos = waitUntilReplica4HasEveryBlock(300 * SECOND);
+
+    assertThat(catchUpNanos).isLessThan(35 * SECOND);
   }
 
   @Test
