@@ -9,4 +9,4 @@ Found by a model-run tester of [the timeout backoff](bug-core-30-nonvoting-membe
 
 **Test.** `TimeoutBackoffTests.boundsTheTimeoutAfterAnOutageDespiteClaimsOfSlowDisks`. In the tester's script the decision commits 6 s after the outage.
 
-**Cost.** A disk that a nonvoting member hides is covered only while a block's 2 or 3 syncs fit in 12 s. The backoff's test of a stable leader has 2.5 s instead of 6 s. Syncs of 6 s still commit, and 20 s do not.
+**Cost.** A disk that a nonvoting member hides is covered only while a block's 2 or 3 syncs fit in 12 s. In a model-run tester's simulations, syncs of 6 s kept a stable leader, those of 6.5 to 10 s gave commits of 12 to 36 s, and those of 13 s none.

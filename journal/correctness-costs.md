@@ -48,9 +48,26 @@ In all six runs `check` passed, no decision was refused or unknown, and no leade
 - **Latency up to p99 did not rise.** The medians are lower because requests wait less at the leader. The likely cause is `block_interval_percent`, which fell from 400 to 320.
 - **The p99.9 is 7 to 9% higher**, but it rests on about 12 samples a run, and the ranges overlap.
 
+## A repetition on `570cab4f`, on a contended host
+
+That commit also has the timeout backoff, the relay's request sequence, the proof budget and the ledger's eviction. The method was the same, but the host
+was contended: the virtual CPUs waited for 304 to 634 s in each run, and both commits refused decisions. Latency followed that wait, not the commit.
+
+| measure | `834f8e4` | `570cab4f` |
+| --- | --- | --- |
+| seconds for which the virtual CPUs waited | 634; 360; 477 | 580; 496; 304 |
+| refused decisions, of about 12,000 | 1,936; 0; 26 | 1,966; 1,142; 0 |
+| commit p50 | 441; 48; 118 | 408; 274; 46 |
+| commit p99, with refusals as infinite | infinite; 337; 455 | infinite; infinite; 184 |
+| delivery p50 | 848; 96; 263 | 815; 608; 96 |
+| replica CPU time a commit | 18.0; 14.9; 13.5 | 18.9; 17.0; 16.5 |
+| leader changes | 3; 0; 0 | 0; 0; 0 |
+
+In all six runs `check` passed and no outcome was unknown.
+
 ## Not measured
 
 - A real network. On loopback the additional message delay and packets cost little; on one-core hosts they will cost more.
 - Peak throughput.
 - The wait of a request for an unconfirmed command's state. Delivery latency does not include it.
-- Later commits, such as `1d95344c`, which defers the execution of a lone small block.
+- On a quiet host, later commits, such as `1d95344c`, which defers the execution of a lone small block.

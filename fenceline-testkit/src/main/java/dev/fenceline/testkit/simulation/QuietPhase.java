@@ -45,6 +45,8 @@ final class QuietPhase {
   void runPhase() {
     cluster.getTrace().recordEvent(() -> "QUIET PHASE with home=" + home);
     workload.stopFollowUps();
+    // A follow-up that has started needs its coordinator, which is killed below.
+    cluster.runUntilClear(timeout, workload::findPendingDecision);
     cluster.getConsumer().kill();
     for (int index = 1; index < cluster.getPlan().coordinatorCount(); index++) {
       cluster.getCoordinator(index).kill();

@@ -11,6 +11,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SimulationTest {
   private static final int REPLAYED_SEED_COUNT = 25;
@@ -25,6 +28,21 @@ final class SimulationTest {
         .mapToObj(seed -> Simulation.runSeed(seed, null).fingerprint())
         .toList()
         .toString();
+  }
+
+  /** Each seed has a follow-up decision in progress when its quiet phase begins. */
+  @ParameterizedTest
+  @ValueSource(longs = {1_015_817, 1_037_690})
+  void finishesFollowUpsBeforeTheQuietPhase(long seed) {
+    assertThat(Simulation.runSeed(seed, null).violation()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A restarted replica waits for a commit whose proof no peer has any more",
+      withExceptions = AssertionError.class)
+  void commitsWhileARestartedReplicaCatchesUpBesideTwoWipedOnes() {
+    assertThat(Simulation.runSeed(1_032_177, null).violation()).isNull();
   }
 
   @Test
