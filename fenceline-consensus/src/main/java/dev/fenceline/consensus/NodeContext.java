@@ -116,9 +116,11 @@ final class NodeContext {
 
   /** Returns whether {@code peer} is connected, and has sent a message recently. */
   boolean isHeard(Peer peer) {
+    // A tick above 1 s spaces the statuses, and advances the active clock, by that much.
+    long maxSilenceNanos = Math.max(Peer.DOWN_SILENCE_NANOS, 3 * timeouts.getTickNanos());
     return peer.hasBeenHeard
         && peer.connection.isConnected()
-        && timeouts.getActiveNanos() - peer.lastHeardNanos <= Peer.DOWN_SILENCE_NANOS;
+        && timeouts.getActiveNanos() - peer.lastHeardNanos <= maxSilenceNanos;
   }
 
   List<Peer> listHeardPeers() {

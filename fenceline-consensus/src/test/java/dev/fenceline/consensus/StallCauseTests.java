@@ -3,11 +3,13 @@ package dev.fenceline.consensus;
 import static dev.fenceline.consensus.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fenceline.protocol.config.Setting;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A replica blames its clock only for an offset that the delay of its links cannot explain. */
+/** A replica names only a true cause of a stall. */
 final class StallCauseTests {
   private final TestGroup group = TestGroup.createWarm(Map.of());
 
@@ -22,5 +24,14 @@ final class StallCauseTests {
     group.runFor(30 * SECOND);
 
     assertThat(group.getReplica(4).node.getStallCause()).contains("its " + expectedCause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {24_000, 25_000, 60_000})
+  void reportsNoStallWithALongLeaderTimeout(long timeoutMs) {
+    TestGroup slowGroup = TestGroup.createWarm(Map.of(Setting.LEADER_TIMEOUT_MS, timeoutMs));
+    slowGroup.runFor(60 * SECOND);
+
+    assertThat(slowGroup.getReplica(4).node.getStallCause()).isEmpty();
   }
 }
