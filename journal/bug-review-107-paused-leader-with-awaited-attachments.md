@@ -1,6 +1,6 @@
 # A leader that pauses before its attachments gets the backoff (open)
 
-Found by a model-run tester that reviewed [the fix for large commits](bug-core-33-large-commit-stalls-limited-links.md). While a backoff is in effect,
+Found by a model-run tester that reviewed [the fix for large commits](bug-review-101-large-commit-stalls-limited-links.md). While a backoff is in effect,
 a leader that stops between a proposal and its attachments is replaced after the doubled commit timeout, not after the silence timeout. The documents said otherwise.
 
 **Cause.** A reply in transit holds up the leader's heartbeats, so silence is not timed until the block is certified.
