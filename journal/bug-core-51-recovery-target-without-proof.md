@@ -1,12 +1,14 @@
-# A restarted replica waits for a commit whose proof is lost (open)
+# A restarted replica waited for a commit whose proof was lost
 
-Found in 1 of 50,000 simulator seeds (1032177 on `570cab4f`), and not yet tried on real processes. Replica 6 restarted with an intact disk
-after its key was replaced. Replicas 1 and 2 then lost their disks. Replica 6 stayed at "catching up from sequence=7 to sequence=9", although no replica
-had committed past 7 and block 10 was certified. It sent no report, so no epoch had a quorum, until the run ended 60 s after the last fault.
+Found in 1 of 50,000 simulator seeds (1032177 on `570cab4f`), and not tried on real processes. Replica 6 restarted with an intact disk, and
+replica 1 answered it with the proof of block 9, which no other replica had. Replicas 1 and 2 then lost their disks. Replica 6 stayed at
+"catching up from sequence=7 to sequence=9" and sent no report, so no epoch had a quorum.
 
-**Probable cause.** `Recovery.checkCommitProof` keeps only the rank of a peer's proof as its target. If the peers that have that proof lose
-their disks before the replica has fetched the blocks, only a new commit reaches the target, and that needs the replica's vote.
+**Cause.** `Recovery` kept only the proof's rank as its target, and the proof had arrived before its block. Only a new commit could reach
+the target, and that needed the replica's vote.
 
-**Not fixed.** No fix has been tried. The replica could keep the proof, and apply it once it has the certified blocks.
+**Fix.** A recovering replica keeps that proof, and applies it once its chain has the block. The seed's trace is unchanged up to that step.
 
-**Test.** `SimulationTest.commitsWhileARestartedReplicaCatchesUpBesideTwoWipedOnes` runs that seed, and is expected to fail.
+**Test.** `SimulationTest.commitsWhileARestartedReplicaCatchesUpBesideTwoWipedOnes` runs the seed.
+
+**Cost.** None.

@@ -87,6 +87,15 @@ final class CertificateInbox {
     }
   }
 
+  /** Commits through a proof that was verified earlier, if the chain has its block by now. */
+  void applyRetainedProof(Committed proof) {
+    try {
+      applyCertificate(proof);
+    } catch (InvalidMessageException _) {
+      // A key replacement has since invalidated it, and no current sender is at fault.
+    }
+  }
+
   void clearDeferred() {
     deferredCertificates.clear();
   }

@@ -445,6 +445,10 @@ public final class ConsensusNode implements Consensus {
     statusExchange.announceCandidacy();
     epoch.onTick();
     recovery.onTick();
+    BlockCertificate.Committed targetProof = recovery.getTargetProof();
+    if (!context.isActive && targetProof != null) {
+      inbox.applyRetainedProof(targetProof);
+    }
     statusExchange.onTick();
     server.onTick();
     fetcher.onTick();

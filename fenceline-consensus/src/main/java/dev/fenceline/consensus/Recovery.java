@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +35,7 @@ final class Recovery {
   private final BitSet forgetfulPeers = new BitSet();
   private final List<List<RestartBoundary>> claimedRestarts = new ArrayList<>();
   private Rank targetRank = Rank.GENESIS;
+  private BlockCertificate.@Nullable Committed targetProof;
   private long nextWarningNanos = FIRST_WARNING_NANOS;
   private boolean hasCaughtUp;
   private boolean isClearingMarker;
@@ -91,6 +93,11 @@ final class Recovery {
       intactPeers.set(peer.index);
       learnRestarts(status.getRestartBoundariesList());
     }
+  }
+
+  /** Returns the highest commit proof in the peers' answers. Its sender may since have lost it. */
+  BlockCertificate.@Nullable Committed getTargetProof() {
+    return targetProof;
   }
 
   /** Logs the cause of a long recovery, at a limited rate. */
@@ -175,6 +182,7 @@ final class Recovery {
     context.signatures.verifyCertificate(proof);
     if (proof.rank().isAbove(targetRank)) {
       targetRank = proof.rank();
+      targetProof = proof;
     }
     if (proof.rank().isAbove(context.state.getLock())
         && isSignedHere(proof.message().getSignaturesList())) {

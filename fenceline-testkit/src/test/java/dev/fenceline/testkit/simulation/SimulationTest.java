@@ -13,7 +13,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SimulationTest {
   private static final int REPLAYED_SEED_COUNT = 25;
@@ -37,10 +36,8 @@ final class SimulationTest {
     assertThat(Simulation.runSeed(seed, null).violation()).isNull();
   }
 
+  /** The only peer with the proof that the restarted replica has seen loses its disk. */
   @Test
-  @ExpectedToFail(
-      value = "A restarted replica waits for a commit whose proof no peer has any more",
-      withExceptions = AssertionError.class)
   void commitsWhileARestartedReplicaCatchesUpBesideTwoWipedOnes() {
     assertThat(Simulation.runSeed(1_032_177, null).violation()).isNull();
   }
