@@ -18,6 +18,11 @@ Two liars and two retired keys are then a quorum with it. It cannot refuse: it s
 2 other peers are down, and there it must vote. A verifier without receipts cannot refuse either. The forged certificate and a genuine one with the same
 signers, epoch and sequence differ only in whether their receipt is an ancestor of the pinned hash. `rejectsADroppedBlockWithoutSavedReceipts` is expected to fail.
 
+**The model's assumption**, judged by a model-run reviewer who did not write it. `key_change.pml` says that no honest replica remains in an epoch until a key of it is stolen.
+The model of `834f8e4` had the same restriction, since it cast all of an epoch's votes before any theft, but gave a wrong reason: only 3 honest replicas need to report in a leader change.
+So no case was lost. The variant `LAGGING_REPLICA` now checks the excluded one, and must find its counterexample: two stolen keys and one late vote certify a dropped block.
+With the same replica silent for good, it has no violation in 2,122,572 states.
+
 | considered, not built | why not |
 | --- | --- |
 | Require the chain from the first retirement on. | Most stored certificates would stop verifying for anyone who holds only the cluster file. |

@@ -10,6 +10,9 @@
  *
  * Broken variants: RETIRED_KEY_COUNTS, IGNORE_PIN, NO_EXPIRY, REPLACE_BEFORE_PIN, and
  * UNCONFIRMED_CERTIFICATE, in which a commit vote needs only the voter's own sync.
+ *
+ * LAGGING_REPLICA keeps every rule and drops the assumption: one honest replica hears nothing until
+ * keys are stolen, and then votes in epoch 0. Its counterexample is a known issue of the protocol.
  */
 
 #ifndef SET_COUNT
@@ -19,6 +22,11 @@
 #define FAULTY_COUNT 2
 #define QUORUM 5
 #define EXPIRY_KEY_COUNT 3
+#ifdef LAGGING_REPLICA
+#define LAGGING_COUNT 1
+#else
+#define LAGGING_COUNT 0
+#endif
 
 /* Block 0 is the genesis, and epoch e has blocks 2e + 1 and 2e + 2, so numbers order the ranks. */
 #define BLOCK_COUNT (2 * SET_COUNT + 3)
@@ -81,7 +89,7 @@ inline propose_block(b) {
   if
   :: is_certified(other) && count >= QUORUM ->
     /* Each honest replica votes for at most one of the rivals. */
-    select (count : 0 .. HONEST_COUNT - prepare_count[2 * epoch + 1]);
+    select (count : 0 .. HONEST_COUNT - LAGGING_COUNT - prepare_count[2 * epoch + 1]);
     prepare_count[b] = count
   :: else -> skip
   fi;
@@ -109,6 +117,15 @@ inline cast_commit_votes(b) {
       pin[rank] = parent[b]
     }
     pinned_count = get_set(epoch)
+  :: else
+  fi
+}
+
+/* The lagging replica and the adversary's keys supply block 1's certificate and confirmations. */
+inline cast_late_commit_vote() {
+  if
+  :: LAGGING_COUNT + count_forged(0) >= QUORUM && commit_count[1] == 0 ->
+    commit_count[1] = LAGGING_COUNT
   :: else
   fi
 }
@@ -144,7 +161,7 @@ inline normalize_counts() {
 active proctype group() {
   /* Block 0 stands for the earlier history of the first key set. */
   sequence[0] = 2;
-  lock_count[0] = HONEST_COUNT;
+  lock_count[0] = HONEST_COUNT - LAGGING_COUNT;
   do
   :: atomic { propose_block(2 * epoch + 1); clear_temporaries() }
     atomic { propose_block(2 * epoch + 2); normalize_counts(); clear_temporaries() }
@@ -153,6 +170,9 @@ active proctype group() {
     d_step {
 #ifndef REPLACE_BEFORE_PIN
       stolen_count = pinned_count;
+#endif
+#ifdef LAGGING_REPLICA
+      cast_late_commit_vote();
 #endif
       check_verifier();
       normalize_counts();
