@@ -1,6 +1,6 @@
 # A withdrawn branch committed
 
-Found by a model-run tester of clients and by a model-run tester that checked a record of requests. After a retried `add-branch`,
+Found by a model-run tester of clients and by a model-run tester that checked a record of requests (record/6). After a retried `add-branch`,
 or with two equal branches in a launch, a withdrawal left a copy, which then won.
 
 **Cause.** `DecisionHandle` appended equal branches and removed only the first. The gateway kept a branch whose request had

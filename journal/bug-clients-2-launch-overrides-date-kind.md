@@ -1,6 +1,6 @@
 # A commit by `branch_ids` used the launch's kind of date
 
-Found by a model-run tester of clients and by a model-run tester that checked a record of requests. A commit with `today` after a
+Found by a model-run tester of clients and by a model-run tester that checked a record of requests (record/5). A commit with `today` after a
 launch with the day charged a fee twice. The reverse returned yesterday's outcome for a decision that stayed undecided.
 
 **Cause.** `DecisionId.equals` ignores `isDateImplicit`, so the registry returned a launch of the other kind, and its attempt took

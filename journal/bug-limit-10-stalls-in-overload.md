@@ -9,3 +9,6 @@ the longest gap between commits was 193 ms, no leader changed, and `check` passe
 
 That is one run. The earlier stalls were on hosts with one core each, which were not available, and large calendars were not
 tried. So the cause is still unknown. Nothing was changed.
+
+**Test.** None shows the stalls. `LeaderChoiceTests.keepsSaturatedLeaderThatIsSilentForOneSecond` and `keepsSlowLeaderOnlyUnderHeavyClientLoad` check
+in simulated time that such a stall, or a queue under load, deposes no leader.

@@ -1,7 +1,7 @@
 # Two directories signed the same generation
 
 Found by a model-run tester of membership. Of two simultaneous commands in `D` and its backup, one change was dropped but exited
-with 0, and its directory became unusable. A replica that had learned the dropped change stopped at every start.
+with 0, and its directory became unusable. A replica that had learned the dropped change stopped at every start (members/4b).
 
 **Cause.** Only a file in the directory excluded other commands, and the wait compared generations, not changes.
 

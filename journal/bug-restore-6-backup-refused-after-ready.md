@@ -8,6 +8,6 @@
 
 **Fix.** That of [the history that was not durable](bug-storage-1-history-not-durable.md): the replica flushes before it is ready.
 
-**Test.** The tests of that bug, which check the durable rows at the moment when the history is reported as complete.
+**Test.** `CatchUpScenarioTest.keepsTheHistoryThatItHasReportedAsCompleteAcrossAPowerLoss` checks the durable rows at the moment when the history is reported as complete.
 
 **Cost.** None of its own.
