@@ -8,8 +8,8 @@ credit.
 **Cause.** Admission reported the first effect that fails under the best outcome of the reservations. That can be a
 later effect, which no committed version reaches.
 
-**Fix.** Under rules version 3 that check only chooses between `INFEASIBLE` and `BLOCKED`. The result names the first
-effect that fails on the committed state, [on the resource of that check](bug-api-50-rejection-names-feasible-effect.md).
+**Fix.** Under rules version 3 that check only chooses between `INFEASIBLE` and `BLOCKED`. The result names the debit,
+with [a reason that says that the reservation decides](bug-api-50-rejection-names-feasible-effect.md) which of the two fails.
 
 **Test.** `AdmissionTest.namesTheFirstEffectThatFailsOnTheCommittedState`, under both rules versions.
 

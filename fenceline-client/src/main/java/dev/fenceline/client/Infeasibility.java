@@ -10,15 +10,18 @@ import java.util.Optional;
  * The effect that makes a branch infeasible.
  *
  * @param effectIndex the index in {@link Branch#effects}
+ * @param reason {@code DEPENDS_ON_RESERVATIONS} if it is unknown whether this effect fails or a
+ *     later one on its resource
  */
 public record Infeasibility(
     BranchId branchId, int effectIndex, Effect effect, FailureReason reason) {
 
   /** Returns one sentence for a person. */
   public String formatMessage() {
-    return "effect %d on %s fails with %s%s"
+    return "effect %d%s on %s fails with %s%s"
         .formatted(
             effectIndex,
+            reason == FailureReason.DEPENDS_ON_RESERVATIONS ? " or a later one" : "",
             Names.quote(effect.resource()),
             reason,
             findWarning().map("; "::concat).orElse(""));

@@ -60,8 +60,7 @@ final class Admission {
       if (part.touchesReservedResource()) {
         failure = Feasibility.findCertainFailure(part, own);
         if (failure != null && rules.isAtLeast(RulesVersion.V3)) {
-          // The committed state may never reach that effect, because an earlier one fails.
-          failure = Feasibility.findResourceFailure(part, failure.effectIndex());
+          failure = Feasibility.determineCause(part, failure, own);
         }
       }
     }

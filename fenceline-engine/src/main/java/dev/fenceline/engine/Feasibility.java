@@ -5,6 +5,7 @@ import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.FailureReason;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a part against committed state without changing it. */
@@ -37,15 +38,46 @@ final class Feasibility {
     return findFirstFailure(part, true, own);
   }
 
-  /** Like {@link #findFailure}, for the resource of the effect at {@code effectIndex}. */
-  static @Nullable Failure findResourceFailure(ResolvedPart part, int effectIndex) {
+  /**
+   * Returns the failure to report for a result of {@link #findCertainFailure}. That effect may fail
+   * only after earlier ones which a reservation can make succeed or fail. The cause is then
+   * unknown.
+   */
+  static Failure determineCause(
+      ResolvedPart part, Failure certain, @Nullable ReservedDecision own) {
+    ResolvedEffect failed = findEffect(part, certain.effectIndex());
+    Resource resource = failed.resource;
+    if (resource.contention == null) {
+      return certain;
+    }
+    ResolvedEffect chain = failed;
+    boolean followsLeaseEffect = false;
+    while (chain.previous != null) {
+      chain = chain.previous;
+      followsLeaseEffect |= chain.isAcquire() || chain.isRelease();
+    }
+    BalanceRange balances = resource.contention.holds.computeBalances(resource.balance, own);
+    int firstIndex =
+        Stream.of(
+                checkChain(chain, null, null),
+                findLedgerFailure(chain, balances.low),
+                findLedgerFailure(chain, balances.high))
+            .filter(Objects::nonNull)
+            .mapToInt(Failure::effectIndex)
+            .reduce(failed.index, Math::min);
+    boolean failsAlone =
+        failed.operation == EffectCursor.POST_LEDGER_LINE
+            ? balances.postLine(failed.first, failed.second) != null
+            : failed.operation == EffectCursor.EXPECT_VERSION || !followsLeaseEffect;
+    return failsAlone || firstIndex == failed.index
+        ? certain
+        : new Failure(firstIndex, FailureReason.DEPENDS_ON_RESERVATIONS);
+  }
+
+  private static ResolvedEffect findEffect(ResolvedPart part, int effectIndex) {
     for (ResolvedEffect effect : part.effects) {
       if (effect.index == effectIndex) {
-        ResolvedEffect chain = effect;
-        while (chain.previous != null) {
-          chain = chain.previous;
-        }
-        return checkChain(chain, null, null);
+        return effect;
       }
     }
     throw new IllegalArgumentException("the part has no effect with index=" + effectIndex);

@@ -18,6 +18,7 @@ import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.CandidateVote;
+import dev.fenceline.protocol.wire.FailureReason;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import java.util.List;
@@ -331,6 +332,55 @@ class AdmissionTest {
     CandidateVote vote = cluster.reserveAttempt(1, attempt).getVote().getCandidates(0);
     assertThat(vote.getStatus()).isEqualTo(INFEASIBLE);
     assertThat(vote.getFailure().getEffectIndex()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "7, 70, -32, -500, 0, 1, BELOW_MINIMUM_BALANCE",
+    "7, 70, -50, -50, 0, 0, DEPENDS_ON_RESERVATIONS",
+    "62, 20, -78, 23, 60, 0, DEPENDS_ON_RESERVATIONS",
+    "100, -38, -78, 23, 60, 0, DEPENDS_ON_RESERVATIONS",
+    "60, 10, -50, -50, 0, 1, BELOW_MINIMUM_BALANCE",
+    "7, 10, -50, -50, 0, 0, BELOW_MINIMUM_BALANCE"
+  })
+  void namesALedgerLineAsFailedOnlyIfItFailsUnderEveryOutcome(
+      long balance,
+      long reservedAmount,
+      long firstAmount,
+      long secondAmount,
+      long secondMinimum,
+      int expectedIndex,
+      FailureReason expectedReason) {
+    cluster.commitRemotely(postLine(ACCOUNT, balance));
+    reserveEffects(postLine(ACCOUNT, reservedAmount));
+
+    assertFailure(
+        expectedIndex,
+        expectedReason,
+        postLine(ACCOUNT, firstAmount, 0),
+        postLine(ACCOUNT, secondAmount, secondMinimum));
+  }
+
+  @Test
+  void namesNoLeaseAsOverlappingWhoseRivalHasAReservedRelease() {
+    cluster.commitRemotely(acquireLease(BERTH, 0, 10), acquireLease(BERTH, 20, 30));
+    reserveEffects(releaseLease(BERTH, 0));
+
+    assertFailure(
+        0,
+        FailureReason.DEPENDS_ON_RESERVATIONS,
+        acquireLease(BERTH, 0, 10),
+        acquireLease(BERTH, 20, 30));
+    assertFailure(
+        1, FailureReason.BELOW_MINIMUM_BALANCE, acquireLease(BERTH, 0, 10), postLine(BERTH, -1, 0));
+  }
+
+  private void assertFailure(int expectedIndex, FailureReason expectedReason, Effect... effects) {
+    CandidateVote vote =
+        cluster.reserveAttempt(1, cluster.createAttempt(effects)).getVote().getCandidates(0);
+    assertThat(vote.getStatus()).isEqualTo(INFEASIBLE);
+    assertThat(vote.getFailure().getEffectIndex()).isEqualTo(expectedIndex);
+    assertThat(vote.getFailure().getReason()).isEqualTo(expectedReason);
   }
 
   @Test
