@@ -8,8 +8,13 @@ resumed the group and exited with 0, without the commits that only the old shard
 **Fix.** Its record is now unreachable, unless the cluster has no shard and its membership log shows no consumer that may have been one.
 The same applies to the record of another suspended group, and to `audit`'s list of the loss.
 
-**Test.** `RestoreIT.importFromTheExternalService`, which then returns the group to the shard and imports its record, and `GroupAssignmentsTest`.
+A shard that an unsigned edit had removed from the cluster file left no trace in the log. The group's replicated state ignores such an edit,
+so an inspection now lists its consumers, and each that the file lacks without a signed change is unreachable. A backup without blocks has
+no configuration; for it the command takes the consumers' keys in `D/keys`.
+
+**Test.** `RestoreIT.importFromTheExternalService`, which then returns the group to the shard and imports its record, `GroupAssignmentsTest` and `WithdrawnShardTest`.
 
 **Cost.** The log omits the members of the first cluster file. So a group that never had a shard needs `--ignore-unreachable` if another group
-has or had one, or if an application of the first file was revoked. A shard that is removed by an unsigned edit of every entry, or edited to have no port, is not detected.
-`GroupAssignmentsTest.remembersShardsThatAnUnsignedEditHasRemoved` is expected to fail.
+has or had one, or if an application of the first file was revoked. The same holds after an application is removed by hand. `RestoreAnswer` has one more field under rules version 3.
+A shard whose port is removed by hand is named as `NOT ASKED`, like an application. After a backup without blocks, a shard whose entry and key are both
+deleted leaves the same files and state as a cluster that never had one.

@@ -87,6 +87,7 @@ final class RestoreInspector {
                 .mapToLong(ReservedAttempt::proposedTimestamp)
                 .min()
                 .orElse(0))
+        .addAllConsumers(state.authorizer.listConsumers())
         .addAllVoidedRestores(state.restores.listAcceptedRestores(inspection.getHomeGroup()));
   }
 

@@ -3,6 +3,7 @@ package dev.fenceline.ledger;
 import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.GroupConfigs;
 import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.wire.LedgerAssignment;
 import dev.fenceline.protocol.wire.MemberChange;
@@ -48,12 +49,30 @@ public final class GroupAssignments {
     return !config.listLedgerShards().isEmpty();
   }
 
+  /**
+   * Returns whether {@code consumer}, which has consumed {@code group}, may be a shard that an
+   * unsigned edit of the cluster file has taken from it.
+   */
+  public static boolean mayBeWithdrawnShard(ClusterConfig config, int group, Principal consumer) {
+    boolean mayBeShard = true;
+    for (SignedChange signed : config.log().listChangesAfter(0)) {
+      MembershipChange change = MembershipLog.parseChange(signed);
+      if (change.hasMember() && change.getMember().getPrincipal() == consumer.encode()) {
+        mayBeShard = isShardOf(change.getMember().getEntry(), group);
+      }
+    }
+    return mayBeShard && !GroupConfigs.listConsumers(config, group).contains(consumer.index());
+  }
+
+  private static boolean isShardOf(MemberEntry entry, int group) {
+    return entry.getPort() != 0 && entry.getGroupsList().contains(group);
+  }
+
   static LedgerAssignment getAssignment(ClusterConfig config, Principal shard, int group) {
     LedgerAssignment.Builder assignment = LedgerAssignment.newBuilder().setConsumer(shard.index());
     for (SignedChange signed : config.log().listChangesAfter(0)) {
       MembershipChange change = MembershipLog.parseChange(signed);
-      MemberEntry entry = change.getMember().getEntry();
-      boolean hasGroup = entry.getPort() != 0 && entry.getGroupsList().contains(group);
+      boolean hasGroup = isShardOf(change.getMember().getEntry(), group);
       if (change.hasMember() && hasGroup != (change.getMember().getPrincipal() == shard.encode())) {
         assignment.setGeneration(change.getGeneration());
       }

@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each of two shards starts with the group of its own index. */
 final class GroupAssignmentsTest {
@@ -79,9 +78,6 @@ final class GroupAssignmentsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The membership log omits the members of the first cluster file",
-      withExceptions = AssertionError.class)
   void remembersShardsThatAnUnsignedEditHasRemoved() {
     ClusterConfig config = directory.getConfig();
     var members = new HashMap<>(config.members());
@@ -90,7 +86,17 @@ final class GroupAssignmentsTest {
         new ClusterConfig(
             config.clusterId(), "", config.groupCount(), members, config.terminals(), Map.of());
 
-    assertThat(GroupAssignments.mayHaveHadShard(edited)).isTrue();
+    assertThat(GroupAssignments.mayBeWithdrawnShard(edited, 0, FIRST)).isTrue();
+    assertThat(GroupAssignments.mayBeWithdrawnShard(config, 0, FIRST)).isFalse();
+  }
+
+  @Test
+  void takesNoSignedMoveOfAGroupForAnUnsignedEdit() {
+    setGroups(FIRST);
+    setMember(SECOND, null);
+
+    assertThat(GroupAssignments.mayBeWithdrawnShard(directory.getConfig(), 0, FIRST)).isFalse();
+    assertThat(GroupAssignments.mayBeWithdrawnShard(directory.getConfig(), 1, SECOND)).isFalse();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.fenceline.cli.restore;
 
 import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.wire.Certificate;
@@ -42,7 +43,10 @@ interface HolderAccess {
 
   Page readPage(int group, long afterSequence) throws IOException;
 
-  /** Returns nothing only if no shard of the external service has ever consumed {@code group}. */
+  /** Lists the consumers with a signing key in the operator's directory, members or not. */
+  List<Principal> listConsumersWithKeys() throws IOException;
+
+  /** Returns nothing if the cluster file and its log show no shard that consumed {@code group}. */
   Optional<LedgerStatus> readLedgerStatus(int group) throws IOException;
 
   LedgerRecordPage readRecordPage(int group, LedgerRecordQuery query) throws IOException;

@@ -4,6 +4,7 @@ import static dev.fenceline.cli.restore.LossReport.describeGroup;
 
 import dev.fenceline.cli.restore.RestoreSession.Inspection;
 import dev.fenceline.cli.verify.CertificateFiles;
+import dev.fenceline.ledger.GroupAssignments;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
@@ -22,8 +23,10 @@ import dev.fenceline.protocol.wire.WinnerPart;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -99,6 +102,7 @@ public final class LossSurvey {
   LostDecisions collectLoss(CertificateFiles files, boolean voidsLostBlocks) throws IOException {
     lostVotes = voidsLostBlocks ? new LostVotes(session, restored, report) : null;
     searchLedger();
+    reportWithdrawnShards(restored);
     completeAttempts(
         session.inspectGroup(
             group,
@@ -170,6 +174,28 @@ public final class LossSurvey {
         .forEach(consumer -> report.addApplicationConsumer(consumer.toString()));
   }
 
+  /** Reports each consumer of a suspended group that the cluster file has lost by an edit. */
+  private void reportWithdrawnShards(Inspection suspended) throws IOException {
+    Set<Principal> consumers = new LinkedHashSet<>();
+    suspended.answer().getConsumersList().stream()
+        .map(Principal::ofConsumer)
+        .forEach(consumers::add);
+    if (suspended.getRestore().getKeptSequence() == 0) {
+      // A backup without blocks has no configuration, so the group has adopted the edited file's.
+      session.access.listConsumersWithKeys().stream()
+          .filter(consumer -> !session.config.members().containsKey(consumer))
+          .forEach(consumers::add);
+    }
+    for (Principal consumer : consumers) {
+      if (GroupAssignments.mayBeWithdrawnShard(session.config, suspended.getGroup(), consumer)) {
+        report.addUnreachable(
+            consumer.toString(),
+            "it may be a shard that has delivered lost blocks of group=%d, but an unsigned edit of the cluster file has withdrawn it. Undo the edit, or add --ignore-unreachable if it was no shard"
+                .formatted(suspended.getGroup()));
+      }
+    }
+  }
+
   private void searchGroup(int otherGroup, boolean voidsLostBlocks) throws IOException {
     if (voidsLostBlocks) {
       session.voidLostBlocks(otherGroup, restored);
@@ -191,6 +217,7 @@ public final class LossSurvey {
     }
     if (other.receipt().getIsSuspended()) {
       searchOtherRecord(other.receipt());
+      reportWithdrawnShards(other);
     }
     GroupScanner.scanResults(
         session,

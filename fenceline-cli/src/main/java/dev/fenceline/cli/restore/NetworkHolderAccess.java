@@ -28,6 +28,7 @@ import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreRequest;
+import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.transport.NettyNode;
 import java.io.IOException;
 import java.time.Duration;
@@ -37,9 +38,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Connects to the groups and to the external service with the operator's keys. */
 final class NetworkHolderAccess implements HolderAccess, AutoCloseable {
+  private static final Pattern CONSUMER_KEY_FILE =
+      Pattern.compile("consumer-([0-9]{1,5})\\.signing\\.pem");
+
   private final ClusterDirectory directory;
   private final Duration timeout;
   private final CertificateVerifier verifier;
@@ -143,6 +149,15 @@ final class NetworkHolderAccess implements HolderAccess, AutoCloseable {
     } finally {
       node.execute(stream::close);
     }
+  }
+
+  @Override
+  public List<Principal> listConsumersWithKeys() throws IOException {
+    return DurableFiles.listFiles(directory.getKeyDirectory()).stream()
+        .map(file -> CONSUMER_KEY_FILE.matcher(String.valueOf(file.getFileName())))
+        .filter(Matcher::matches)
+        .map(name -> Principal.ofConsumer(Integer.parseInt(name.group(1))))
+        .toList();
   }
 
   @Override

@@ -82,7 +82,10 @@ final class EngineCluster implements HolderAccess {
   /** By group, the restores in the membership log of the operator's cluster file. */
   final Map<Integer, List<Restore>> acceptedRestores = new HashMap<>();
 
-  private final CertificateVerifier verifier =
+  /** The consumers with a key in the operator's directory. */
+  List<Principal> consumersWithKeys = List.of(LEDGER);
+
+  private CertificateVerifier verifier =
       new CertificateVerifier(config, new DigestKeyring(Principal.OPERATOR));
 
   EngineCluster() {
@@ -94,6 +97,11 @@ final class EngineCluster implements HolderAccess {
 
   List<EngineGroup.Reply> executeRequest(int group, Principal sender, Request.Builder request) {
     return groups.get(group).executeRequest(sender, request.build(), ++timeMs, partsByDigest);
+  }
+
+  /** Replaces the operator's cluster file, but not the configuration of the groups. */
+  void setClusterFile(ClusterConfig file) {
+    verifier = verifier.withConfig(file);
   }
 
   /** Lets the external service record and acknowledge every block of a running group. */
@@ -234,7 +242,15 @@ final class EngineCluster implements HolderAccess {
   }
 
   @Override
+  public List<Principal> listConsumersWithKeys() {
+    return consumersWithKeys;
+  }
+
+  @Override
   public Optional<LedgerStatus> readLedgerStatus(int group) {
+    if (verifier.getConfig().listLedgerShards().isEmpty()) {
+      return Optional.empty();
+    }
     List<BlockResults> record = records.get(group);
     LedgerStatus.Builder status = ledgerStatus.clone().setSequence(record.size());
     if (!record.isEmpty()) {
