@@ -14,4 +14,4 @@ A late duplicate clears the failure only if it came within the raised timeout.
 
 **Cost.** On a link that needs over 30 s for one page (2 MiB at about 0.5 Mbit/s), pages are again fetched from several sources.
 
-**Open.** [A slow source can stay preferred](bug-core-50-slow-source-stays-preferred.md) while the timeout is raised.
+[A slow source could still stay preferred](bug-core-50-slow-source-stays-preferred.md), which is fixed separately.

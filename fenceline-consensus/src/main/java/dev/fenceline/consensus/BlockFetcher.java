@@ -15,8 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches certified blocks from the peers that claim to be ahead. Every page is verified against a
- * certificate before it is used. The source is the peer with the lowest time per block so far. A
- * snapshot is requested only when 3 peers, and so an honest one, have discarded a requested block.
+ * certificate before it is used. The source is the peer with the lowest time per new block. A probe
+ * regularly sends the next request to another peer instead, so that a slow source cannot stay
+ * preferred. A snapshot is requested only when 3 peers, and so an honest one, have discarded a
+ * requested block.
  */
 final class BlockFetcher {
   private static final class Source {
@@ -43,6 +45,12 @@ final class BlockFetcher {
     long requestActiveNanos;
     boolean isCoolingDown;
 
+    /** Whether the latest request was a probe. */
+    boolean isProbe;
+
+    /** It gets no probe before this time, on {@link Timeouts#getActiveNanos}. */
+    long nextProbeActiveNanos;
+
     Source(Peer peer) {
       this.peer = peer;
     }
@@ -57,6 +65,12 @@ final class BlockFetcher {
   /** Sources that drop requests block the catch-up for this time at most. */
   private static final long PAGE_TIMEOUT_LIFETIME_NANOS = 30_000_000_000L;
 
+  /** A probe is due after this much waiting for pages. */
+  private static final long PROBE_INTERVAL_NANOS = 1_000_000_000;
+
+  /** A source gets no probe for this multiple of its last wait, which bounds a slow one's cost. */
+  private static final int PROBE_DELAY_FACTOR = 8;
+
   private final NodeContext context;
   private final CertificateInbox inbox;
   private final List<Source> sources;
@@ -65,6 +79,8 @@ final class BlockFetcher {
   private final BitSet sourcesWithoutProof = new BitSet();
 
   private long failureCount;
+  private long appendedBlockCount;
+  private long waitNanosSinceProbe;
 
   /** The time that a page needs on this replica's link, or 0 if that is within the timeout. */
   private long pageTimeoutNanos;
@@ -100,6 +116,7 @@ final class BlockFetcher {
   void requestPage(boolean isUrgent) {
     Source best = null;
     int discardedCount = 0;
+    int discardedProbeCount = 0;
     for (Source source : sources) {
       if (source.requestedSequence != 0 && source.failureNumber == 0) {
         return;
@@ -110,15 +127,54 @@ final class BlockFetcher {
       if (source.discardedSequence > context.chain.getCommitted().getSequence()) {
         discardedCount++;
       }
+      if (source.isProbe && source.discardedSequence > 0) {
+        discardedProbeCount++;
+      }
     }
-    if (discardedCount >= Quorums.WEAK_QUORUM && (best == null || best.failureNumber > 0)) {
+    boolean hasWorkingSource = best != null && best.failureNumber == 0;
+    // The only source that still has the blocks may serve them slowly on purpose.
+    if ((hasWorkingSource ? discardedProbeCount : discardedCount) >= Quorums.WEAK_QUORUM) {
       sources.forEach(source -> source.discardedSequence = 0);
       snapshotRequestSequence = context.chain.getCommitted().getSequence();
       context.application.requestSnapshot();
     }
-    if (best != null) {
+    if (best != null && !(hasWorkingSource && sendProbeIfDue(best, isUrgent))) {
       sendRequest(best);
     }
+  }
+
+  /** Asks another source instead of {@code preferred}, and returns whether it did. */
+  private boolean sendProbeIfDue(Source preferred, boolean isUrgent) {
+    if (waitNanosSinceProbe < PROBE_INTERVAL_NANOS) {
+      return false;
+    }
+    Source probed =
+        sources.stream()
+            .filter(source -> !source.equals(preferred) && isCandidate(source, isUrgent))
+            .filter(source -> context.isHeard(source.peer))
+            .min(Comparator.comparingLong(source -> source.nextProbeActiveNanos))
+            .orElse(null);
+    if (probed == null || probed.nextProbeActiveNanos > context.timeouts.getActiveNanos()) {
+      waitNanosSinceProbe = 0;
+      return false;
+    }
+    // Without a failure its reply is waited for, so the page is not fetched twice.
+    probed.failureNumber = 0;
+    sendRequest(probed);
+    probed.isProbe = true;
+    return true;
+  }
+
+  /** Ends the wait for a request, and counts that time if it has held up other requests. */
+  private void endRequest(Source source) {
+    if (source.requestedSequence != 0 && source.failureNumber == 0) {
+      long nowNanos = context.timeouts.getActiveNanos();
+      long waitNanos = nowNanos - source.requestActiveNanos;
+      waitNanosSinceProbe += waitNanos;
+      source.nextProbeActiveNanos =
+          nowNanos + Math.max(PROBE_INTERVAL_NANOS, PROBE_DELAY_FACTOR * waitNanos);
+    }
+    source.requestedSequence = 0;
   }
 
   void onTick() {
@@ -129,7 +185,7 @@ final class BlockFetcher {
       if (source.requestedSequence != 0
           && (waitNanos > Math.max(pageTimeoutNanos, context.timeouts.getFetchTimeoutNanos())
               || !source.peer.connection.isConnected())) {
-        source.requestedSequence = 0;
+        endRequest(source);
         source.timeoutActiveNanos = context.timeouts.getActiveNanos();
         recordFailure(source);
       }
@@ -149,7 +205,7 @@ final class BlockFetcher {
       return false;
     }
     boolean isLate = source.requestedSequence == 0 && page.getBlocksCount() > 0;
-    source.requestedSequence = 0;
+    endRequest(source);
     source.unansweredSequence = 0;
     source.discardedSequence = page.getIsDiscarded() ? page.getFromSequence() : 0;
     // Of 4 honest peers, 2 that have discarded the block are too few for a snapshot.
@@ -163,13 +219,18 @@ final class BlockFetcher {
     if (page.getBlocksCount() > 0) {
       adaptPageTimeout(source, isLate);
     }
+    long previousAppendedCount = appendedBlockCount;
     boolean hasAdvanced = false;
     try {
       hasAdvanced = page.getBlocksCount() > 0 && applyPage(peer, page);
     } finally {
       if (hasAdvanced) {
         source.failureNumber = 0;
-        source.nanosPerBlock = 1 + elapsedNanos / page.getBlocksCount();
+        source.nanosPerBlock =
+            1 + elapsedNanos / Math.max(1, appendedBlockCount - previousAppendedCount);
+        if (source.isProbe) {
+          waitNanosSinceProbe = 0;
+        }
         polledSource = source;
         pageTimeoutStartNanos = context.timeouts.getActiveNanos();
       } else {
@@ -259,6 +320,7 @@ final class BlockFetcher {
     }
     source.requestedSequence = start.getSequence() + 1;
     source.unansweredSequence = source.requestedSequence;
+    source.isProbe = false;
     source.requestNanos = context.getNowNanos();
     source.requestActiveNanos = context.timeouts.getActiveNanos();
     source.peer.send(
@@ -296,6 +358,7 @@ final class BlockFetcher {
           return false;
         }
         tip = context.chain.appendBlock(parent, hashed, content);
+        appendedBlockCount++;
       }
     }
     boolean isRepeated = tip != null && tip.getSequence() < page.getFromSequence();

@@ -16,7 +16,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A transfer that outlasts its timeout is not repeated until the copies fill the link. */
 final class LimitedBandwidthTests {
@@ -101,26 +100,23 @@ final class LimitedBandwidthTests {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No other source is asked while the preferred one answers within the raised timeout",
-      withExceptions = AssertionError.class)
   void replacesASlowSourceAfterTheOwnLinkRecovers() {
     TestReplica lagging = createLaggingReplica(160);
     group.inboundBytesPerSecond[4] = 500_000;
     List<Integer> sourceIndexes = new ArrayList<>();
+    List<Long> requestedSequences = new ArrayList<>();
     group.filter =
         (senderIndex, recipientIndex, message) -> {
           if (senderIndex == 4 && message.getRequestedPageSequence() > 0) {
             sourceIndexes.add(recipientIndex);
+            requestedSequences.add(message.getRequestedPageSequence());
           }
           return message;
         };
     lagging.start();
     group.waitUntil(
-        "one source gets 3 successive requests",
-        () ->
-            sourceIndexes.size() >= 3
-                && sourceIndexes.reversed().stream().limit(3).distinct().count() == 1,
+        "4 successive requests are for different pages",
+        () -> requestedSequences.reversed().stream().limit(4).distinct().count() == 4,
         300 * SECOND);
     group.inboundBytesPerSecond[4] = 0;
     // Each page of this source takes 7 s, which is within the raised timeout.

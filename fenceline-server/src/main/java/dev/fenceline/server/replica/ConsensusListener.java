@@ -110,7 +110,7 @@ final class ConsensusListener implements Application {
   @Override
   public void commitBlocks(long sequence, CommitProof proof) {
     services.synchronizeEpoch();
-    services.snapshots.cancelRequest();
+    services.snapshots.onBlocksCommitted(sequence);
     if (services.consensus.isLeader()
         && services.consensus.isActive()
         && ledEpoch != services.consensus.getEpoch()) {

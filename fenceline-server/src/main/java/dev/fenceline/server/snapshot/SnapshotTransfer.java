@@ -26,6 +26,9 @@ public final class SnapshotTransfer {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotTransfer.class);
 
+  /** How long a request waits for offers, and for a pause of the backfill, despite commits. */
+  private static final long OFFER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final Environment environment;
   private final Scheduler scheduler;
   private final StateStore store;
@@ -37,6 +40,7 @@ public final class SnapshotTransfer {
   private final HistoryBackfill backfill;
   private final SnapshotOffers offers = new SnapshotOffers();
   private long committedSequence;
+  private long requestNanos;
   private long stallTimeoutNanos = SnapshotDownload.MIN_STALL_TIMEOUT_NANOS;
   private long installedSequence;
   private long catchUpDeadlineNanos;
@@ -106,10 +110,12 @@ public final class SnapshotTransfer {
   }
 
   /**
-   * Tries until it has installed a snapshot above {@code newCommittedSequence}, or is cancelled.
+   * Tries until it has installed a snapshot above {@code newCommittedSequence}, or {@link
+   * #onBlocksCommitted} ends the request.
    */
   public void requestSnapshot(long newCommittedSequence) {
     committedSequence = newCommittedSequence;
+    requestNanos = scheduler.getMonotonicNanos();
     if (download != null && download.getScope().sequence() <= committedSequence) {
       abortDownload();
     }
@@ -119,7 +125,20 @@ public final class SnapshotTransfer {
     }
   }
 
-  public void cancelRequest() {
+  /**
+   * Ends a request whose checkpoint the commits have reached, or that has found none. A faulty peer
+   * can supply single blocks, so an earlier commit does not end it.
+   */
+  public void onBlocksCommitted(long newCommittedSequence) {
+    committedSequence = newCommittedSequence;
+    if (download == null
+        ? scheduler.getMonotonicNanos() - requestNanos > OFFER_TIMEOUT_NANOS
+        : download.getScope().sequence() <= committedSequence) {
+      cancelRequest();
+    }
+  }
+
+  void cancelRequest() {
     abortDownload();
     if (resendTimer != null) {
       resendTimer.cancel();

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotTransferTest {
   private static final ByteString INVALID_BYTES = ByteString.copyFromUtf8("junk");
@@ -279,6 +280,40 @@ class SnapshotTransferTest {
     group.runSeconds(10);
     assertThat(group.installedSequences).isEmpty();
     assertThat(group.listRows(0)).isEmpty();
+  }
+
+  @Test
+  void finishesWhileSingleBlocksBelowItsCheckpointCommit() {
+    SnapshotTransfer recipient = group.transfers.getFirst();
+    recipient.requestSnapshot(0);
+    recipient.onBlocksCommitted(1);
+    group.filter =
+        (_, _, message) -> {
+          if (message.hasChunk()) {
+            recipient.onBlocksCommitted(2);
+          }
+          return message;
+        };
+
+    group.runSeconds(5);
+
+    assertThat(group.installedSequences).containsExactly(group.sequence);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsTheRequestAfterCommitsReachItsCheckpointOrNoOfferArrives(boolean hasOffers) {
+    group.filter =
+        (_, _, message) -> (hasOffers ? message.hasChunk() : message.hasOffer()) ? null : message;
+    SnapshotTransfer recipient = group.transfers.getFirst();
+    recipient.requestSnapshot(0);
+    group.runSeconds(hasOffers ? 1 : 4);
+
+    recipient.onBlocksCommitted(hasOffers ? group.sequence : 1);
+    group.filter = (_, _, message) -> message;
+    advanceCheckpoints(10);
+
+    assertThat(group.installedSequences).isEmpty();
   }
 
   @Test
