@@ -18,7 +18,25 @@ The SQLite example has no such gap by its code: it skips through `readHead`, whi
 **Cost.** A receipt field in those rare blocks, and a field in the restore's row. The hybrid clock can jump by up to a window, 60 s at most.
 A raised bound also skips new commands that apply later with a lower timestamp. Until such a reservation applies, the shard reports its command as `PENDING`, and then as `UNKNOWN`.
 
-**Open.** An application has only the bound of its copy, which a reconstructed outcome can exceed later (`RestoredTimestampTest.coversAReconstructedCommitBeforeItApplies`).
-Refusing a copy beside any reservation of the backup would close that, but would keep a shard down during another group's outage.
-The blocks of a restore that an earlier release accepted have no resume timestamp, so a recovery that replays them uses the time of the restore
-(`RestoredCommandsTest.skipsACommandAboveTheTimeOfARestoreUnderEarlierRules`).
+## An application's copy
+
+An application has only the bound of its copy, which a reconstructed outcome could exceed later. The group cannot tell which reservation will get such an outcome.
+
+**Fix.** `StateCopy.readState` fails with `UNAVAILABLE` while any reservation of the backup is unsettled, so a bound that it returns is final. Refusing every copy
+would keep a shard down during another group's outage, so `copy-state` sets `allows_provisional_bound` in its query, and relies on the receipts as before.
+Exposing the receipt's field was rejected: each application would have to save and raise the bound itself.
+
+**Test.** `RestoredTimestampTest.coversAReconstructedCommitBeforeItApplies` and `hasAFinalBoundBesideAReservationFromAfterTheResumption`.
+
+**Cost.** A field in the query. After a restore, an application cannot copy the state while the home of such a reservation is down.
+
+## A restore that an earlier release accepted
+
+Its blocks have no resume timestamp, so a recovery that replayed them used the time of the restore, which a home's clock can exceed.
+
+**Fix.** The group already recorded a bound in its first block under version 3. That block's receipt now declares it, and until then the shard takes every command for a restored one.
+
+**Test.** `RestoredCommandsTest.skipsACommandAboveTheTimeOfARestoreUnderEarlierRules`, `endsTheSkipOfARestoreUnderEarlierRulesAtTheBoundOfTheUpgrade`
+and `RestoredTimestampTest.declaresTheBoundOfARestoreUnderVersion2InTheFirstBlockUnderVersion3`.
+
+**Cost.** For a journal from before such a restore, the choice covers every command up to the upgrade, also with a lower `--through-sequence`.

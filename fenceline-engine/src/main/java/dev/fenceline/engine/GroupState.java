@@ -144,8 +144,7 @@ final class GroupState {
     }
     restores.startBlock(block.restartEpoch(), lastReceipt, clock.getTimestamp(), rules);
     if (rules.isAtLeast(RulesVersion.V3)) {
-      // A group that resumed under earlier rules has no bound yet.
-      restores.recordMaxRestoredTimestamp(clock, reservations);
+      restores.declareMissingBound(clock, reservations);
     }
     GroupConfig blockConfig = block.config();
     if (blockConfig != null && (groupConfig == null || !rules.isAtLeast(RulesVersion.V2))) {

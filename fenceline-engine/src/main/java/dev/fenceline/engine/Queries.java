@@ -111,7 +111,8 @@ final class Queries {
                 .setTimestamp(state.clock.getTimestamp())
                 .setRestartEpoch(Restores.getRestartEpoch(state.lastReceipt))
                 .setMaxRestoredTimestamp(
-                    state.restores.getMaxRestoredTimestamp(state.reservations));
+                    state.restores.getMaxRestoredTimestamp(
+                        state.reservations, query.getGroupTime().getAllowsProvisionalBound()));
         case KIND_NOT_SET -> throw new IllegalArgumentException("the query has no known kind");
       }
     } catch (RefusalException exception) {

@@ -148,13 +148,17 @@ final class RestoreState {
 
   /**
    * Returns 0 unless {@link #recordMaxRestoredTimestamp} has recorded it for the last restore, and
-   * each reservation without a timestamp window from before then is settled.
+   * each reservation from before then is settled: a reconstructed outcome can commit any of them
+   * above its timestamp limit.
+   *
+   * @param allowsProvisionalBound whether to disregard the reservations that have such a limit
    */
-  long getMaxRestoredTimestamp(Reservations reservations) {
+  long getMaxRestoredTimestamp(Reservations reservations, boolean allowsProvisionalBound) {
     boolean isUnbounded =
         reservations.listAttempts().stream()
             .takeWhile(this::precedesResumption)
-            .anyMatch(reserved -> reserved.hasReservedPart() && !reserved.hasTimestampLimit());
+            .filter(ReservedAttempt::hasReservedPart)
+            .anyMatch(reserved -> !allowsProvisionalBound || !reserved.hasTimestampLimit());
     return isUnbounded ? 0 : row.getMaxRestoredTimestamp();
   }
 
@@ -171,6 +175,16 @@ final class RestoreState {
         .forEach(reserved -> clock.observeTimestamp(reserved.getTimestampLimit()));
     row.setResumeTimestamp(clock.getTimestamp()).setMaxRestoredTimestamp(clock.getTimestamp());
     isRowChanged = true;
+  }
+
+  /**
+   * Records the bound of a group that resumed under earlier rules, and declares it in the receipt.
+   */
+  void declareMissingBound(GroupClock clock, Reservations reservations) {
+    if (row.getMaxRestoredTimestamp() == 0) {
+      recordMaxRestoredTimestamp(clock, reservations);
+      unboundedCommitTimestamp = row.getMaxRestoredTimestamp();
+    }
   }
 
   /**

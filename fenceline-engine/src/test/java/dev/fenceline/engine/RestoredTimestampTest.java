@@ -3,6 +3,7 @@ package dev.fenceline.engine;
 import static dev.fenceline.engine.TestCluster.postLine;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.GroupTimeQuery;
@@ -11,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The bound on the commits that a restored group may apply a second time. */
 class RestoredTimestampTest {
@@ -97,11 +97,42 @@ class RestoredTimestampTest {
 
   /** A shard reads the receipt of that commit, but an application has only the copy's bound. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void coversAReconstructedCommitBeforeItApplies() {
     TestGroup.Reply verdict = reconstructOutcomeOfRetry();
-    long bound = readBoundAfterBlock();
+    long bound = readBoundAfterBlock(GroupTimeQuery.getDefaultInstance());
     assertThat(bound == 0 || bound >= verdict.getOutcome().getCommitTimestamp()).isTrue();
+
+    cluster.finalizeVerdict(1, verdict);
+    assertThat(readBoundAfterBlock(GroupTimeQuery.getDefaultInstance()))
+        .isEqualTo(verdict.getOutcome().getCommitTimestamp());
+  }
+
+  @Test
+  void hasAFinalBoundBesideAReservationFromAfterTheResumption() {
+    long resumeTimestamp = restoreAndReadResumeTimestamp();
+    assertThat(cluster.reserveAttempt(1, createWindowedAttempt()).getVote().getProposedTimestamp())
+        .isPositive();
+    assertThat(readBoundAfterBlock(GroupTimeQuery.getDefaultInstance())).isEqualTo(resumeTimestamp);
+  }
+
+  @Test
+  void declaresTheBoundOfARestoreUnderVersion2InTheFirstBlockUnderVersion3() {
+    cluster.getGroup(0).clockSkewMs = WINDOW_MS / 2;
+    cluster.getGroup(1).rules = RulesVersion.V2;
+    Attempt attempt = createWindowedAttempt();
+    TestGroup.Reply verdict = cluster.commitAttempt(attempt, cluster.reserveAttempt(1, attempt));
+    assertThat(restoreAndReadResumeTimestamp()).isZero();
+    assertThat(readBoundAfterBlock()).isZero();
+    assertThat(getUnboundedTimestamp()).isZero();
+
+    cluster.getGroup(1).rules = RulesVersion.V3;
+    long bound = readBoundAfterBlock();
+    assertThat(getUnboundedTimestamp())
+        .isEqualTo(bound)
+        .isGreaterThanOrEqualTo(verdict.getOutcome().getCommitTimestamp());
+    cluster.finalizeVerdict(1, verdict);
+    assertThat(getUnboundedTimestamp()).isZero();
+    assertThat(commitLine()).isGreaterThan(bound);
   }
 
   /**
@@ -151,11 +182,16 @@ class RestoredTimestampTest {
     return verdict.getOutcome().getCommitTimestamp();
   }
 
+  /** Reads the bound as a shard does. */
   private long readBoundAfterBlock() {
+    return readBoundAfterBlock(GroupTimeQuery.newBuilder().setAllowsProvisionalBound(true).build());
+  }
+
+  private long readBoundAfterBlock(GroupTimeQuery query) {
     TestGroup group = cluster.getGroup(1);
     group.executeBlock(List.of());
     return group
-        .readAnswer(Query.newBuilder().setGroupTime(GroupTimeQuery.getDefaultInstance()))
+        .readAnswer(Query.newBuilder().setGroupTime(query))
         .getGroupTime()
         .getMaxRestoredTimestamp();
   }

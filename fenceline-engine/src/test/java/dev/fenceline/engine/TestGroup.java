@@ -171,6 +171,7 @@ final class TestGroup {
   TestGroup createRestored(long keptSequence) {
     TestGroup restored = new TestGroup(cluster, group, random.split());
     blocks.subList(0, (int) keptSequence).forEach(restored::executeInput);
+    restored.rules = rules;
     restored.epoch = epoch + 1000;
     restored.restartEpoch = restored.epoch;
     return restored;

@@ -15,7 +15,6 @@ import dev.fenceline.protocol.wire.UnverifiedRestore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 
 /** Divides a delivery into journal entries, each with one rule for its commands. */
@@ -110,14 +109,17 @@ final class DeliveryPlan {
         .build();
   }
 
-  /** Before rules version 3 no result has it, and the time of the restore stands in. */
+  /**
+   * Returns 0 for a block from before rules version 3, so that every command counts as restored
+   * until the first later block declares the timestamp in its receipt.
+   */
   private static long readResumeTimestamp(StreamBlock block) {
     return block.results().stream()
         .filter(result -> StreamBlock.getKind(result) == Result.KindCase.RESTORE)
         .mapToLong(result -> StreamBlock.parseResult(result).getRestore().getResumeTimestamp())
         .filter(timestamp -> timestamp > 0)
         .max()
-        .orElse(TimeUnit.MILLISECONDS.toMicros(Restores.getRestartEpoch(block.receipt())));
+        .orElse(block.receipt().getUnboundedCommitTimestamp());
   }
 
   private static boolean hasCommand(DeliveredBlock block, long maxTimestamp) {

@@ -39,7 +39,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Command N has the commit timestamp N. The restore keeps command 1 and imports command 2, a
@@ -243,7 +242,6 @@ final class RestoredCommandsTest {
 
   /** No block has a resume timestamp, and the home's clock was ahead of the restart epoch. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void skipsACommandAboveTheTimeOfARestoreUnderEarlierRules() throws IOException {
     addRecovery(1, RESTART_EPOCH, true);
     ledger.onPositionVerified(RESTART_EPOCH);
@@ -252,6 +250,18 @@ final class RestoredCommandsTest {
         List.of(createBlock(createRestoredReceipt(3), createCommand(RESTART_EPOCH * 1000 + 1))));
     assertThat(ledger.getDurableState().getStatus().getRecoveries(0).getSkippedCommandCount())
         .isEqualTo(3);
+  }
+
+  /** The group resumes in block 3, and its first block under rules version 3 is block 4. */
+  @Test
+  void endsTheSkipOfARestoreUnderEarlierRulesAtTheBoundOfTheUpgrade() throws IOException {
+    addRecovery(1, RESTART_EPOCH, true);
+    ledger.onPositionVerified(RESTART_EPOCH);
+    applyBlocks(BLOCKS.subList(0, 2));
+    applyBlocks(List.of(createBlock(createRestoredReceipt(3), Result.getDefaultInstance())));
+    applyBlocks(UNBOUNDED_BLOCKS.subList(3, 5));
+    assertThat(readStates())
+        .containsExactly(COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_EXECUTED);
   }
 
   /** Starts from a copy that precedes commands 3 and 4. */

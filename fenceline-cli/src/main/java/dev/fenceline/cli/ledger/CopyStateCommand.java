@@ -2,9 +2,11 @@ package dev.fenceline.cli.ledger;
 
 import dev.fenceline.cli.Failures;
 import dev.fenceline.client.delivery.StateCopy;
+import dev.fenceline.client.stream.StateCopier;
 import dev.fenceline.ledger.LedgerDirectory;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.json.Json;
+import dev.fenceline.protocol.wire.GroupTimeQuery;
 import dev.fenceline.protocol.wire.Outage;
 import java.io.IOException;
 import java.time.Duration;
@@ -23,6 +25,10 @@ import picocli.CommandLine.Spec;
         "Replace a stopped shard's data by a verified copy of the groups' current state. It runs no earlier command. Run it on the shard's host, as the shard's user.")
 final class CopyStateCommand implements Callable<Integer> {
   private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
+
+  /** A shard raises its bound by each receipt, so it need not wait for another group. */
+  private static final GroupTimeQuery TIME_QUERY =
+      GroupTimeQuery.newBuilder().setAllowsProvisionalBound(true).build();
 
   @Spec CommandSpec spec;
   @Mixin StoppedShardOptions options;
@@ -53,7 +59,8 @@ final class CopyStateCommand implements Callable<Integer> {
 
   private void copyGroup(ClusterDirectory directory, int group) throws IOException {
     StateCopy copy =
-        StateCopy.readState(directory.getRoot(), options.getShard(), group, REQUEST_TIMEOUT);
+        StateCopier.readState(
+            directory.getRoot(), options.getShard(), group, REQUEST_TIMEOUT, TIME_QUERY);
     List<Outage> outages = new LedgerDirectory(directory, options.getShard()).installCopy(copy);
     spec.commandLine()
         .getOut()

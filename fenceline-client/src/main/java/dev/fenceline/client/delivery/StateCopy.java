@@ -1,10 +1,9 @@
 package dev.fenceline.client.delivery;
 
-import dev.fenceline.client.ClientOptions;
-import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.stream.StateCopier;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.wire.GroupTimeQuery;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -31,16 +30,14 @@ public record StateCopy(
    *
    * @param principal a consumer of the group, or the operator
    * @param timeout for each request
-   * @throws java.util.concurrent.CompletionException if a read or the stream fails, or with an
-   *     {@link OutOfMemoryError} as its cause if the state needs over half of the heap limit
+   * @throws java.util.concurrent.CompletionException if a read or the stream fails, with {@link
+   *     DeliveryException.Code#UNAVAILABLE} while a reservation from before a restore of the group
+   *     is unsettled, or with an {@link OutOfMemoryError} as its cause if the state needs over half
+   *     of the heap limit
    */
   public static StateCopy readState(
       Path directory, Principal principal, int group, Duration timeout) {
-    try (FencelineClient client =
-            FencelineClient.open(
-                directory, principal, ClientOptions.DEFAULTS.withTimeout(timeout));
-        EffectConsumer consumer = EffectConsumer.open(directory, principal)) {
-      return new StateCopier(consumer, client.getOperations(), group, timeout).copyState();
-    }
+    return StateCopier.readState(
+        directory, principal, group, timeout, GroupTimeQuery.getDefaultInstance());
   }
 }

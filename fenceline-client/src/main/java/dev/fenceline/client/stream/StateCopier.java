@@ -1,6 +1,8 @@
 package dev.fenceline.client.stream;
 
+import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.ClusterOperations;
+import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.delivery.DeliveredBranch;
 import dev.fenceline.client.delivery.DeliveredEffect;
@@ -10,6 +12,7 @@ import dev.fenceline.client.delivery.EffectConsumer;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.StateCopy;
 import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.GroupTimeAnswer;
@@ -19,6 +22,7 @@ import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceListQuery;
 import dev.fenceline.protocol.wire.ResourceQuery;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,18 +74,40 @@ public final class StateCopier {
   private final ClusterOperations operations;
   private final int group;
   private final Duration timeout;
+  private final GroupTimeQuery timeQuery;
   private final Map<String, CopiedResource> resources = new TreeMap<>();
   private final AtomicLong heapBytes = new AtomicLong();
 
-  public StateCopier(
-      EffectConsumer consumer, ClusterOperations operations, int group, Duration timeout) {
+  private StateCopier(
+      EffectConsumer consumer,
+      ClusterOperations operations,
+      int group,
+      Duration timeout,
+      GroupTimeQuery timeQuery) {
     this.consumer = consumer;
     this.operations = operations;
     this.group = group;
     this.timeout = timeout;
+    this.timeQuery = timeQuery;
   }
 
-  public StateCopy copyState() {
+  /**
+   * Implements {@link StateCopy#readState}.
+   *
+   * @param timeQuery selects whether the copy's {@code maxRestoredTimestamp} may be provisional
+   */
+  public static StateCopy readState(
+      Path directory, Principal principal, int group, Duration timeout, GroupTimeQuery timeQuery) {
+    try (FencelineClient client =
+            FencelineClient.open(
+                directory, principal, ClientOptions.DEFAULTS.withTimeout(timeout));
+        EffectConsumer consumer = EffectConsumer.open(directory, principal)) {
+      return new StateCopier(consumer, client.getOperations(), group, timeout, timeQuery)
+          .copyState();
+    }
+  }
+
+  private StateCopy copyState() {
     long restartEpoch = readTime().getRestartEpoch();
     Position start = consumer.readCertifiedHead(group, timeout).join();
     for (List<String> names = listResources("");
@@ -204,15 +230,13 @@ public final class StateCopier {
           new DeliveryException(
               DeliveryException.Code.UNAVAILABLE,
               group,
-              "a reservation from before the group's restore has no timestamp limit and is unsettled; retry once its home group runs"));
+              "a reservation from before the group's restore is unsettled, and may repeat a command with any commit timestamp; retry once its home group runs"));
     }
     return time.getMaxRestoredTimestamp();
   }
 
   private GroupTimeAnswer readTime() {
-    return runQuery(Query.newBuilder().setGroupTime(GroupTimeQuery.getDefaultInstance()))
-        .join()
-        .getGroupTime();
+    return runQuery(Query.newBuilder().setGroupTime(timeQuery)).join().getGroupTime();
   }
 
   private CompletableFuture<Answer> runQuery(Query.Builder query) {

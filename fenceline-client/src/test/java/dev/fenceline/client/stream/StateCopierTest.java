@@ -14,7 +14,7 @@ class StateCopierTest {
 
     time.setRestartEpoch(1_000);
     assertThatThrownBy(() -> StateCopier.getMaxRestoredTimestamp(0, time.build()))
-        .hasMessageContaining("has no timestamp limit");
+        .hasMessageContaining("a reservation from before the group's restore is unsettled");
 
     time.setMaxRestoredTimestamp(5);
     assertThat(StateCopier.getMaxRestoredTimestamp(0, time.build())).isEqualTo(5);
