@@ -15,7 +15,7 @@ With one sync before a vote, no rule closes the window. In one execution the pow
 is sent, the power fails before anything else is durable, and the same bytes are then damaged. The disks are identical, and the peers may have heard nothing in either. The first can happen to all 7
 replicas at once, so they must vote without repair; in the second the replica must not. Checksums for each sector would tell a flipped bit from a torn write only on disks that never tear a sector, and never a lost sector.
 
-**Test.** `IdleMarkSyncTest`, which observes the syncs with the flight recorder.
+**Test.** `IdleMarkSyncTest`, which observes the syncs and their delay with the flight recorder.
 `LogRecoveryTest.detectsDamageToTheLastSyncedRecordAfterAPowerLossBeforeTheMarkIsSynced` shows what remains, and is expected to fail.
 The tester's script puts an old mark back whatever was synced, so it is that remainder, and still shows it. A copy waits 200 ms, traces the syncs of the mark, and puts
 the old one back unless the last write was synced. It passes, and is weaker than the original by exactly the case of a power loss within that wait.

@@ -214,6 +214,23 @@ final class TimeoutBackoffTests {
   }
 
   @Test
+  void startsABackoffAfterThreeLeadersWithPersistentlySlowRequests() {
+    for (int count = 0; count < 3; count++) {
+      assertThat(getMedianTimeoutNanos()).isLessThan(MAX_HEALTHY_TIMEOUT_NANOS);
+      int leaderIndex = group.getLeaderIndex();
+      for (int step = 0; step < 120 && group.getLeaderIndex() == leaderIndex; step++) {
+        group.replicas.forEach(replica -> replica.node.recordRequestLatency(200 * MILLISECOND));
+        group.runFor(100 * MILLISECOND);
+      }
+      assertThat(group.getLeaderIndex()).isNotEqualTo(leaderIndex);
+      group.commitRequest(SECOND);
+      group.runFor(100 * MILLISECOND);
+    }
+
+    assertThat(getMedianTimeoutNanos()).isGreaterThan(MAX_HEALTHY_TIMEOUT_NANOS);
+  }
+
+  @Test
   void replacesLeaderThatPausesBeforeItsAttachmentsWithinTheBackoffMaximum() {
     assertThat(measurePauseBeforeAttachmentsNanos()).isLessThan(13 * SECOND);
   }

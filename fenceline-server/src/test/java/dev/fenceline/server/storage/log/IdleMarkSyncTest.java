@@ -9,40 +9,59 @@ import dev.fenceline.server.storage.StorageFixture;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class IdleMarkSyncTest {
+  private static final int MAX_WRITE_COUNT = 40;
+
   private final StorageFixture fixture = new StorageFixture();
 
+  /** A busy machine delays some syncs, so the upper bound applies to the earliest one. */
   @Test
-  void syncsTheMarkOfEachLastWriteInTheBackground(@TempDir Path path) throws IOException {
-    List<String> syncingThreads = new CopyOnWriteArrayList<>();
+  void syncsTheMarkOfEachLastWriteInTheBackgroundAfter35Milliseconds(@TempDir Path path)
+      throws IOException {
+    List<RecordedEvent> markSyncs = new CopyOnWriteArrayList<>();
+    List<Duration> delays = new ArrayList<>();
     try (DataDirectory data = formatDirectory(path);
         FileLog log = fixture.openLog(data);
         RecordingStream events = new RecordingStream()) {
       String markPath = data.getLogPath().resolve(SyncMark.FILE_NAME).toString();
+      events.setReuse(false);
       events.enable("jdk.FileForce").withThreshold(Duration.ZERO);
       events.onEvent(
           "jdk.FileForce",
           event -> {
             if (markPath.equals(event.getString("path"))) {
-              syncingThreads.add(event.getThread().getJavaName());
+              markSyncs.add(event);
             }
           });
       events.startAsync();
 
-      for (int sequence = 1; sequence <= 2; sequence++) {
-        int expectedCount = sequence;
-        log.append(createBlockRecord(sequence));
+      while (delays.size() < 2
+          || (delays.size() < MAX_WRITE_COUNT && Collections.min(delays).toMillis() >= 40)) {
+        int count = delays.size() + 1;
+        log.append(createBlockRecord(count));
+        Instant beforeWrite = Instant.now();
         fixture.syncLog(log);
-        fixture.runUntil(() -> syncingThreads.size() == expectedCount);
+        Instant afterWrite = Instant.now();
+        fixture.runUntil(() -> markSyncs.size() == count);
+        Instant syncStart = markSyncs.getLast().getStartTime();
+        assertThat(syncStart).isAfter(beforeWrite.plusMillis(33));
+        delays.add(Duration.between(afterWrite, syncStart));
       }
     }
 
-    assertThat(syncingThreads).containsOnly("log-sync-mark");
+    assertThat(markSyncs)
+        .extracting(event -> event.getThread().getJavaName())
+        .containsOnly("log-sync-mark");
+    assertThat(Collections.min(delays)).isLessThan(Duration.ofMillis(40));
   }
 }
