@@ -25,3 +25,7 @@ backoff changes its leader every 3 minutes, and several times at the onset.
 **What remains.** Behind a member that casts no vote, very slow syncs still need a higher `max_leader_timeout_ms` (`commitsBehindANonvotingMemberWhileOneDiskTakes20Seconds`,
 expected to fail). Letting the slowest member raise the cap covered that, but allowed [core/40](bug-core-40-censors-use-backoff.md). A follower sees the same in both:
 failed epochs, one peer that reports slow syncs, and a leader whose block does not commit.
+
+**Failed attempt at that.** While one peer was unheard, any peer but the leader could raise the cap, since those three cannot all be faulty. The test of 20 s passed.
+But an honest leader's epoch can also need its timeout, when its first proposal is lost. With one member down and a liar that claimed slow syncs, the first commit after outages of 300, 500 and 900 s
+took 63, 317 and 279 s, against 16, 9 and 7 s. That breaks P5 with 2 faults, so it was left out. `commitsSoonAfterAnOutageWithOneMemberDownDespiteAClaimOfASlowDisk` keeps that case.

@@ -86,6 +86,31 @@ final class TimeoutBackoffTests {
   }
 
   @Test
+  void commitsSoonAfterAnOutageWithOneMemberDownDespiteAClaimOfASlowDisk() {
+    group.getReplica(6).kill();
+    boolean[] dropsProposals = {true};
+    group.filter =
+        (senderIndex, _, message) -> {
+          ConsensusMessage.Builder filtered = message.toBuilder();
+          if (dropsProposals[0]) {
+            filtered.clearProposal();
+          }
+          if (senderIndex == 5) {
+            filtered.clearProposal().clearPrepareVotes().clearCommitVotes();
+          }
+          if (senderIndex == 5 && message.hasStatus()) {
+            filtered.getStatusBuilder().setSyncLatencyNanos(Long.MAX_VALUE);
+          }
+          return filtered.build();
+        };
+    group.runLoad(500 * SECOND, SECOND);
+
+    dropsProposals[0] = false;
+
+    group.commitRequest(30 * SECOND);
+  }
+
+  @Test
   void restoresTheTimeoutAfterTheLinkRecovers() {
     raiseBackoff();
     group.healNetwork();
