@@ -14,8 +14,12 @@ compilation, which the simulator does not model.
 It is no hang either. Two later runs continued with 100 decisions a second for a minute, at load averages of 92 and 125 on 32 cores.
 With a timeout of 10 s, 3,083 of 9,863 decisions were refused as retryable overload and 25 were unknown. With 120 s, 3,274 were
 refused and none was unknown; commits began in the 7th second and followed the offered rate from the 13th, without a leader change.
-Both passed `check`. Decisions may be delayed or refused, so no promise is broken.
-`BenchIT.answersEveryDecisionOfACrossGroupBurstInAColdCluster` requires that much. It replaces a test that aborted on any refusal.
+Both passed `check`. `BenchIT.answersEveryDecisionOfACrossGroupBurstInAColdCluster` requires that much.
+
+**The refusals are still open.** That test had replaced one that aborted on any refusal or timeout. A model-run reviewer who wrote neither judged the change.
+`834f8e4` had no such test, and the new one can fail where the first could not, so it stays. But it allows refusals and 180 s instead of 10, and
+[the client's page](../docs/client.md#overload) promises that a burst refuses nothing, with no exception for a cold cluster. So
+`BenchIT.commitsACrossGroupBurstInAColdCluster` is back, with its first workload and limits, and aborts on a miss. No fix was tried, since it needs a faster start.
 
 **The provisional store** refuses launches at its default size of about 4.9 million entries. That size is a setting, and [the
 `fill` measurement](../docs/performance.md) held 10 to 11.5 million. It was not repeated.

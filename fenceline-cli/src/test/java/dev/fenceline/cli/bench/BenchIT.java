@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -74,17 +75,30 @@ class BenchIT {
     }
   }
 
+  /** A known issue that depends on the host's speed, so a miss aborts the test. */
+  @Test
+  void commitsACrossGroupBurstInAColdCluster() throws IOException {
+    JsonNode report = runColdBurst("--no-check");
+    int failedCount = report.required("refused").asInt() + report.required("unknown").asInt();
+    Assumptions.assumeTrue(
+        failedCount == 0, "a cold cluster refused or timed out failedCount=" + failedCount);
+  }
+
   /** How many decisions it refuses depends on the host's speed, but none may hang or be wrong. */
   @Test
   void answersEveryDecisionOfACrossGroupBurstInAColdCluster() throws IOException {
-    runSuccessfully(
-        "benchmark --groups 2 --coordinators 4 --profile port --rate 4000 --seconds 1"
-            + " --warmup-seconds 0 --multi-group-share 1 --think-ms 0:0 --timeout-ms 180000"
-            + " --report ROOT/report.json");
-    JsonNode report = readReport("report.json");
+    JsonNode report = runColdBurst("--timeout-ms 180000");
     assertThat(report.required("unknown").asInt()).isZero();
     assertThat(report.required("committed").asInt()).isPositive();
     assertThat(report.required("is_check_passed").asBoolean()).isTrue();
+  }
+
+  private JsonNode runColdBurst(String options) throws IOException {
+    runSuccessfully(
+        "benchmark --groups 2 --coordinators 4 --profile port --rate 4000 --seconds 1"
+            + " --warmup-seconds 0 --multi-group-share 1 --think-ms 0:0 --report ROOT/report.json "
+            + options);
+    return readReport("report.json");
   }
 
   private void runTwoShares() {
