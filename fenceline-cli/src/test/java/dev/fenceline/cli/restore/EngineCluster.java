@@ -149,6 +149,19 @@ final class EngineCluster implements HolderAccess {
     appendBlock(source.group);
   }
 
+  /**
+   * Executes a block, continues {@code group} without it in the next epoch, and returns the deposed
+   * leader that still has it.
+   */
+  EngineGroup dropPreparedBlock(int group) {
+    EngineGroup deposedLeader = groups.get(group);
+    EngineGroup majority = deposedLeader.createCopy(deposedLeader.blocks.size());
+    appendBlock(group);
+    majority.epoch++;
+    groups.set(group, majority);
+    return deposedLeader;
+  }
+
   /** Executes a block whose request changes nothing. */
   void appendBlock(int group) {
     submitStep(

@@ -169,11 +169,8 @@ class RestoreAcceptanceTest {
   @ValueSource(ints = {0, 1, 2})
   void neverResumesWithABlockThatTheGroupHasReplaced(int recordedCount) throws IOException {
     planner.commitEffects(0, false, Planner.createLine(0));
-    EngineGroup deposedLeader = cluster.groups.get(0);
-    EngineGroup majority = deposedLeader.createCopy(1);
-    cluster.appendBlock(0);
-    majority.epoch++;
-    cluster.groups.set(0, majority);
+    EngineGroup deposedLeader = cluster.dropPreparedBlock(0);
+    EngineGroup majority = cluster.groups.get(0);
     Planner.Run run = planner.commitEffects(0, false, Planner.createLine(0));
     cluster.appendBlock(0);
     cluster.records.put(0, majority.blocks.subList(0, 1 + recordedCount));

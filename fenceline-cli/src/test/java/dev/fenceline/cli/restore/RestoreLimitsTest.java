@@ -63,11 +63,8 @@ class RestoreLimitsTest {
   @Test
   void raisesNoForkAlarmBeforeTheAcceptanceOfAReplacedBlock() throws InvalidCertificateException {
     planner.commitEffects(0, false, Planner.createLine(0));
-    EngineGroup deposedLeader = cluster.groups.get(0);
-    EngineGroup majority = deposedLeader.createCopy(1);
-    cluster.appendBlock(0);
-    majority.epoch++;
-    cluster.groups.set(0, majority);
+    EngineGroup deposedLeader = cluster.dropPreparedBlock(0);
+    EngineGroup majority = cluster.groups.get(0);
     planner.commitEffects(0, false, Planner.createLine(0));
     cluster.restoreGroup(deposedLeader, 2);
 
