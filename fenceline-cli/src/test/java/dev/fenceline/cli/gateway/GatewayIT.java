@@ -524,6 +524,24 @@ class GatewayIT {
     }
   }
 
+  @Test
+  void answersARepeatedWithdrawalOfABranchThatAnEarlierLaunchAlsoHad() throws Exception {
+    for (String berth : List.of("T01/quay-1/berth-earlier", "T01/quay-1/berth-later")) {
+      ObjectNode launch =
+          addBranch(createDecision("relaunched"), createLease("T01/quay-1/berth-shared", 0, 1));
+      addBranch(launch, createLease(berth, 0, 1));
+      JsonNode launched = gateway.postJson("/v1/decisions/launch", launch, 200);
+      ObjectNode withdrawal =
+          createDecision("relaunched").set("branch_id", launched.at("/branches/0/branch_id"));
+
+      for (int count = 0; count < 2; count++) {
+        assertThat(
+                gateway.postJson("/v1/decisions/withdraw-branch", withdrawal, 200).get("launch_id"))
+            .isEqualTo(launched.get("launch_id"));
+      }
+    }
+  }
+
   private CommandResult runDecisionCommand(String command, String name, Object... arguments) {
     return runCommand(
         Stream.concat(

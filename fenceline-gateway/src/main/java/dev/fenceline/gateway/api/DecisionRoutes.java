@@ -136,12 +136,25 @@ public final class DecisionRoutes {
                 .findUnambiguousLaunch(id, List.of(branchId))
                 .or(() -> launches.findLaunchAfterWithdrawal(id, branchId))
                 .orElseGet(() -> getLaunch(id, body));
-    if (launch.getBranchIds().contains(branchId)) {
-      launches.withdrawBranch(launch, branchId);
-      branchLog.addWithdrawal(launch.getId(), branchId);
-    }
     BiConsumer<Decision, BranchId> action =
         isNamed ? launches::markAmbiguous : launches::discardBranch;
+    if (launch.getBranchIds().contains(branchId)) {
+      Branch branch = launch.getBranch(branchId);
+      launches.withdrawBranch(launch, branchId);
+      branchLog.addWithdrawal(launch.getId(), branchId);
+      if (!isNamed) {
+        launches.recordWithdrawal(id, launch, branchId);
+      }
+      // A launch of another date has the same branch under another id.
+      for (Decision other : launches.listLaunches(id)) {
+        if (other.getId().date() != launch.getId().date()) {
+          other.getBranchIds().stream()
+              .filter(otherId -> other.getBranch(otherId).equals(branch))
+              .findFirst()
+              .ifPresent(otherId -> action.accept(other, otherId));
+        }
+      }
+    }
     launches.listLaunches(id).stream()
         .filter(other -> other.getBranchIds().contains(branchId))
         .forEach(other -> action.accept(other, branchId));

@@ -1,12 +1,17 @@
 package dev.fenceline.gateway.api;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.BranchId;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.gateway.http.Problem;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.json.EffectJson;
+import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.runtime.Scheduler;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -54,16 +59,22 @@ final class LaunchRegistry {
   /**
    * A launch's name and first branches, and what it counts against the budget.
    *
+   * @param initialDigest covers the effects of its first branches but, unlike their ids, no date
    * @param ambiguousIds its branches that a request has withdrawn from another launch only
-   * @param withdrawnIds the branches that a request has withdrawn from it
+   * @param withdrawnIds the branches whose latest withdrawal without a launch id has selected it
    */
   private record Usage(
       String launchId,
       List<BranchId> initialIds,
+      ByteString initialDigest,
       Set<BranchId> ambiguousIds,
       Set<BranchId> withdrawnIds,
       long launchBytes,
-      Map<BranchId, Integer> addedBranchBytes) {}
+      Map<BranchId, Integer> addedBranchBytes) {
+    boolean isRepetitionOf(Usage other) {
+      return initialIds.equals(other.initialIds) || initialDigest.equals(other.initialDigest);
+    }
+  }
 
   private final Scheduler scheduler;
   private final long maxBytes;
@@ -95,6 +106,7 @@ final class LaunchRegistry {
         new Usage(
             launchId,
             launch.getBranchIds(),
+            computeEffectDigest(launch),
             new HashSet<>(),
             new HashSet<>(),
             launchBytes,
@@ -123,11 +135,20 @@ final class LaunchRegistry {
   void withdrawBranch(Decision launch, BranchId branchId) {
     launch.withdrawBranch(branchId);
     getUsage(launch).ambiguousIds().remove(branchId);
+    usedBytes -=
+        Objects.requireNonNullElse(getUsage(launch).addedBranchBytes().remove(branchId), 0);
+  }
+
+  /** Makes a repetition of a withdrawal without a launch id select {@code launch}. */
+  void recordWithdrawal(DecisionId id, Decision launch, BranchId branchId) {
+    for (Decision other : listLaunches(id)) {
+      if (getUsage(other).withdrawnIds().remove(branchId)) {
+        usedBytes -= WITHDRAWN_ID_BYTES;
+      }
+    }
     if (getUsage(launch).withdrawnIds().add(branchId)) {
       usedBytes += WITHDRAWN_ID_BYTES;
     }
-    usedBytes -=
-        Objects.requireNonNullElse(getUsage(launch).addedBranchBytes().remove(branchId), 0);
   }
 
   /** Withdraws a branch, or ends its launch if a commit has fixed that launch's branches. */
@@ -193,7 +214,8 @@ final class LaunchRegistry {
     if (!evictableLaunches.containsAll(launches)) {
       launches.removeIf(evictableLaunches::contains);
     }
-    if (launches.stream().map(launch -> getUsage(launch).initialIds()).distinct().count() > 1) {
+    if (!launches.stream()
+        .allMatch(launch -> getUsage(launch).isRepetitionOf(getUsage(launches.getFirst())))) {
       throw new Problem(
           409,
           "NOT_LAUNCHED",
@@ -261,6 +283,15 @@ final class LaunchRegistry {
       }
       closeLaunch(evictableLaunches.getFirst());
     }
+  }
+
+  private static ByteString computeEffectDigest(Decision launch) {
+    MessageDigest digest = Digests.startDigest(Digests.Domain.PART);
+    for (BranchId branchId : launch.getBranchIds()) {
+      digest.update(
+          Json.formatBytes(EffectJson.formatEffects(launch.getBranch(branchId).effects())));
+    }
+    return ByteString.copyFrom(digest.digest());
   }
 
   private static DecisionId getKey(Decision launch) {

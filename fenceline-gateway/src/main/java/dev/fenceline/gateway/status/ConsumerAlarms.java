@@ -43,7 +43,7 @@ final class ConsumerAlarms {
         // Only a group's first ledger shard gets status requests.
         if (ledgerShards.contains(consumer)
             && visitedGroups.add(group)
-            && report.ledger().isEmpty()) {
+            && !report.hasLedgerAnswered()) {
           unansweredGroups.add(group);
         } else if (checkStalled(consumer, report)) {
           stalledGroups.add(group);

@@ -20,12 +20,14 @@ import java.util.stream.Stream;
  * replicas' figures, which 2 liars among 5 cannot move outside the honest range.
  *
  * @param replicas by index; empty for a replica that did not answer
+ * @param hasLedgerAnswered also true if the shard has refused its status to this gateway
  */
 record GroupReport(
     int group,
     long timeNanos,
     List<Optional<ReplicaStatus>> replicas,
-    Optional<LedgerStatus> ledger) {
+    Optional<LedgerStatus> ledger,
+    boolean hasLedgerAnswered) {
   enum Health {
     HEALTHY,
     DEGRADED,

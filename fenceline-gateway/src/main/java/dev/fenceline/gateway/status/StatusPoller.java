@@ -7,11 +7,13 @@ import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.transport.NettyNode;
@@ -128,19 +130,27 @@ final class StatusPoller implements AutoCloseable {
                     ignoreFailure(
                         clients.replicas().getOperations().readStatus(group, index, true, timeout)))
             .toList();
-    CompletableFuture<Optional<LedgerStatus>> ledger =
+    CompletableFuture<LedgerStatus> ledger =
         clients.ledger().isConsumed(group)
-            ? ignoreFailure(clients.ledger().readStatus(group))
-            : CompletableFuture.completedFuture(Optional.empty());
+            ? clients.ledger().readStatus(group)
+            : CompletableFuture.completedFuture(null);
     return CompletableFuture.allOf(replicas.toArray(CompletableFuture[]::new))
-        .thenCombine(
-            ledger,
-            (_, ledgerStatus) ->
+        .thenCompose(_ -> ledger)
+        .handle(
+            (status, failure) ->
                 new GroupReport(
                     group,
                     timeNanos,
                     replicas.stream().map(CompletableFuture::join).toList(),
-                    ledgerStatus));
+                    Optional.ofNullable(status),
+                    status != null || isPermissionDenied(failure)));
+  }
+
+  /** A shard refuses its status to a coordinator that lacks a terminal of the group. */
+  private static boolean isPermissionDenied(@Nullable Throwable failure) {
+    return failure != null
+        && failure.getCause() instanceof RefusalException refusal
+        && refusal.getRefusal().getCode() == ErrorCode.PERMISSION_DENIED;
   }
 
   private static <T> CompletableFuture<Optional<T>> ignoreFailure(CompletableFuture<T> future) {

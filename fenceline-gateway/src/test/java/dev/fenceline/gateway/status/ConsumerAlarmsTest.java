@@ -99,7 +99,8 @@ class ConsumerAlarmsTest {
                 IntStream.range(0, Quorums.GROUP_SIZE)
                     .mapToObj(index -> Optional.of(status).filter(_ -> index < activeCount))
                     .toList(),
-                ledger));
+                ledger,
+                ledger.isPresent()));
     return alarms.updateAlarms(reports);
   }
 }

@@ -34,7 +34,7 @@ class GroupReportTest {
       }
       replicas.add(Optional.of(status.build()));
     }
-    assertThat(new GroupReport(0, 0, replicas, Optional.empty()).getHealth(false))
+    assertThat(new GroupReport(0, 0, replicas, Optional.empty(), false).getHealth(false))
         .isEqualTo(expected);
   }
 
@@ -64,7 +64,7 @@ class GroupReportTest {
             .mapToObj(index -> Optional.of(index < unreadyCount ? unready : ready))
             .toList();
 
-    assertThat(new GroupReport(0, 0, replicas, Optional.empty()).getHealth(false))
+    assertThat(new GroupReport(0, 0, replicas, Optional.empty(), false).getHealth(false))
         .isEqualTo(expected);
   }
 
@@ -85,7 +85,7 @@ class GroupReportTest {
         IntStream.range(0, Quorums.GROUP_SIZE)
             .mapToObj(index -> Optional.of(status).filter(_ -> index < activeCount))
             .toList();
-    List<GroupReport> reports = List.of(new GroupReport(0, 0, replicas, Optional.empty()));
+    List<GroupReport> reports = List.of(new GroupReport(0, 0, replicas, Optional.empty(), false));
 
     assertThat(
             StatusJson.formatStatus(config, reports, List.of(), forks)

@@ -1,0 +1,125 @@
+package dev.fenceline.cli.gateway;
+
+import static dev.fenceline.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.fenceline.cli.cluster.LocalCluster;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.json.Json;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A gateway that is granted 1 of its group's 2 terminals, in a cluster with dates of 1 s. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LimitedGatewayIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  private LocalCluster cluster;
+  private GatewayCaller gateway;
+
+  @BeforeAll
+  void startCluster(@TempDir Path root) throws Exception {
+    runCommand(
+            "cluster",
+            "init",
+            "--directory",
+            root,
+            "--groups=1",
+            "--terminals=2",
+            "--coordinators=1",
+            "--base-port=0",
+            "--grant=0=T01",
+            "--set=date_granularity_seconds=1")
+        .getOutput();
+    cluster = new LocalCluster(ClusterDirectory.open(root));
+    cluster.start();
+    gateway =
+        GatewayCaller.fromStatus(
+            runCommand("cluster", "status", "--directory", root, "--json").parseOutput());
+  }
+
+  @AfterAll
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void reportsALedgerShardAsSilentOnlyWhileItIsDown() throws Exception {
+    await().atMost(TIMEOUT).untilAsserted(() -> assertThat(readAlarms()).isEqualTo("[]"));
+
+    cluster.killMember(Principal.ofConsumer(0));
+
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() -> assertThat(readAlarms()).contains("consumer-0 does not answer"));
+  }
+
+  @Test
+  void treatsALaunchThatIsRetriedOnTheNextDateAsOneLaunch() throws Exception {
+    JsonNode first = launchBranches("retried", "a", "b");
+    long launchSecond = Instant.now().getEpochSecond();
+    await().until(() -> Instant.now().getEpochSecond() > launchSecond + 1);
+    JsonNode retry = launchBranches("retried", "a", "b");
+    assertThat(retry.at("/branches/0/branch_id")).isNotEqualTo(first.at("/branches/0/branch_id"));
+
+    withdrawFirstBranch("retried", retry);
+
+    String path = "/v1/decisions/branches?home=T01/quay-1&date=today&name=retried";
+    assertThat(gateway.getJson(path).findValues("branch_id"))
+        .containsExactly(retry.at("/branches/1/branch_id"));
+    assertThat(
+            gateway
+                .getJson(path + "&launch_id=" + first.get("launch_id").asText())
+                .findValues("branch_id"))
+        .containsExactly(first.at("/branches/1/branch_id"));
+  }
+
+  private String readAlarms() throws IOException {
+    return gateway.getJson("/v1/status").get("alarms").toString();
+  }
+
+  private JsonNode launchBranches(String name, String... berths) throws IOException {
+    ObjectNode request = createDecision(name);
+    for (String berth : List.of(berths)) {
+      request
+          .withArrayProperty("branches")
+          .addObject()
+          .putArray("effects")
+          .addObject()
+          .put("op", "post_ledger_line")
+          .put("resource", "T01/quay-1/" + berth)
+          .put("amount", 1)
+          .put("memo", "fee");
+    }
+    return gateway.postJson("/v1/decisions/launch", request, 200);
+  }
+
+  private void withdrawFirstBranch(String name, JsonNode launch) throws IOException {
+    gateway.postJson(
+        "/v1/decisions/withdraw-branch",
+        createDecision(name).set("branch_id", launch.at("/branches/0/branch_id")),
+        200);
+  }
+
+  private static ObjectNode createDecision(String name) {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("home", "T01/quay-1")
+        .put("date", "today")
+        .put("name", name);
+  }
+}
