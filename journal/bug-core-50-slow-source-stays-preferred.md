@@ -14,6 +14,7 @@ only when they reach its checkpoint, or when it has found none in 3 s.
 **Other transfers.** Snapshots and history ask all sources in parallel, with a fixed timeout of 2 s for a chunk. A consumer's deadline is for reaching the proven head, not for one page. Neither changed.
 
 **Tests.** `FaultySourceTests` (5 cases, each times out without the fix), `SnapshotTransferTest.finishesWhileSingleBlocksBelowItsCheckpointCommit`,
+`CatchUpScenarioTest.installsChangesWhileASlowSourceSuppliesEarlierBlocks`, which compares the stored rows after commits during a download,
 and `StreamConsumerTest.leavesSourcesThatSendOneProvenBlockJustBeforeEachTimeout`, which passed before too.
 `LimitedBandwidthTests.replacesASlowSourceAfterTheOwnLinkRecovers` waited for 3 successive requests to one source, which a slow link no longer produces. It now waits for 4 requests without a duplicate,
 keeps its limit of 35 s, and still takes 98 s without the fix. In the tester's script the group commits after 2 s. The script of [the flood](bug-core-31-catch-up-floods-limited-link.md) commits after 35 s with 42 MB received, against 36 s and 43 MB.

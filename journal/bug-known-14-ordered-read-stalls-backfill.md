@@ -15,6 +15,10 @@ one liar could then block every ordered read of history, and a restore's import.
 The certified block cannot be dropped, since it may have committed. Its receipt covers the read's answer, so the fifth commit vote needs that history, or must sign a result that the replica has not computed.
 Signing a receipt that 3 peers have signed would be safe for agreement, but reads and launches rely on a voter having executed what it voted for. That design was not built.
 
+Fetching only the blocks that the read needs was examined from the code, and not built either. A block is checked once, before its parent may have run, and a missing row at execution stops the replica.
+A page of history starts at the first version that is not pruned, so a block in between can move it. The set that stays sufficient is every block of the resource from the requested version up to the boundary,
+which for a busy resource is most of the backfill. An exact set needs an execution that can wait for a row. So a fix is possible, with changes to the engine and to consensus.
+
 **Test.** `CatchUpScenarioTest.keepsItsLeaderDuringRepeatedReadsThatNoQuorumCanExecute`. `commitsDuringABackfillBehindACertifiedReadOfMissingHistory` is expected to fail,
 and `commitsAfterTheBackfillBehindACertifiedReadOfMissingHistory` shows that the stall ends.
 

@@ -33,8 +33,10 @@ import dev.fenceline.testkit.byzantine.FaultyBehavior;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,6 +87,59 @@ final class CatchUpScenarioTest {
 
     assertThat(chunkSizes.values().stream().mapToLong(size -> size).sum())
         .isBetween(1L, sumStateBytes() / 4);
+  }
+
+  @Test
+  void installsChangesWhileASlowSourceSuppliesEarlierBlocks() {
+    startGroup(
+        PLAN.withSetting(Setting.RETAINED_LOG_BYTES, 1 << 26)
+            .withSetting(Setting.SNAPSHOT_CHUNK_BYTES, 12_000),
+        20);
+    recipient.kill();
+    scenario.commitCommands(0, 1_500, Duration.ofMillis(20));
+    List<Scenario.HeldFrame> held = new ArrayList<>();
+    Set<Frame> releasedFrames = new HashSet<>();
+    Runnable stopHolding =
+        scenario.holdFrames(
+            held,
+            (_, _, frame) ->
+                (frame.getConsensus().getPage().getBlocksCount() > 0
+                        || frame.getSnapshot().hasChunk())
+                    && !releasedFrames.contains(frame));
+    recipient.start();
+
+    // Replica 3 supplies the blocks. The others' pages claim that the blocks are discarded.
+    Set<Long> sequencesDuringDownload = new HashSet<>();
+    Set<Long> firstChangedSequences = new HashSet<>();
+    for (int step = 0; scenario.cluster.getMonitor().getSnapshotCount() == 0; step++) {
+      assertThat(step).isLessThan(200);
+      scenario.cluster.runFor(Duration.ofMillis(step % 2 == 0 ? 100 : 50));
+      List<Scenario.HeldFrame> frames = List.copyOf(held);
+      held.clear();
+      for (Scenario.HeldFrame next : frames) {
+        Frame.Builder frame = next.frame().toBuilder();
+        if (frame.hasSnapshot()) {
+          firstChangedSequences.add(frame.getSnapshot().getFirstSequence());
+          sequencesDuringDownload.add(recipient.getStatus().getCommittedSequence());
+        } else if (next.sender().index() != 3) {
+          frame.getConsensusBuilder().getPageBuilder().clearBlocks().setIsDiscarded(true);
+        } else if (step % 2 == 0) {
+          held.add(next);
+          continue;
+        }
+        releasedFrames.add(frame.build());
+        scenario.sendFrame(
+            scenario.cluster.getReplica(0, next.sender().index()),
+            List.of(recipient),
+            frame.build());
+      }
+    }
+    stopHolding.run();
+    scenario.commitCommands(0, 5, PAUSE);
+
+    scenario.awaitSettlement();
+    assertThat(sequencesDuringDownload).hasSizeGreaterThan(1);
+    assertThat(firstChangedSequences).as("the download never restarts").hasSize(1);
   }
 
   @Test
