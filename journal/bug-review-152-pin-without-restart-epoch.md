@@ -5,11 +5,15 @@ Seen once by a model-run fixer, and confirmed by a test. Build 834f8e4 restored 
 
 **Cause.** The fix of ops/2 put the restart epoch into new pins. An older pin has none, so its sequence applied to every epoch.
 
-**Fix.** The pin's hash authenticates its receipt, which declares the restores. If a pin's sequence excludes a proof, both offline verifiers and
-`accept-restore` look that receipt up in `D/receipts`, where `member rotate` saves it, and use its restart epoch. The replicas' rule is unchanged.
+**Fix.** The first fix took the restart epoch from the saved pinned receipt. That failed without the receipt, and for a pin of the cut (ops/25), which
+declares no restore: `accept-restore` then refused the external service's record too. `OlderPins` now also takes the restores in the membership log, those with the
+operator's signature in any saved receipt, and in `accept-restore` those that a group certifies. One counts if it precedes the replacement, or has its cut at the pin,
+unless a saved child of the pinned receipt shows that the keys changed before it. `certificate verify`, `audit`, `accept-restore` and the Node.js verifier apply this. The replicas' rule is unchanged.
 
-**Test.** `RestoredReceiptsIT.takesTheRestartEpochOfAnOlderPinFromItsSavedReceipt`, and `certificate.test.mjs`.
+Without any of these, a lost block and one that retired keys have signed above the pin give a verifier the same input. It then prints `UNDECIDED`,
+and `accept-restore` leaves the group suspended. New pins always have the field, so that 0 means "no restore" and their verdict stays `INVALID`.
 
-**Cost.** One scan of the receipts for each certificate that would have been refused. The refusal remains without the pinned receipt, and for an
-older pin of the cut itself (ops/25), whose receipt declares no restore. `audit` still skips such a certificate with a warning.
-`RestoredReceiptsIT.verifiesALostCertificateAfterAnOlderPinOfTheCut` and `verifiesALostCertificateAfterAnOlderPinWithoutItsReceipt` are expected to fail.
+**Test.** `OlderPinsIT`, and `certificate.test.mjs`.
+
+**Cost.** Three scans of the receipts for each older pin that excludes a proof, and 2 bytes in a pin. If a later restore has its cut exactly at an older pin and
+the next receipt is not saved, a block that the group dropped above that pin passes like one below it (limit/1).

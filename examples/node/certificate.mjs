@@ -3,7 +3,7 @@ import { createHash } from "node:crypto";
 import { isDeepStrictEqual } from "node:util";
 import { verifySignature } from "./ed25519.mjs";
 import { narrowInteger } from "./json.mjs";
-import { listReplacements } from "./membership.mjs";
+import { listReplacements, listRestores } from "./membership.mjs";
 import { Message } from "./protobuf.mjs";
 import { encodeBranch, findWinner } from "./votes.mjs";
 
@@ -11,6 +11,7 @@ import { encodeBranch, findWinner } from "./votes.mjs";
  * @typedef {object} Cluster The parts of cluster.json that verification uses.
  * @property {number} version
  * @property {string} cluster_id
+ * @property {{public_key: string, retired_public_keys?: string[]}} operator
  * @property {{bytes: string}[]} [changes]
  * @property {(group: number) => Iterable<Buffer>} [readReceipts] The caller adds it, if it has any.
  * @property {(digest: string) => Iterable<string>} [readLostReceipts] Likewise.
@@ -33,6 +34,9 @@ const CLAIMS = [
   "date",
   "name",
 ];
+
+/** The cluster file and the saved receipts show neither that a certificate counts nor that it does not. */
+export class UndecidedError extends Error {}
 
 /**
  * Returns the certified fields, or throws an error that names the failed step.
@@ -244,7 +248,7 @@ function verifyKeySet(cluster, group, proof) {
   checkCondition(
     BigInt.asUintN(64, receipt.getInt64(3)) < pin.getInt64(3) ||
       epoch < pin.getInt64(5) ||
-      epoch < readPinnedRestartEpoch(cluster, group, pin),
+      (!pin.hasInteger(5) && isLostBeforePin(cluster, group, pin, receipt)),
     `the keys of epoch=${epoch} end with another receipt, at sequence=${pin.getInt64(3)}`,
   );
   if (new Set(later.map(({ index }) => index)).size >= 3) {
@@ -258,7 +262,7 @@ function verifyKeySet(cluster, group, proof) {
   for (const saved of listSavedReceipts(cluster, group)) {
     checkCondition(
       saved.sequence !== receipt.getInt64(3) ||
-        !saved.restores.equals(restores) ||
+        !Buffer.concat(saved.restoreList).equals(restores) ||
         saved.bytes.equals(signed) ||
         !linksToPin(cluster, group, saved.bytes),
       `the pinned history of group=${group} has another receipt at sequence=${saved.sequence}`,
@@ -268,16 +272,56 @@ function verifyKeySet(cluster, group, proof) {
 }
 
 /**
- * A pin from before rules version 3 has no restart epoch, but its saved receipt declares one.
- * @type {(cluster: Cluster, group: number, pin: Message) => bigint}
+ * A pin from before rules version 3 does not say whether a restore before it has lost `receipt`.
+ * @type {(cluster: Cluster, group: number, pin: Message, receipt: Message) => boolean}
  */
-function readPinnedRestartEpoch(cluster, group, pin) {
-  for (const { bytes } of listSavedReceipts(cluster, group)) {
-    if (computeHash(TAG.RECEIPT, bytes).equals(pin.getBytes(4))) {
-      return new Message(new Message(bytes).listBytes(9).at(-1) ?? Buffer.alloc(0)).getInt64(1);
-    }
+function isLostBeforePin(cluster, group, pin, receipt) {
+  const epoch = BigInt.asUintN(64, receipt.getInt64(4));
+  /** @type {Set<string>} */
+  const declared = new Set();
+  let hasEndedAtPin = false;
+  for (const saved of listSavedReceipts(cluster, group)) {
+    const followsRestore = epoch < saved.restartEpoch;
+    if (followsRestore && computeHash(TAG.RECEIPT, saved.bytes).equals(pin.getBytes(4)))
+      return true;
+    hasEndedAtPin ||=
+      !followsRestore && saved.parentHash.equals(pin.getBytes(4)) && saved.epoch >= pin.getInt64(2);
+    for (const restore of saved.restoreList) declared.add(restore.toString("hex"));
   }
-  return 0n;
+  const losses = [...declared]
+    .flatMap((hex) => verifyRestore(cluster, group, Buffer.from(hex, "hex")))
+    .concat(listRestores(cluster.changes ?? [], group))
+    .filter((each) => epoch < each.restartEpoch && receipt.getInt64(3) > each.keptSequence);
+  if (losses.some(({ restartEpoch }) => restartEpoch <= pin.getInt64(2))) return true;
+  if (hasEndedAtPin) return false;
+  if (losses.some(({ keptSequence }) => keptSequence === pin.getInt64(3))) return true;
+  throw new UndecidedError(
+    `the keys of epoch=${epoch} end with another receipt, at sequence=${pin.getInt64(3)}, unless a restore before that pin has lost this block; neither the cluster file nor the saved receipts show that`,
+  );
+}
+
+/**
+ * Returns the restore in `bytes` if it has the operator's signature, and otherwise nothing.
+ * @type {(cluster: Cluster, group: number, bytes: Buffer) => import("./membership.mjs").Restore[]}
+ */
+function verifyRestore(cluster, group, bytes) {
+  const restore = new Message(bytes);
+  const [restartEpoch, keptSequence] = [restore.getInt64(1), restore.getInt64(2)];
+  const numbers = Buffer.alloc(20);
+  numbers.writeUInt32BE(group);
+  numbers.writeBigInt64BE(restartEpoch, 4);
+  numbers.writeBigInt64BE(keptSequence, 12);
+  const content = Buffer.concat([
+    Buffer.from("fenceline/1/restore\0"),
+    Buffer.from(cluster.cluster_id, "hex"),
+    numbers,
+    restore.getBytes(3),
+  ]);
+  const { public_key: key, retired_public_keys: retiredKeys = [] } = cluster.operator;
+  const isSigned = [key, ...retiredKeys].some((each) =>
+    verifySignature(Buffer.from(each, "hex"), content, restore.getBytes(4)),
+  );
+  return isSigned ? [{ restartEpoch, keptSequence }] : [];
 }
 
 /** @type {(cluster: Cluster, group: number, receipt: Buffer) => boolean} */
@@ -331,8 +375,15 @@ function* listSavedReceipts(cluster, group) {
   for (const bytes of cluster.readReceipts?.(group) ?? []) {
     try {
       const receipt = new Message(bytes);
-      const restores = Buffer.concat(receipt.listBytes(9));
-      yield { bytes, restores, sequence: receipt.getInt64(3), parentHash: receipt.getBytes(8) };
+      const restoreList = receipt.listBytes(9);
+      yield {
+        bytes,
+        restoreList,
+        restartEpoch: receipt.listMessages(9).at(-1)?.getInt64(1) ?? 0n,
+        sequence: receipt.getInt64(3),
+        epoch: receipt.getInt64(4),
+        parentHash: receipt.getBytes(8),
+      };
     } catch {
       // A damaged line breaks only the chains that need its receipt.
     }

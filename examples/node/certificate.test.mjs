@@ -3,7 +3,7 @@ import { createHash, generateKeyPairSync, sign } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
-import { findGroup, verifyCertificate, verifyDocument } from "./certificate.mjs";
+import { findGroup, UndecidedError, verifyCertificate, verifyDocument } from "./certificate.mjs";
 import { parseJson } from "./json.mjs";
 import { listReplacements } from "./membership.mjs";
 import { Message } from "./protobuf.mjs";
@@ -244,6 +244,55 @@ test("takes the restart epoch of a pin that has none from the pinned receipt", (
   assert.throws(
     () => verifyWithReceipts(unrestored, [restored, unrestored]),
     /end with another receipt/,
+  );
+});
+
+test("decides by signed restores whether a pin without a restart epoch follows a loss", () => {
+  const changed = readVectorFile("replaced-keys/cluster.json");
+  const certificate = readVectorFile("replaced-keys/vectors.json").valid.one_retired_key;
+  const { publicKey, privateKey } = generateKeyPairSync("ed25519");
+  const key = publicKey.export({ type: "spki", format: "der" }).subarray(-32).toString("hex");
+  const pinnedHash = Buffer.alloc(32, 1);
+  // The pin has sequence=1 and start_epoch=16382, and each restore restart_epoch=16383.
+  const pin = Buffer.concat([Buffer.of(0x10, 0xfe, 0x7f, 0x18, 1), encodeField(4, pinnedHash)]);
+  /** @type {(changes: Buffer[], saved: Buffer[]) => unknown} */
+  const verifyWith = (changes, saved) =>
+    verifyCertificate(
+      {
+        ...changed,
+        operator: { ...changed.operator, retired_public_keys: [key] },
+        changes: changed.changes.concat(
+          changes.map((change) => ({ bytes: encodeField(1, change).toString("base64") })),
+        ),
+        readReceipts: () => saved,
+      },
+      certificate,
+    );
+  const content = Buffer.concat([
+    Buffer.from("fenceline/1/restore\0"),
+    Buffer.from(`${changed.cluster_id}000000000000000000003fff0000000000000001`, "hex"),
+  ]);
+  /** @type {(signature: Buffer) => Buffer} */
+  const declareRestore = (signature) =>
+    encodeField(9, Buffer.of(0x08, 0xff, 0x7f, 0x10, 1), encodeField(4, signature));
+  const olderPin = encodeField(4, pin);
+  const cutAtPin = encodeField(6, Buffer.of(0x10, 0xff, 0x7f, 0x18, 1));
+  const cutBelowPin = encodeField(6, Buffer.of(0x10, 0xff, 0x7f));
+  const earlierRestore = encodeField(6, Buffer.of(0x10, 0xfd, 0x7f));
+  const child = Buffer.concat([Buffer.of(0x20, 0xfe, 0x7f), encodeField(8, pinnedHash)]);
+  /** @type {(error: unknown) => boolean} */
+  const isInvalid = (error) => !(error instanceof UndecidedError) && /end with/.test(`${error}`);
+
+  verifyWith([olderPin, earlierRestore], []);
+  verifyWith([olderPin, cutAtPin], []);
+  verifyWith([olderPin], [declareRestore(sign(null, content, privateKey))]);
+  assert.throws(() => verifyWith([olderPin], [declareRestore(Buffer.alloc(64))]), UndecidedError);
+  assert.throws(() => verifyWith([olderPin], [declareRestore(Buffer.alloc(0))]), UndecidedError);
+  assert.throws(() => verifyWith([olderPin, cutBelowPin], []), UndecidedError);
+  assert.throws(() => verifyWith([olderPin, cutAtPin], [child]), isInvalid);
+  assert.throws(
+    () => verifyWith([encodeField(4, pin, Buffer.of(0x28, 0)), cutAtPin], []),
+    isInvalid,
   );
 });
 

@@ -26,3 +26,16 @@ export function listReplacements(changes, group) {
   }
   return replacements;
 }
+
+/** @typedef {{restartEpoch: bigint, keptSequence: bigint}} Restore */
+
+/**
+ * Lists the accepted restores of `group`.
+ * @type {(changes: {bytes: string}[], group: number) => Restore[]}
+ */
+export function listRestores(changes, group) {
+  return changes
+    .flatMap(({ bytes }) => new Message(Buffer.from(bytes, "base64")).getMessage(1).listMessages(6))
+    .filter((restore) => restore.getUint32(1) === group)
+    .map((restore) => ({ restartEpoch: restore.getInt64(2), keptSequence: restore.getInt64(3) }));
+}

@@ -1,7 +1,7 @@
 #!/usr/bin/env node
 import { readFileSync } from "node:fs";
 import { dirname } from "node:path";
-import { verifyDocument } from "./certificate.mjs";
+import { UndecidedError, verifyDocument } from "./certificate.mjs";
 import { parseJson } from "./json.mjs";
 import { readLostReceipts, readReceipts } from "./receipts.mjs";
 
@@ -22,6 +22,7 @@ try {
     JSON.stringify(fields, (_, value) => (typeof value === "bigint" ? String(value) : value), 2),
   );
 } catch (error) {
-  console.log(`INVALID: ${/** @type {Error} */ (error).message}`);
+  const verdict = error instanceof UndecidedError ? "UNDECIDED" : "INVALID";
+  console.log(`${verdict}: ${/** @type {Error} */ (error).message}`);
   process.exitCode = 1;
 }

@@ -2,6 +2,7 @@ package dev.fenceline.cli.audit;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.cli.verify.OlderPins;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
@@ -90,7 +91,9 @@ final class Auditor {
         };
     ClusterConfig config = directory.getConfig();
     membership = new Membership(config);
-    verifier = new CertificateVerifier(membership, Ed25519Keyring.createVerifier(config));
+    verifier =
+        new CertificateVerifier(membership, Ed25519Keyring.createVerifier(config))
+            .withOlderPinCheck(new OlderPins(directory));
     detector = new ForkDetector(verifier, _ -> {}, RECEIPT_WINDOW, OUTCOME_WINDOW);
     detector.setIncompleteEvidenceListener(incompleteEvidence::add);
   }
@@ -179,7 +182,9 @@ final class Auditor {
           .forEach(part -> addProof(source, part.getProof()));
       detector.observeOutcome(certificate, verdict);
     } catch (InvalidCertificateException exception) {
-      warnings.accept(source + " has an invalid certificate: " + exception.getMessage());
+      warnings.accept(
+          "%s has an %s certificate: %s"
+              .formatted(source, exception.getVerdict(), exception.getMessage()));
     }
   }
 
@@ -392,7 +397,9 @@ final class Auditor {
       proofCount++;
       return true;
     } catch (InvalidCertificateException exception) {
-      warnings.accept(source + " has an invalid proof: " + exception.getMessage());
+      warnings.accept(
+          "%s has an %s proof: %s"
+              .formatted(source, exception.getVerdict(), exception.getMessage()));
       return false;
     }
   }

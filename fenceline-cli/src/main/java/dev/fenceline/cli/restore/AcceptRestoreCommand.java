@@ -3,6 +3,7 @@ package dev.fenceline.cli.restore;
 import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.cli.restore.RestoreSession.Inspection;
 import dev.fenceline.cli.verify.CertificateFiles;
+import dev.fenceline.cli.verify.KnownRestores;
 import dev.fenceline.cli.verify.LostReceipts;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterDirectory;
@@ -11,10 +12,10 @@ import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Restore;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicBoolean;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -81,40 +82,50 @@ public final class AcceptRestoreCommand implements Callable<Integer> {
                   "warning: the files are not imported, because the group has already resumed");
         }
         acceptance.repeatAcceptance();
-        recordLostCertificates(
-            directory.getRoot(), access, restored.receipt(), files, spec.commandLine().getErr());
+        if (!files.isEmpty()) {
+          recordLostCertificates(
+              directory, access, restored.receipt(), files, spec.commandLine().getErr());
+        }
         output.printf("The restore is already accepted, and group %d has resumed.%n", group);
       }
     }
     return 0;
   }
 
-  /** Keeps the given certificates of lost blocks verifiable after their key set expires. */
+  /**
+   * Keeps the given certificates of lost blocks verifiable after their key set expires, and marks
+   * each restore that has lost one of them as recorded.
+   */
   static void recordLostCertificates(
-      Path clusterRoot,
+      ClusterDirectory directory,
       HolderAccess access,
       Receipt head,
       CertificateFiles files,
       PrintWriter warnings)
       throws IOException {
-    var hasValidCertificate = new AtomicBoolean();
-    try (var lostReceipts = new LostReceipts(clusterRoot, head.getGroup())) {
+    Receipt completeHead =
+        KnownRestores.addRestores(directory.withConfig(access.getVerifier().getConfig()), head);
+    Set<Long> restartEpochs = new TreeSet<>();
+    try (var lostReceipts = new LostReceipts(directory.getRoot(), head.getGroup())) {
       files.visitCertificates(
           (source, certificate) -> {
             try {
               access.verifySavedCertificate(certificate);
-              lostReceipts.addCertificate(head, certificate);
-              hasValidCertificate.set(true);
+              restartEpochs.addAll(lostReceipts.addCertificate(completeHead, certificate));
             } catch (InvalidCertificateException exception) {
               warnings.printf(
-                  "warning: %s has an invalid certificate: %s%n", source, exception.getMessage());
+                  "warning: %s has an %s certificate: %s%n",
+                  source, exception.getVerdict(), exception.getMessage());
             }
           });
-      if (hasValidCertificate.get()) {
-        for (Restore restore : head.getRestoresList()) {
-          lostReceipts.addRestore(restore.getRestartEpoch());
-        }
+      for (long restartEpoch : restartEpochs) {
+        lostReceipts.addRestore(restartEpoch);
       }
+    }
+    if (restartEpochs.isEmpty()) {
+      warnings.printf(
+          "warning: nothing is recorded, because no file has a valid certificate of a lost block of group=%d%n",
+          head.getGroup());
     }
   }
 

@@ -314,7 +314,9 @@ public final class LossSurvey {
     try {
       certified = session.access.verifySavedCertificate(certificate);
     } catch (InvalidCertificateException exception) {
-      report.addUnreachable(source, "it has an invalid certificate: " + exception.getMessage());
+      report.addUnreachable(
+          source,
+          "it has an %s certificate: %s".formatted(exception.getVerdict(), exception.getMessage()));
       return;
     }
     report.lostReceipts.addCertificate(restored.receipt(), certificate);

@@ -3,6 +3,7 @@ package dev.fenceline.cli.restore;
 import dev.fenceline.cli.cluster.GroupStatuses;
 import dev.fenceline.cli.membership.RestorePublisher;
 import dev.fenceline.cli.verify.LinkedCertificates;
+import dev.fenceline.cli.verify.OlderPins;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.delivery.DeliveryException;
@@ -22,6 +23,7 @@ import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.Membership;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
@@ -48,6 +50,7 @@ final class NetworkHolderAccess implements HolderAccess, AutoCloseable {
 
   private final ClusterDirectory directory;
   private final Duration timeout;
+  private final OlderPins olderPins;
   private final CertificateVerifier verifier;
   private final FencelineClient client;
   private final LedgerClient ledger;
@@ -60,7 +63,8 @@ final class NetworkHolderAccess implements HolderAccess, AutoCloseable {
     this.directory = directory;
     this.timeout = timeout;
     clientNode = new NettyNode(directory, Principal.OPERATOR);
-    verifier = clientNode.getEnvironment().createVerifier();
+    olderPins = new OlderPins(directory);
+    verifier = clientNode.getEnvironment().createVerifier().withOlderPinCheck(olderPins);
     client =
         NettyClients.startClient(
             clientNode, directory.getRoot(), ClientOptions.DEFAULTS.withTimeout(timeout));
@@ -82,7 +86,14 @@ final class NetworkHolderAccess implements HolderAccess, AutoCloseable {
 
   @Override
   public CompletableFuture<Certificate> submitStep(int group, RestoreRequest step) {
-    return client.getOperations().submitRestoreStep(group, step);
+    return client
+        .getOperations()
+        .submitRestoreStep(group, step)
+        .thenApply(
+            reply -> {
+              olderPins.addHead(Restores.parseSignedReceipt(reply.getProof()));
+              return reply;
+            });
   }
 
   @Override

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -133,7 +134,11 @@ public final class CertificateCommand {
           .properties()
           .forEach(field -> output.println("  " + field.getKey() + ": " + field.getValue()));
       return 0;
-    } catch (InvalidCertificateException | IllegalArgumentException exception) {
+    } catch (InvalidCertificateException exception) {
+      output.println(
+          exception.getVerdict().toUpperCase(Locale.ROOT) + ": " + exception.getMessage());
+      return 1;
+    } catch (IllegalArgumentException exception) {
       output.println("INVALID: " + exception.getMessage());
       return 1;
     }
@@ -178,7 +183,9 @@ public final class CertificateCommand {
   private static void verifyLinkedCertificate(ClusterDirectory directory, Certificate certificate)
       throws IOException, InvalidCertificateException {
     ClusterConfig config = directory.getConfig();
-    var verifier = new CertificateVerifier(config, Ed25519Keyring.createVerifier(config));
+    var verifier =
+        new CertificateVerifier(config, Ed25519Keyring.createVerifier(config))
+            .withOlderPinCheck(new OlderPins(directory));
     LinkedCertificates.verifyCertificate(directory, verifier, certificate);
     LinkedCertificates.checkNotDropped(directory, certificate);
   }

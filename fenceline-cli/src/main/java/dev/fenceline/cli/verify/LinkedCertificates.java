@@ -9,9 +9,7 @@ import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.Receipt;
-import dev.fenceline.protocol.wire.ReceiptPin;
 import java.io.IOException;
-import java.util.Objects;
 
 /** Verifies certificates of either format, with the saved receipts if a key set has expired. */
 public final class LinkedCertificates {
@@ -25,13 +23,7 @@ public final class LinkedCertificates {
     ClusterDirectory current = directory.withConfig(verifier.getConfig());
     for (Certificate part : VoteCertificates.splitCertificate(certificate)) {
       CommitProof proof = part.getProof();
-      try {
-        verifier.withExpiredKeys().verifyProof(proof);
-      } catch (InvalidCertificateException exception) {
-        if (!precedesPinnedRestore(current, Restores.parseSignedReceipt(proof))) {
-          throw exception;
-        }
-      }
+      verifier.withExpiredKeys().verifyProof(proof);
       if (verifier.hasExpiredKeys(proof)) {
         int group = Restores.parseSignedReceipt(proof).getGroup();
         if (!LostReceipts.isListed(current, group, proof.getReceipts(0))
@@ -41,25 +33,6 @@ public final class LinkedCertificates {
       }
     }
     return certified;
-  }
-
-  /**
-   * Returns whether {@code signed} is from before a restore that the pinned receipt of its key set
-   * declares. A pin from before rules version 3 lacks that restart epoch.
-   */
-  private static boolean precedesPinnedRestore(ClusterDirectory directory, Receipt signed)
-      throws IOException {
-    int group = signed.getGroup();
-    ReceiptPin pin =
-        directory
-            .getConfig()
-            .log()
-            .listReplacementsAfter(group, signed.getEpoch())
-            .getFirst()
-            .pin();
-    Receipt pinned =
-        new ReceiptFile(directory, group).findReceipt(Objects.requireNonNull(pin).getReceiptHash());
-    return Long.compareUnsigned(signed.getEpoch(), Restores.getRestartEpoch(pinned)) < 0;
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.server.storage.DurableFiles;
 import java.io.BufferedReader;
 import java.io.Closeable;
@@ -20,6 +21,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
@@ -75,18 +78,23 @@ public final class LostReceipts implements Closeable {
   /**
    * Records the blocks of a verified {@code certificate} that a restore of {@code head} lost. A
    * kept block counts too if its proof ends in a lost one, which leads to no pin.
+   *
+   * @return the restart epoch of the restore that lost each of them
    */
-  public void addCertificate(Receipt head, Certificate certificate) throws IOException {
+  public List<Long> addCertificate(Receipt head, Certificate certificate) throws IOException {
+    List<Long> restartEpochs = new ArrayList<>();
     for (Certificate part : VoteCertificates.splitCertificate(certificate)) {
       ByteString bytes = part.getProof().getReceipts(0);
       Receipt receipt = Receipt.parseFrom(bytes);
       Receipt signed = Restores.parseSignedReceipt(part.getProof());
       Receipt decisive = Restores.isProvisional(signed) ? receipt : signed;
-      if (receipt.getGroup() == group
-          && Restores.findLoss(head, decisive.getEpoch(), decisive.getSequence()) != null) {
+      Restore loss = Restores.findLoss(head, decisive.getEpoch(), decisive.getSequence());
+      if (receipt.getGroup() == group && loss != null) {
         addHash(Digests.computeDigest(Digests.Domain.RECEIPT, bytes));
+        restartEpochs.add(loss.getRestartEpoch());
       }
     }
+    return restartEpochs;
   }
 
   public void syncFile() throws IOException {

@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +40,7 @@ final class ReceiptFile {
   /** Holds two lines of the largest receipt. */
   private static final int TAIL_BYTES = 4096;
 
-  private record SavedReceipt(ByteString bytes, Receipt receipt) {
+  record SavedReceipt(ByteString bytes, Receipt receipt) {
     ByteString computeHash() {
       return Digests.computeDigest(Digests.Domain.RECEIPT, bytes);
     }
@@ -112,6 +113,17 @@ final class ReceiptFile {
       }
     }
     return hashes;
+  }
+
+  /** Visits the intact receipts in the order of the file. */
+  void visitReceipts(Consumer<SavedReceipt> visitor) throws IOException {
+    if (DurableFiles.isPresent(getPath())) {
+      try (BufferedReader reader = openReader()) {
+        for (SavedReceipt saved = readReceipt(reader); saved != null; saved = readReceipt(reader)) {
+          visitor.accept(saved);
+        }
+      }
+    }
   }
 
   /** Returns the default instance unless the receipt with {@code hash} is saved. */

@@ -3,11 +3,15 @@ package dev.fenceline.cli.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.cli.verify.CertificateFiles;
+import dev.fenceline.doubles.DigestKeyring;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateJson;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.Receipt;
-import dev.fenceline.protocol.wire.Restore;
+import dev.fenceline.protocol.wire.SignedChange;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -21,10 +25,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class LostReceiptRecordTest {
+  @TempDir Path directory;
+
+  private final EngineCluster cluster = new EngineCluster();
+
   @Test
-  void recordsTheLostReceiptsOfTheExternalServiceAndOfCertificates(@TempDir Path directory)
-      throws IOException {
-    var cluster = new EngineCluster();
+  void recordsTheLostReceiptsOfTheExternalServiceAndOfCertificates() throws IOException {
     var planner = new Planner(cluster);
     Planner.Run kept = planner.commitEffects(0, false, Planner.createLine(0));
     int keptSequence = cluster.groups.get(0).blocks.size();
@@ -43,29 +49,73 @@ class LostReceiptRecordTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void marksARestoreAsRecordedOnlyAfterAValidCertificate(boolean isValid, @TempDir Path directory)
-      throws IOException {
-    var cluster = new EngineCluster();
-    Certificate.Builder certificate =
-        new Planner(cluster)
-            .commitEffects(0, false, Planner.createLine(0)).certificate.orElseThrow().toBuilder();
+  void marksARestoreAsRecordedOnlyAfterAValidCertificate(boolean isValid) throws IOException {
+    Certificate.Builder certificate = commitLine(0).toBuilder();
     if (!isValid) {
       certificate.getProofBuilder().clearSignatures();
     }
+
+    List<String> lines = recordCertificate(certificate.build(), createHead(0, 7));
+
+    assertThat(lines.contains("restart_epoch=7")).isEqualTo(isValid);
+  }
+
+  @Test
+  void marksNoRestoreForACertificateOfAnotherGroupOrOfAKeptBlock() throws IOException {
+    assertThat(recordCertificate(commitLine(1), createHead(0, 7))).isEmpty();
+    assertThat(recordCertificate(commitLine(0), createHead(100, 7))).isEmpty();
+  }
+
+  @Test
+  void marksOnlyTheRestoreThatHasLostTheBlock() throws IOException {
+    assertThat(recordCertificate(commitLine(0), createHead(0, 7, 8)))
+        .contains("restart_epoch=7")
+        .doesNotContain("restart_epoch=8");
+  }
+
+  @Test
+  void marksARestoreThatTheHeadNoLongerDeclares() throws IOException {
+    Planner.Run lost = new Planner(cluster).commitEffects(0, false, Planner.createLine(0));
+    SignedChange change =
+        MembershipChanges.signChange(
+            cluster.config,
+            new DigestKeyring(Principal.OPERATOR),
+            MembershipChanges.createRestoreChange(0, 7, 0));
+    cluster.setClusterFile(MembershipChanges.applyChanges(cluster.config, List.of(change)));
+    Receipt head = createHead(100, 11, 12, 13, 14, 15, 16, 17, 18);
+
+    assertThat(recordCertificate(lost.certificate.orElseThrow(), head))
+        .containsExactly("", formatReceiptHash(lost), "restart_epoch=7");
+  }
+
+  private Certificate commitLine(int group) {
+    return new Planner(cluster)
+        .commitEffects(group, false, Planner.createLine(group))
+        .certificate
+        .orElseThrow();
+  }
+
+  private static Receipt createHead(long keptSequence, long... restartEpochs) {
+    Receipt.Builder head = Receipt.newBuilder();
+    for (long restartEpoch : restartEpochs) {
+      head.addRestoresBuilder().setRestartEpoch(restartEpoch).setKeptSequence(keptSequence);
+    }
+    return head.build();
+  }
+
+  /** Returns the lines of the record. */
+  private List<String> recordCertificate(Certificate certificate, Receipt head) throws IOException {
     Path file =
         Files.writeString(
             directory.resolve("certificate.json"),
-            CertificateJson.formatCertificate(certificate.build()).toString());
-    var files = CommandLine.populateCommand(new CertificateFiles(), "--certificate=" + file);
-    Receipt head =
-        Receipt.newBuilder().addRestores(Restore.newBuilder().setRestartEpoch(7)).build();
-
+            CertificateJson.formatCertificate(certificate).toString());
     AcceptRestoreCommand.recordLostCertificates(
-        directory, cluster, head, files, new PrintWriter(Writer.nullWriter()));
-
-    List<String> lines =
-        Files.readAllLines(directory.resolve("restores/group-0-lost-receipts.txt"));
-    assertThat(lines.contains("restart_epoch=7")).isEqualTo(isValid);
+        ClusterDirectory.ofConfig(directory, cluster.config),
+        cluster,
+        head,
+        CommandLine.populateCommand(new CertificateFiles(), "--certificate=" + file),
+        new PrintWriter(Writer.nullWriter()));
+    return Files.readAllLines(directory.resolve("restores/group-0-lost-receipts.txt"));
   }
 
   private static String formatReceiptHash(Planner.Run run) {

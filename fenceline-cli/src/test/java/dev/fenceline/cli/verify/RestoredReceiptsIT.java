@@ -14,9 +14,12 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ReceiptPin;
+import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.testkit.fixture.SigningGroup;
 import java.io.IOException;
@@ -30,7 +33,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore has cut 40 blocks back to 2, and a key is replaced afterward. */
 class RestoredReceiptsIT extends ScriptedReplicasFixture {
@@ -51,66 +53,6 @@ class RestoredReceiptsIT extends ScriptedReplicasFixture {
         .hasMessageContaining("end with another receipt");
     pin.setRestartEpoch(restored.getBlock(3).receipt().getEpoch());
     assertThat(createVerifier(pin).verifyProof(lost).getSequence()).isEqualTo(30);
-  }
-
-  /** A pin from before rules version 3 has no restart epoch. */
-  @Test
-  void takesTheRestartEpochOfAnOlderPinFromItsSavedReceipt() throws Exception {
-    Certificate lost = commitDecision(group, "imported");
-    ReceiptPin.Builder pin = createPin(restored, restored.getHeadSequence());
-    Certificate late = commitDecision(restored.createFork(restored.getHeadSequence()), "late");
-    var verifier =
-        new CertificateVerifier(
-            replaceKey(directory.getConfig(), 6, pin, ByteString.EMPTY, 2 * getRestartEpoch()),
-            directory.loadKeyring(Principal.OPERATOR));
-    assertThatThrownBy(() -> LinkedCertificates.verifyCertificate(directory, verifier, lost))
-        .hasMessageContaining("end with another receipt");
-
-    sources.forEach(source -> source.setGroup(restored));
-    ReceiptDownload.saveReceipts(directory, Principal.OPERATOR, 0, Duration.ofMinutes(1));
-
-    assertThat(
-            LinkedCertificates.verifyCertificate(directory, verifier, lost).receipt().getSequence())
-        .isEqualTo(41);
-    assertThatThrownBy(() -> LinkedCertificates.verifyCertificate(directory, verifier, late))
-        .hasMessageContaining("end with another receipt");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Neither a pin from before rules version 3 nor the cut declares the restore",
-      withExceptions = AssertionError.class)
-  void verifiesALostCertificateAfterAnOlderPinOfTheCut() throws Exception {
-    Certificate lost = commitDecision(group, "imported");
-    var verifier =
-        new CertificateVerifier(
-            replaceKey(
-                directory.getConfig(),
-                6,
-                createPin(restored, 2),
-                ByteString.EMPTY,
-                getRestartEpoch()),
-            directory.loadKeyring(Principal.OPERATOR));
-    sources.forEach(source -> source.setGroup(restored));
-    ReceiptDownload.saveReceipts(directory, Principal.OPERATOR, 0, Duration.ofMinutes(1));
-
-    assertThatCode(() -> LinkedCertificates.verifyCertificate(directory, verifier, lost))
-        .doesNotThrowAnyException();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Only the receipt of a pin from before rules version 3 has its restart epoch",
-      withExceptions = AssertionError.class)
-  void verifiesALostCertificateAfterAnOlderPinWithoutItsReceipt() throws Exception {
-    Certificate lost = commitDecision(group, "imported");
-    ReceiptPin.Builder pin = createPin(restored, restored.getHeadSequence());
-    ClusterConfig config =
-        replaceKey(directory.getConfig(), 6, pin, ByteString.EMPTY, 2 * getRestartEpoch());
-    var verifier = new CertificateVerifier(config, directory.loadKeyring(Principal.OPERATOR));
-
-    assertThatCode(() -> LinkedCertificates.verifyCertificate(directory, verifier, lost))
-        .doesNotThrowAnyException();
   }
 
   @ParameterizedTest
@@ -165,6 +107,74 @@ class RestoredReceiptsIT extends ScriptedReplicasFixture {
       lostReceipts.addRestore(getRestartEpoch());
     }
     ExpiringReceipts.checkLostReceipts(rotated, replica);
+  }
+
+  @Test
+  void findsNoGapAfterTwoLostPinsBeforeAnyLaterPin() throws Exception {
+    ClusterDirectory rotated = loseTwoPins();
+    Principal replica = Principal.ofReplica(0, 2);
+
+    ExpiringReceipts.saveRequiredReceipts(rotated, replica, Duration.ofMinutes(1));
+
+    assertThatThrownBy(() -> ExpiringReceipts.checkLostReceipts(rotated, replica))
+        .hasMessageContaining("has no record of them");
+    try (var lostReceipts = new LostReceipts(root, 0)) {
+      lostReceipts.addRestore(getRestartEpoch());
+    }
+    ExpiringReceipts.checkLostReceipts(rotated, replica);
+    ClusterConfig expired =
+        replaceKey(rotated.getConfig(), 2, createPin(restored, restored.getHeadSequence()));
+    assertThat(
+            new ReceiptFile(directory.withConfig(expired), 0)
+                .linksToPin(group.getBlock(1).receiptBytes()))
+        .isTrue();
+  }
+
+  @Test
+  void findsAGapInTheKeptBlocksBeforeTwoLostPins() throws Exception {
+    ClusterDirectory rotated = loseTwoPins();
+    ReceiptDownload.saveReceipts(rotated, Principal.OPERATOR, 0, Duration.ofMinutes(1));
+    Path file = new ReceiptFile(rotated, 0).getPath();
+    List<String> lines = new ArrayList<>(Files.readAllLines(file));
+    lines.remove(2);
+    Files.write(file, lines);
+
+    assertThatThrownBy(
+            () ->
+                ExpiringReceipts.saveRequiredReceipts(
+                    rotated, Principal.ofReplica(0, 2), Duration.ofMinutes(1)))
+        .hasMessageContaining("has a gap after sequence=0");
+  }
+
+  private ClusterDirectory loseTwoPins() {
+    sources.forEach(source -> source.setGroup(restored));
+    return directory.withConfig(
+        replaceKey(
+            replaceKey(directory.getConfig(), 5, createPin(group, 20)), 6, createPin(group, 40)));
+  }
+
+  @Test
+  void needsTheRecordOfARestoreThatThePinnedReceiptNoLongerDeclares() throws Exception {
+    for (int count = 0; count < Restores.MAX_RESTORES_PER_RECEIPT; count++) {
+      restored.restoreInPlace(restored.getHeadSequence());
+    }
+    sources.forEach(source -> source.setGroup(restored));
+    ReceiptDownload.saveReceipts(directory, Principal.OPERATOR, 0, Duration.ofMinutes(1));
+    Receipt head = restored.getBlock(restored.getHeadSequence()).receipt();
+    ReceiptPin.Builder pin = createPin(restored, head.getSequence());
+    ClusterConfig config =
+        replaceKey(directory.getConfig(), 5, pin, ByteString.EMPTY, head.getEpoch() + 1);
+    ClusterDirectory rotated = directory.withConfig(replaceKey(config, 6, pin));
+    try (var lostReceipts = new LostReceipts(root, 0)) {
+      for (Restore restore : head.getRestoresList()) {
+        lostReceipts.addRestore(restore.getRestartEpoch());
+      }
+    }
+
+    assertThatThrownBy(() -> ExpiringReceipts.checkLostReceipts(rotated, Principal.ofReplica(0, 0)))
+        .hasMessageContaining("restart_epoch=" + getRestartEpoch());
+    assertThat(KnownRestores.addRestores(rotated, head).getRestores(0).getRestartEpoch())
+        .isEqualTo(getRestartEpoch());
   }
 
   @Test

@@ -44,6 +44,17 @@ public final class CertificateVerifier {
     boolean hasValidMac(int position, SignedStatement vote);
   }
 
+  /** Supplies what a pin from before rules version 3 omits: the restores that precede it. */
+  public interface OlderPinCheck {
+    /**
+     * Returns whether such a restore has lost the block of {@code signed}.
+     *
+     * @throws InvalidCertificateException if that is unknown
+     */
+    boolean isLostBeforePin(ClusterConfig config, ReceiptPin pin, Receipt signed)
+        throws InvalidCertificateException;
+  }
+
   /** A serialized proof. Unlike a message, it is hashed and compared by vectorized code. */
   @SuppressWarnings("ArrayRecordComponent")
   private record ProofKey(byte[] bytes, int generation) {
@@ -71,6 +82,7 @@ public final class CertificateVerifier {
 
   private final Membership membership;
   private final ReplacedKeys replacedKeys;
+  private final OlderPinCheck olderPinCheck;
   private final Keyring keyring;
 
   // The key includes the signatures. A cache keyed by receipt would accept a forged proof only on
@@ -82,14 +94,21 @@ public final class CertificateVerifier {
   }
 
   public CertificateVerifier(Membership membership, Keyring keyring) {
-    this(membership, keyring, new LinkedHashMap<>(), ReplacedKeys.UNEXPIRED_UP_TO_PIN);
+    this(
+        membership,
+        keyring,
+        new LinkedHashMap<>(),
+        ReplacedKeys.UNEXPIRED_UP_TO_PIN,
+        (config, pin, signed) -> false);
   }
 
   private CertificateVerifier(
       Membership membership,
       Keyring keyring,
       Map<ProofKey, Receipt> verifiedProofs,
-      ReplacedKeys replacedKeys) {
+      ReplacedKeys replacedKeys,
+      OlderPinCheck olderPinCheck) {
+    this.olderPinCheck = olderPinCheck;
     this.membership = membership;
     this.keyring = keyring;
     this.verifiedProofs = verifiedProofs;
@@ -99,7 +118,12 @@ public final class CertificateVerifier {
   /** Returns a verifier that shares this one's cache, for one generation of the same cluster. */
   public CertificateVerifier withConfig(ClusterConfig newConfig) {
     return new CertificateVerifier(
-        new Membership(newConfig), keyring, verifiedProofs, replacedKeys);
+        new Membership(newConfig), keyring, verifiedProofs, replacedKeys, olderPinCheck);
+  }
+
+  /** Returns a verifier that asks {@code check} before an older pin's sequence excludes a proof. */
+  public CertificateVerifier withOlderPinCheck(OlderPinCheck check) {
+    return new CertificateVerifier(membership, keyring, verifiedProofs, replacedKeys, check);
   }
 
   /**
@@ -107,12 +131,14 @@ public final class CertificateVerifier {
    * so the caller must establish by other means that the receipt is in the group's history.
    */
   public CertificateVerifier withExpiredKeys() {
-    return new CertificateVerifier(membership, keyring, verifiedProofs, ReplacedKeys.UP_TO_PIN);
+    return new CertificateVerifier(
+        membership, keyring, verifiedProofs, ReplacedKeys.UP_TO_PIN, olderPinCheck);
   }
 
   /** Returns a verifier for proofs that were verified and saved before their keys were replaced. */
   public CertificateVerifier withoutPins() {
-    return new CertificateVerifier(membership, keyring, verifiedProofs, ReplacedKeys.ALL);
+    return new CertificateVerifier(
+        membership, keyring, verifiedProofs, ReplacedKeys.ALL, olderPinCheck);
   }
 
   /** Returns whether an expired key set has signed {@code proof}. False if it is malformed. */
@@ -251,7 +277,8 @@ public final class CertificateVerifier {
       return;
     }
     if (Long.compareUnsigned(signed.getSequence(), pin.getSequence()) >= 0
-        && Long.compareUnsigned(signed.getEpoch(), pin.getRestartEpoch()) >= 0) {
+        && Long.compareUnsigned(signed.getEpoch(), pin.getRestartEpoch()) >= 0
+        && (pin.hasRestartEpoch() || !olderPinCheck.isLostBeforePin(getConfig(), pin, signed))) {
       throw new InvalidCertificateException(
           "the keys of epoch=%d end with another receipt, at sequence=%d"
               .formatted(signed.getEpoch(), pin.getSequence()));

@@ -7,4 +7,9 @@ public class InvalidCertificateException extends Exception {
   public InvalidCertificateException(String message) {
     super(message, null, false, false);
   }
+
+  /** Returns the adjective by which a message describes the certificate, after "an". */
+  public String getVerdict() {
+    return "invalid";
+  }
 }

@@ -1,0 +1,174 @@
+package dev.fenceline.cli.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.cli.CommandResult;
+import dev.fenceline.cli.ScriptedReplicasFixture;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.certificate.CertificateJson;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.ReceiptPin;
+import dev.fenceline.protocol.wire.SignedChange;
+import dev.fenceline.testkit.fixture.SigningGroup;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A restore has cut 41 blocks back to 2, and a pin from before rules version 3 follows. */
+class OlderPinsIT extends ScriptedReplicasFixture {
+  private static final long CUT_SEQUENCE = 2;
+
+  private Certificate lost;
+  private SigningGroup restored;
+  private long restartEpoch;
+
+  @BeforeEach
+  void restoreGroup() {
+    IntStream.range(0, 40).forEach(_ -> group.appendBlock());
+    lost = commitDecision(group, "imported");
+    restored = group.createRestoredGroup(CUT_SEQUENCE);
+    restored.reinstateBlocks(group, CUT_SEQUENCE);
+    restartEpoch = restored.getBlock(CUT_SEQUENCE + 1).receipt().getEpoch();
+  }
+
+  @Test
+  void takesTheRestartEpochOfAnOlderPinFromItsSavedReceipt() throws Exception {
+    long sequence = restored.getHeadSequence();
+    Certificate late = commitDecision(restored.createFork(sequence), "late");
+    restored.setEpoch(2 * restartEpoch);
+    restored.appendBlock();
+    saveReceipts(restored);
+    savePin(createPin(restored, sequence), 2 * restartEpoch);
+
+    assertVerdict(lost, "VALID");
+    assertVerdict(late, "INVALID");
+  }
+
+  @Test
+  void verifiesALostCertificateAfterAnOlderPinOfTheCut() throws Exception {
+    saveReceipts(restored);
+    savePin(createPin(restored, CUT_SEQUENCE), restartEpoch - 1);
+
+    assertVerdict(lost, "VALID");
+    assertThat(runOnCluster("audit", "--offline", "--certificate", writeCertificate(lost)).errors())
+        .isEmpty();
+  }
+
+  @Test
+  void verifiesALostCertificateAfterAnOlderPinWithoutItsReceipt() throws IOException {
+    savePin(createPin(restored, restored.getHeadSequence()), 2 * restartEpoch);
+    assertVerdict(lost, "UNDECIDED");
+
+    saveRestoreChange();
+
+    assertVerdict(lost, "VALID");
+  }
+
+  @Test
+  void takesARestoreFromALaterReceiptOnlyWithTheOperatorsSignature() throws IOException {
+    savePin(createPin(restored, restored.getHeadSequence()), 2 * restartEpoch);
+    Receipt.Builder later = restored.getBlock(restored.getHeadSequence()).receipt().toBuilder();
+    later.setSequence(1_000);
+    Receipt.Builder forged = later.clone();
+    forged.getRestoresBuilder(0).setKeptSequence(1);
+    Path file = Files.createDirectory(root.resolve("receipts")).resolve("group-0.txt");
+    Files.write(file, List.of("fenceline-receipts 1", encodeReceipt(forged)));
+    assertVerdict(lost, "UNDECIDED");
+
+    Files.write(file, List.of(encodeReceipt(later)), StandardOpenOption.APPEND);
+
+    assertVerdict(lost, "VALID");
+  }
+
+  @Test
+  void takesARestoreThatAwaitsItsAcceptanceFromTheGroup() throws Exception {
+    savePin(createPin(restored, CUT_SEQUENCE), restartEpoch - 1);
+    var olderPins = new OlderPins(directory);
+    olderPins.addHead(restored.getBlock(CUT_SEQUENCE + 1).receipt());
+    var verifier =
+        new CertificateVerifier(directory.getConfig(), directory.loadKeyring(Principal.OPERATOR));
+
+    assertThat(verifier.withOlderPinCheck(olderPins).verifyProof(lost.getProof()).getSequence())
+        .isEqualTo(41);
+  }
+
+  /** The certificate is then of a block that the group has dropped, as stolen keys can sign it. */
+  @Test
+  void rejectsABlockAboveAPinThatTheRestoreHasFollowed() throws Exception {
+    SigningGroup rotated = group.createFork(CUT_SEQUENCE);
+    rotated.setEpoch(1);
+    rotated.appendBlock();
+    saveReceipts(rotated);
+    savePin(createPin(rotated, CUT_SEQUENCE), 1);
+    saveRestoreChange();
+
+    assertVerdict(lost, "INVALID");
+  }
+
+  @Test
+  void acceptsNoBlockAboveAPinThatTheRestoreHasLost() throws IOException {
+    savePin(createPin(group, 20), 1);
+    saveRestoreChange();
+
+    assertVerdict(lost, "UNDECIDED");
+  }
+
+  @Test
+  void trustsAPinThatNamesNoRestoreUnderVersion3() throws IOException {
+    savePin(createPin(group, CUT_SEQUENCE).setRestartEpoch(0), 1);
+    saveRestoreChange();
+
+    assertVerdict(lost, "INVALID");
+  }
+
+  private void saveReceipts(SigningGroup history) throws Exception {
+    sources.forEach(source -> source.setGroup(history));
+    ReceiptDownload.saveReceipts(directory, Principal.OPERATOR, 0, Duration.ofMinutes(1));
+  }
+
+  private void savePin(ReceiptPin.Builder pin, long startEpoch) throws IOException {
+    saveConfig(replaceKey(directory.getConfig(), 6, pin, ByteString.EMPTY, startEpoch));
+  }
+
+  private void saveRestoreChange() throws IOException {
+    SignedChange change =
+        MembershipChanges.signChange(
+            directory.getConfig(),
+            directory.loadKeyring(Principal.OPERATOR),
+            MembershipChanges.createRestoreChange(0, restartEpoch, CUT_SEQUENCE));
+    saveConfig(MembershipChanges.applyChanges(directory.getConfig(), List.of(change)));
+  }
+
+  private void saveConfig(ClusterConfig config) throws IOException {
+    directory = directory.withConfig(config);
+    directory.saveClusterFile();
+  }
+
+  private static String encodeReceipt(Receipt.Builder receipt) {
+    return Base64.getEncoder().encodeToString(receipt.build().toByteArray());
+  }
+
+  private Path writeCertificate(Certificate certificate) throws IOException {
+    return Files.writeString(
+        root.resolve("certificate.json"),
+        CertificateJson.formatCertificate(certificate).toString());
+  }
+
+  private void assertVerdict(Certificate certificate, String expectedVerdict) throws IOException {
+    CommandResult result = runOnCluster("certificate", "verify", writeCertificate(certificate));
+    assertThat(result.output()).startsWith(expectedVerdict);
+    assertThat(result.exitCode()).isEqualTo(expectedVerdict.equals("VALID") ? 0 : 1);
+  }
+}
