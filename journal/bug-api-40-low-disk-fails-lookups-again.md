@@ -5,12 +5,18 @@ Found by a model-run tester of the API, as a regression of the coordinators' sha
 
 **Cause.** The shares began at `min_free_disk_bytes`, and counted an estimate: 16 MiB for 4 MiB of disk.
 
-**Fix.** The measured free space decides. Nothing is counted or refused until it is below a quarter of the setting and below 256 MiB.
-Only then do the shares begin, so a flooding coordinator still cannot end the replicas or the other coordinators' lookups.
+**First fix.** The measured free space decides. Nothing is counted or refused until it is below a quarter of the setting and below 256 MiB.
+Only then do the shares begin, so a flooding coordinator still cannot end the replicas or the other coordinators' lookups. That only delayed
+the failure: 34,353 lookups took 15 MiB, so a disk that nobody frees ended lookups after about 1.7 million (extrapolated).
+
+**Fix.** Past its share, a coordinator's calls need no block. A refused lookup asks the replicas for the certificate of the block that recorded the outcome,
+and takes the outcome that 3 of them prove. Launch replies say that the share is exhausted, so a commit signs no attempt that would need a release. It reads the
+outcome instead, and returns it or `DISK_FULL`. Reclaiming the blocks of lookups was rejected on paper: consumers recompute every root, and each receipt links the chain.
 
 **Test.** `DiskReserveScenarioTest.answersEveryRetryWhileAQuarterOfTheReserveIsFree`. `keepsTheReserveFromACoordinatorThatRetriesRefusedCommits`
-keeps its assertions, and now runs just below that threshold.
+keeps its assertions, and now runs just below that threshold. `answersLookupsAndRetriesPastTheShareWithoutABlock` and the 4 tests after it cover the fix.
 
-**Cost.** A certified lookup stores a result, so a disk that nobody frees still ends lookups. 34,353 lookups took 15 MiB, so that is after about
-1.7 million with the default setting (extrapolated). Without a limit, the replicas would exit soon after. A nearly full replica measures its
-free space once for each block.
+**Cost.** Three frame fields. A nearly full replica measures its free space once for each block and, past a share, for each launch reply. It reads up to 256 blocks or 4 MiB for a certificate.
+
+**What stays open.** Past the share, a lookup still fails if no stored block proves the outcome: it is pruned, precedes a restore, has expired keys, or is beyond that search.
+Only a new block could certify it. `answersALookupPastTheShareWithoutAStoredCertificate` is expected to fail.

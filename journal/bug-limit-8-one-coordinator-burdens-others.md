@@ -40,7 +40,7 @@ still reaches the limit: `SharedCostTest.declinesALateAttemptAfterABurstOfAnothe
 **The disk's reserve.** A nearly full group still ordered every `Resolve` and `Finalize`, and the client resolves each refused
 commit. So plain retries stored results until the writes would fail and the replicas exit. Coordinators now have shares
 (`DiskReserve`) of the last quarter of `min_free_disk_bytes`. At first they began at the setting itself, which was [too early](bug-api-40-low-disk-fails-lookups-again.md). Test: `DiskReserveScenarioTest`.
-Cost: past its share, a coordinator's lookups fail and its commits are unknown, until the disk has room.
+Past its share, a coordinator's lookups are [answered from stored blocks](bug-api-40-low-disk-fails-lookups-again.md).
 
 ## What stays open
 

@@ -35,6 +35,7 @@ import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.OutcomeAnswer;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -70,7 +71,14 @@ public final class ClientNode implements ClientEndpoint {
         new BranchEncoder(environment.membership(), environment.keyring().getPrincipal());
     this.coordinator =
         new Coordinator(
-            environment, options, ticker, dispatcher, sessions, encoder, this::readFirstLease);
+            environment,
+            options,
+            ticker,
+            dispatcher,
+            sessions,
+            encoder,
+            this::readFirstLease,
+            this::readOutcomeAnswer);
     this.operations = new Operations(environment, dispatcher, sessions);
     this.queries = new Queries(coordinator, encoder, operations);
     this.onClose = onClose;
@@ -205,6 +213,10 @@ public final class ClientNode implements ClientEndpoint {
   @Override
   public void onDisconnected(Connection connection) {
     sessions.onDisconnected(connection);
+  }
+
+  private CompletableFuture<OutcomeAnswer> readOutcomeAnswer(DecisionId id) {
+    return queries.readOutcomeAnswer(id);
   }
 
   private CompletableFuture<ResourceState> readFirstLease(String resource, TimeWindow window) {

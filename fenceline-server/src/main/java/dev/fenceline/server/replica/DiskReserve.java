@@ -45,15 +45,18 @@ final class DiskReserve {
       throw new RefusalException(ErrorCode.DISK_FULL, "the disk of " + self + " is nearly full");
     }
     Principal sender = pending.batch.sender();
-    if (!isForwarded
-        && sender.role() == Principal.Role.COORDINATOR
-        && !storedBytes.hasRoom(sender)
-        && isSpaceCritical()) {
+    if (!isForwarded && isShareExhausted(sender)) {
       throw new RefusalException(
           ErrorCode.DISK_FULL,
           "the disk of %s is nearly full, and %s has used its share of min_free_disk_bytes"
               .formatted(self, sender));
     }
+  }
+
+  boolean isShareExhausted(Principal sender) {
+    return sender.role() == Principal.Role.COORDINATOR
+        && !storedBytes.hasRoom(sender)
+        && isSpaceCritical();
   }
 
   void onBlockCommitted(CommittedBlock block) {

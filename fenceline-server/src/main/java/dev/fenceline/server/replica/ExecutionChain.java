@@ -7,6 +7,7 @@ import dev.fenceline.engine.LastAppliedBlock;
 import dev.fenceline.engine.StateMachine;
 import dev.fenceline.engine.StoredHistory;
 import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedBatch;
@@ -15,6 +16,7 @@ import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.InputFailures;
 import dev.fenceline.protocol.wire.Block;
+import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.Query;
@@ -373,6 +375,16 @@ final class ExecutionChain {
     return firstIndex < 0 || firstIndex >= recentBlocks.size()
         ? List.of()
         : recentBlocks.subList((int) firstIndex, recentBlocks.size());
+  }
+
+  /** Returns the results of the committed block {@code sequence}, if this replica has them. */
+  @Nullable BlockResults findResults(long sequence) {
+    List<CommittedBlock> blocks = listRecentBlocks(sequence);
+    if (!blocks.isEmpty()) {
+      return blocks.getFirst().results();
+    }
+    byte[] row = store.get(StateReader.createSequenceKey(StateReader.OUTBOX_SPACE, sequence));
+    return row == null ? null : KeySpace.parseRow(BlockResults.parser(), row);
   }
 
   /** Returns a proof whose first receipt is that of block {@code sequence}, if one is at hand. */

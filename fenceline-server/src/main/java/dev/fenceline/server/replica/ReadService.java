@@ -9,6 +9,9 @@ import dev.fenceline.protocol.SharedCapacity;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.InputFailures;
+import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.ReadReply;
@@ -16,6 +19,7 @@ import dev.fenceline.protocol.wire.ReadRequest;
 import dev.fenceline.protocol.wire.Refusal;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Answers unordered reads after the read barrier. */
 final class ReadService {
@@ -42,6 +46,7 @@ final class ReadService {
   private final RestoreStatus restoreStatus;
   private final BackgroundExecution background;
   private final ReadBarrier readBarrier;
+  private final StoredOutcomes storedOutcomes;
   private final Map<Principal, Integer> deferredReadCounts = new HashMap<>();
 
   /** The reads whose barrier is not cleared. */
@@ -54,6 +59,7 @@ final class ReadService {
       Consensus consensus,
       BackgroundExecution background,
       ReadBarrier readBarrier,
+      StoredOutcomes storedOutcomes,
       RestoreStatus restoreStatus,
       FileWithdrawals withdrawals) {
     this.withdrawals = withdrawals;
@@ -61,6 +67,7 @@ final class ReadService {
     this.consensus = consensus;
     this.background = background;
     this.readBarrier = readBarrier;
+    this.storedOutcomes = storedOutcomes;
   }
 
   void onRead(Connection connection, ReadRequest request) {
@@ -111,6 +118,9 @@ final class ReadService {
     private final ReadRequest request;
     private final ReadReply.Builder reply = ReadReply.newBuilder();
 
+    /** Set if the request asks for its certificate. */
+    private @Nullable DecisionOutcome outcome;
+
     WaitingRead(Connection connection, ReadRequest request) {
       super(connection, waitingBytes);
       this.key = new ReadKey(connection, request.getRequestId());
@@ -133,8 +143,11 @@ final class ReadService {
     void captureAnswer(StateMachine engine) throws RefusalException {
       waitingReads.remove(key, this);
       ReadBarrier.checkCapacity(waitingBytes, connection.getPeer());
-      ByteString answer =
-          engine.answerQuery(connection.getPeer(), request.getQuery()).toByteString();
+      Answer message = engine.answerQuery(connection.getPeer(), request.getQuery());
+      if (request.getIncludeCertificate() && message.getOutcome().hasOutcome()) {
+        outcome = message.getOutcome().getOutcome();
+      }
+      ByteString answer = message.toByteString();
       reply.setAnswerDigest(Digests.computeDigest(Digests.Domain.ANSWER, answer));
       reply.setAnswer(request.getDigestOnly() ? ByteString.EMPTY : answer);
       readBarrier.chargeWaiter(this, reply.getAnswer().size());
@@ -147,6 +160,13 @@ final class ReadService {
 
     @Override
     void sendAnswer() {
+      Certificate certificate =
+          outcome == null
+              ? null
+              : storedOutcomes.findCertificate(request.getQuery().getOutcome(), outcome);
+      if (certificate != null) {
+        reply.setCertificate(certificate);
+      }
       sendReply(connection, request, reply);
       // The followers' answers wait for the same block.
       consensus.expediteCommitProof();

@@ -105,6 +105,7 @@ final class ReplicaServices {
     clients = new ClientConnections(consensus, forkDetector);
     readBarrier = new ReadBarrier(environment, chain, background, this::sendLaunchReplies);
     orderTimer = new OrderTimer(environment.scheduler(), observer);
+    DiskReserve diskReserve = new DiskReserve(environment, store);
     submitService =
         new SubmitService(
             environment,
@@ -113,7 +114,7 @@ final class ReplicaServices {
             consensus,
             pool,
             chain,
-            store,
+            diskReserve,
             orderTimer,
             configService.getWithdrawals());
     speculationService =
@@ -124,6 +125,7 @@ final class ReplicaServices {
             background,
             readBarrier,
             provisional,
+            diskReserve,
             restoreStatus,
             configService.getWithdrawals());
     streamService = new StreamService(environment, chain, store, configService.getWithdrawals());
@@ -163,7 +165,12 @@ final class ReplicaServices {
             deliveryReporter,
             deliveryAudit,
             new ReadService(
-                consensus, background, readBarrier, restoreStatus, configService.getWithdrawals()),
+                consensus,
+                background,
+                readBarrier,
+                new StoredOutcomes(chain, store),
+                restoreStatus,
+                configService.getWithdrawals()),
             relayService,
             streamService,
             statusService,

@@ -77,6 +77,7 @@ final class SpeculationService {
   private final RestoreStatus restoreStatus;
   private final ReadBarrier readBarrier;
   private final ProvisionalStore provisional;
+  private final DiskReserve diskReserve;
   private final LaunchThrottle throttle;
 
   /** Launches that are stored and have not run. */
@@ -98,9 +99,11 @@ final class SpeculationService {
       BackgroundExecution background,
       ReadBarrier readBarrier,
       ProvisionalStore provisional,
+      DiskReserve diskReserve,
       RestoreStatus restoreStatus,
       FileWithdrawals withdrawals) {
     this.withdrawals = withdrawals;
+    this.diskReserve = diskReserve;
     this.restoreStatus = restoreStatus;
     this.environment = environment;
 
@@ -201,6 +204,7 @@ final class SpeculationService {
           LaunchReply.newBuilder()
               .setEpoch(consensus.getEpoch())
               .setGroupClockMs(groupClockMs)
+              .setIsDiskShareExhausted(diskReserve.isShareExhausted(connection.getPeer()))
               .addAllAnswers(answers.subList(start, end));
       connection.send(Frame.newBuilder().setLaunchReply(reply).build());
     }

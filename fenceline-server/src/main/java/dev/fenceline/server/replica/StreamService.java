@@ -115,10 +115,8 @@ final class StreamService {
     if (!mayReadGroup(connection.getPeer()) || sequence < 1 || !connection.isWritable()) {
       return;
     }
-    List<CommittedBlock> recent = chain.listRecentBlocks(sequence);
-    byte[] row = recent.isEmpty() ? store.get(createKey(StateReader.OUTBOX_SPACE, sequence)) : null;
-    if (row != null || !recent.isEmpty()) {
-      BlockResults block = row == null ? recent.getFirst().results() : parseResults(row);
+    BlockResults block = chain.findResults(sequence);
+    if (block != null) {
       sendPage(connection, sequence, StreamPage.newBuilder().setReceipt(block.getReceipt()));
     }
   }

@@ -20,7 +20,6 @@ import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Submit;
 import dev.fenceline.protocol.wire.SubmitReply;
-import dev.fenceline.server.storage.StateStore;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,7 +58,7 @@ final class SubmitService {
       Consensus consensus,
       RequestPool pool,
       ExecutionChain chain,
-      StateStore store,
+      DiskReserve diskReserve,
       OrderTimer orderTimer,
       FileWithdrawals withdrawals) {
     this.withdrawals = withdrawals;
@@ -71,7 +70,7 @@ final class SubmitService {
     this.consensus = consensus;
     this.pool = pool;
     this.chain = chain;
-    this.diskReserve = new DiskReserve(environment, store);
+    this.diskReserve = diskReserve;
     this.forwarder = new RequestForwarder(environment, consensus, pool, chain);
   }
 

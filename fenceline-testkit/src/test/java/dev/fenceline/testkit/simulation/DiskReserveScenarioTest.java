@@ -3,12 +3,16 @@ package dev.fenceline.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.client.Branch;
+import dev.fenceline.client.CertificateFormat;
+import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.Request;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -17,9 +21,7 @@ final class DiskReserveScenarioTest {
   private static final int RESERVE_BYTES = 256 << 10;
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(1);
 
-  private final Scenario scenario =
-      new Scenario(
-          ClusterPlan.createDefault(1).withSetting(Setting.MIN_FREE_DISK_BYTES, RESERVE_BYTES));
+  private Scenario scenario = createScenario(1);
   private int decisionCount;
 
   /** The client resolves each refused commit, which stores a result. */
@@ -54,6 +56,124 @@ final class DiskReserveScenarioTest {
     }
   }
 
+  @Test
+  void answersLookupsAndRetriesPastTheShareWithoutABlock() {
+    Branch branch = Scenario.createLease("vessel", 0);
+    Outcome.Committed original = scenario.awaitCommit(scenario.startCommit(0, "booking", branch));
+    Branch rival = Scenario.createLease("rival", 0);
+    assertThat(scenario.awaitResult(scenario.startCommit(0, "rival", rival)))
+        .isInstanceOf(Outcome.Rejected.class);
+    scenario.awaitResult(
+        scenario
+            .cluster
+            .getCoordinator(0)
+            .launch(Scenario.createId("aborted"), List.of(rival))
+            .abort());
+    exhaustShare();
+    // The consumer's acknowledgements of the earlier blocks are ordered too.
+    scenario.cluster.runFor(Duration.ofSeconds(10));
+    long sequence = getCommittedSequence();
+
+    for (int index = 0; index < 20; index++) {
+      assertThat(scenario.awaitResult(startLookup("booking")))
+          .containsInstanceOf(Outcome.Committed.class);
+      assertThat(scenario.awaitResult(startLookup("rival")))
+          .containsInstanceOf(Outcome.Rejected.class);
+      assertThat(scenario.awaitResult(startLookup("aborted")))
+          .containsInstanceOf(Outcome.Aborted.class);
+      assertThat(scenario.awaitResult(startLookup("undecided"))).isEmpty();
+      Outcome.Committed retry =
+          scenario.awaitCommit(scenario.startCommit(0, "booking", rival, branch));
+      assertThat(retry.branchId()).isEqualTo(original.branchId());
+      assertThat(retry.branchIndex()).hasValue(1);
+      assertDiskFull(runCommit(0));
+    }
+
+    assertThat(getCommittedSequence()).isEqualTo(sequence);
+  }
+
+  @Test
+  void answersALookupPastTheShareAfterARestart() {
+    scenario.awaitCommit(scenario.startCommit(0, "booking", Scenario.createLease("vessel", 0)));
+    scenario.commitCommands(1, 5, Duration.ofSeconds(1));
+    scenario.cluster.listReplicas(0).forEach(Node::kill);
+    scenario.cluster.listReplicas(0).forEach(Node::start);
+    exhaustShare();
+
+    assertThat(scenario.awaitResult(startLookup("booking")))
+        .containsInstanceOf(Outcome.Committed.class);
+  }
+
+  @Test
+  void answersForAVotedOutcomePastTheShare() {
+    scenario = createScenario(2);
+    Branch branch = Scenario.createLease("vessel", 0, 1);
+    scenario.awaitCommit(scenario.startParallelCommit("booking", branch));
+    scenario.awaitSettlement();
+    exhaustShare();
+
+    assertThat(scenario.awaitResult(startLookup("booking")))
+        .containsInstanceOf(Outcome.Committed.class);
+    scenario.awaitCommit(scenario.startParallelCommit("booking", branch));
+  }
+
+  @Test
+  void refusesAParallelCommitPastTheShareOfAParticipant() {
+    scenario = createScenario(2);
+    exhaustShare();
+    var id = new DecisionId(ClusterPlan.getZone(1), Scenario.createId("booking").date(), "booking");
+
+    CompletableFuture<Outcome> call =
+        scenario
+            .cluster
+            .getCoordinator(0)
+            .launch(id, List.of(Scenario.createLease("vessel", 0, 1)))
+            .commit(Scenario.TIMEOUT, CertificateFormat.VOTES);
+
+    scenario.cluster.runUntil(Scenario.TIMEOUT, "the call completes", call::isDone);
+    assertDiskFull(call);
+  }
+
+  @Test
+  void commitsALaunchFromBeforeTheDiskHadRoom() {
+    exhaustShare();
+    MonitoredDecision decision =
+        scenario
+            .cluster
+            .getCoordinator(0)
+            .launch(Scenario.createId("booking"), List.of(Scenario.createLease("vessel", 0)));
+    scenario.awaitResult(decision.getDecision().awaitSpeculations());
+
+    setFreeDiskBytes(RESERVE_BYTES);
+
+    scenario.awaitCommit(decision.commit(Scenario.TIMEOUT));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A replica searches 256 blocks for the verdict, and an ordered lookup needs space",
+      withExceptions = AssertionError.class)
+  void answersALookupPastTheShareWithoutAStoredCertificate() {
+    scenario = createScenario(2);
+    Runnable endDrop =
+        scenario.dropFrames(
+            (sender, receiver, frame) ->
+                receiver.isReplicaOf(0)
+                    && (sender.isReplicaOf(1)
+                        || Scenario.listRequests(frame).stream().anyMatch(Request::hasResolve)));
+    scenario.awaitCommit(
+        scenario.startParallelCommit("booking", Scenario.createLease("vessel", 0, 1)));
+    scenario.commitCommands(1, 300, Duration.ZERO);
+    endDrop.run();
+    scenario.awaitSettlement();
+    exhaustShare();
+
+    CompletableFuture<Optional<Outcome.Certified>> lookup = startLookup("booking");
+
+    scenario.cluster.runUntil(Scenario.TIMEOUT, "the lookup completes", lookup::isDone);
+    assertThat(lookup).isCompleted();
+  }
+
   /** The disks have room for 50 decisions above their reserve. */
   @Test
   @ExpectedToFail(
@@ -66,6 +186,25 @@ final class DiskReserveScenarioTest {
     }
 
     assertThat(runCommit(0)).isCompletedWithValueMatching(Outcome.Committed.class::isInstance);
+  }
+
+  private static Scenario createScenario(int groupCount) {
+    return new Scenario(
+        ClusterPlan.createDefault(groupCount)
+            .withSetting(Setting.MIN_FREE_DISK_BYTES, RESERVE_BYTES));
+  }
+
+  /** Uses up coordinator 0's share in group 0, with the releases of refused commits. */
+  private void exhaustShare() {
+    scenario.commitCommands(0, 1, Duration.ofSeconds(1));
+    setFreeDiskBytes(RESERVE_BYTES / 4 - 1);
+    for (int index = 0; index < 50; index++) {
+      assertThat(runCommit(0)).isDone();
+    }
+  }
+
+  private CompletableFuture<Optional<Outcome.Certified>> startLookup(String name) {
+    return scenario.cluster.getCoordinator(0).readOutcome(Scenario.createId(name));
   }
 
   private CompletableFuture<Outcome> runCommit(int coordinator) {

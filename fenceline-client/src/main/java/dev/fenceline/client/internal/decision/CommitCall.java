@@ -81,6 +81,14 @@ final class CommitCall extends PendingCall<Outcome>
 
   private boolean isReadingLeases;
 
+  /**
+   * Set once a launch was renewed because of a full disk, so that no stale answer ends the call.
+   */
+  private boolean isDiskProbed;
+
+  /** Set once a full disk has ruled out any further attempt. */
+  private boolean isReadingOutcome;
+
   CommitCall(
       Attempts attempts,
       Verdicts verdicts,
@@ -139,6 +147,9 @@ final class CommitCall extends PendingCall<Outcome>
     if (isReadingLeases) {
       return "the leases of the releases with an ambiguous name or time";
     }
+    if (isReadingOutcome) {
+      return "any earlier outcome, since a full disk refuses new attempts";
+    }
     if (awaitedWindow != null) {
       return "group=" + lastWindowGroup + " to answer this client's earlier commits";
     }
@@ -159,6 +170,7 @@ final class CommitCall extends PendingCall<Outcome>
         || backoffTimer != null
         || decidedKey != null
         || isReadingLeases
+        || isReadingOutcome
         || awaitedWindow != null) {
       return;
     }
@@ -169,6 +181,8 @@ final class CommitCall extends PendingCall<Outcome>
       awaitLaunch(decision.getHomeLaunch());
     } else if (!selection.selectCandidates(listEligibleBranches())) {
       awaitLaunch(selection.getMissingLaunch());
+    } else if (!listExhaustedLaunches(selection).isEmpty()) {
+      handleFullDisks(listExhaustedLaunches(selection));
     } else if (probeStalledGroups(selection)) {
       startAttemptIfReady();
     } else if (attemptCount > 0 || passWindows(selection.getGroups())) {
@@ -244,10 +258,7 @@ final class CommitCall extends PendingCall<Outcome>
       }
       case TIMESTAMP_WINDOW_EXCEEDED -> decision.exceededWindowCount++;
       case DECIDED_ON_OTHER_DATE -> {
-        DecisionId decided = decision.id.withDate(release.getDecidedDate());
-        decidedKey = decided.toKey();
-        decision.decidedKey = decidedKey;
-        verdicts.redirectToOutcome(this, decided, outcome -> outcome.applyRanking(listBranchIds()));
+        redirectToOutcome(decision.id.withDate(release.getDecidedDate()));
         return;
       }
       case CONTENDED -> {
@@ -303,6 +314,55 @@ final class CommitCall extends PendingCall<Outcome>
     } else {
       fail(failure);
     }
+  }
+
+  private void redirectToOutcome(DecisionId decided) {
+    decidedKey = decided.toKey();
+    decision.decidedKey = decidedKey;
+    verdicts.redirectToOutcome(this, decided, outcome -> outcome.applyRanking(listBranchIds()));
+  }
+
+  /** Lists the launches in the groups that must order an attempt's release, but would refuse it. */
+  private List<PartLaunch> listExhaustedLaunches(CandidateSelector selection) {
+    if (decision.getHomeLaunch().isDiskShareExhausted) {
+      return List.of(decision.getHomeLaunch());
+    }
+    if (format != CertificateFormat.VOTES) {
+      return List.of();
+    }
+    return selection.getCandidates().stream()
+        .flatMap(candidate -> candidate.parts.stream())
+        .map(EncodedBranch.Part::getLaunch)
+        .filter(launch -> launch.isDiskShareExhausted)
+        .toList();
+  }
+
+  /** Ends the call without signing an attempt, which would stay in doubt without a release. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void handleFullDisks(List<PartLaunch> launches) {
+    if (!isDiskProbed) {
+      isDiskProbed = true;
+      launches.forEach(PartLaunch::renewRun);
+      startAttemptIfReady();
+      return;
+    }
+    isReadingOutcome = true;
+    String message =
+        "the disks of group=%d are nearly full".formatted(launches.get(0).launcher.session.group);
+    verdicts
+        .readOutcome(decision.id)
+        .whenComplete(
+            (answer, failure) -> {
+              if (failure != null) {
+                String reason =
+                    message + ", and the outcome is unreadable: " + failure.getMessage();
+                complete(new Outcome.Unknown(decision.id, reason, attemptCount));
+              } else if (!answer.hasOutcome()) {
+                fail(new FencelineException(FencelineException.Code.DISK_FULL, message));
+              } else if (!isFinished()) {
+                redirectToOutcome(Outcomes.getDecidedId(decision.id, answer));
+              }
+            });
   }
 
   /** A group refuses the keys and grants of another generation than its own. */

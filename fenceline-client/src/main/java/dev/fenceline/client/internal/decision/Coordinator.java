@@ -17,6 +17,7 @@ import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.OutcomeAnswer;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /**
  * Validates, admits and starts a client's decisions. Any thread may call it, except where noted.
@@ -56,7 +58,8 @@ public final class Coordinator {
       Dispatcher dispatcher,
       GroupSessions sessions,
       BranchEncoder encoder,
-      BiFunction<String, TimeWindow, CompletableFuture<ResourceState>> resourceReader) {
+      BiFunction<String, TimeWindow, CompletableFuture<ResourceState>> resourceReader,
+      Function<DecisionId, CompletableFuture<OutcomeAnswer>> outcomeReader) {
     this.releaseCheck = new ReleaseCheck(resourceReader);
     this.options = options;
     this.dispatcher = dispatcher;
@@ -64,7 +67,7 @@ public final class Coordinator {
     this.encoder = encoder;
     this.launchers = new Launchers(environment, ticker, sessions);
     this.attempts = new Attempts(environment, sessions, options.fallbackPolicy());
-    this.verdicts = new Verdicts(environment, dispatcher, sessions);
+    this.verdicts = new Verdicts(environment, dispatcher, sessions, outcomeReader);
     this.decisionPermits = new Permits("maxDecisionCount", options.maxDecisionCount());
   }
 

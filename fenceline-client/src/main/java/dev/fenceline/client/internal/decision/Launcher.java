@@ -173,7 +173,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
       if (launch != null) {
         session.health.recordAnswer(replicaIndex, launch.id, nowNanos);
         long previousEpoch = launch.getEpoch();
-        if (launch.addAnswer(replicaIndex, reply.getEpoch(), answer)) {
+        if (launch.addAnswer(replicaIndex, reply, answer)) {
           finishRun(launch, previousEpoch);
         }
       }

@@ -11,6 +11,7 @@ import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Launch;
 import dev.fenceline.protocol.wire.LaunchAnswer;
+import dev.fenceline.protocol.wire.LaunchReply;
 import dev.fenceline.protocol.wire.PartHint;
 import dev.fenceline.protocol.wire.Refusal;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ final class PartLaunch {
     int answeredMask;
     int acknowledgedMask;
     int hintedMask;
+    int exhaustedDiskMask;
 
     /** The replicas that were asked for hints. */
     int assignedMask = Router.ALL_REPLICAS;
@@ -103,6 +105,9 @@ final class PartLaunch {
 
   /** Why the latest run failed, if it did. */
   @Nullable FencelineException failure;
+
+  /** Whether the latest acknowledged run found this coordinator's share of the disks exhausted. */
+  boolean isDiskShareExhausted;
 
   private final GroupSession session;
   private @Nullable Answers answers;
@@ -215,7 +220,8 @@ final class PartLaunch {
   }
 
   /** Records an answer, and returns true if it ends the run, by a quorum or with a failure. */
-  boolean addAnswer(int replicaIndex, long replyEpoch, LaunchAnswer answer) {
+  boolean addAnswer(int replicaIndex, LaunchReply reply, LaunchAnswer answer) {
+    long replyEpoch = reply.getEpoch();
     int bit = 1 << replicaIndex;
     Answers run = answers;
     if (run == null) {
@@ -236,6 +242,7 @@ final class PartLaunch {
       return false;
     }
     run.acknowledgedMask |= bit;
+    run.exhaustedDiskMask |= reply.getIsDiskShareExhausted() ? bit : 0;
     run.epochs[replicaIndex] = replyEpoch;
     return tryFinishRun();
   }
@@ -253,6 +260,7 @@ final class PartLaunch {
     epoch = session.view.getEpoch();
     holderMask = matchingMask;
     isValid = true;
+    isDiskShareExhausted = Integer.bitCount(run.exhaustedDiskMask) >= Quorums.WEAK_QUORUM;
     session.view.updateClock(matchingMask);
     for (int index = 0; index < sentParts.size(); index++) {
       EncodedBranch.Part part = sentParts.get(index);

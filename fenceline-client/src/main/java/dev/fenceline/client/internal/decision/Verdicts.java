@@ -20,6 +20,7 @@ import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.GroupFence;
+import dev.fenceline.protocol.wire.OutcomeAnswer;
 import dev.fenceline.protocol.wire.PartReference;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Request;
@@ -28,6 +29,7 @@ import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
@@ -35,6 +37,7 @@ import java.util.function.UnaryOperator;
 final class Verdicts {
   private final class VerdictCall extends OrderedCall<Outcome> {
     private final DecisionId id;
+    private final boolean isLookup;
 
     /** Set while the call waits to repeat an abort that found the decision bound to an attempt. */
     private boolean isRetryDue;
@@ -49,6 +52,7 @@ final class Verdicts {
           request,
           createMatcher(id, request));
       this.id = id;
+      this.isLookup = request.hasResolve();
     }
 
     @Override
@@ -77,6 +81,10 @@ final class Verdicts {
             UnaryOperator.identity());
         return;
       }
+      completeWithOutcome(verdict, certificate);
+    }
+
+    private void completeWithOutcome(Verdict verdict, Certificate certificate) {
       if (principal.role() == Principal.Role.COORDINATOR) {
         Outcomes.requireTimestamp(
             sessions, membership.getConfig().getGroup(id.home()), verdict, certificate);
@@ -92,7 +100,25 @@ final class Verdicts {
     }
 
     @Override
+    @SuppressWarnings("FutureReturnValueIgnored")
     protected void interrupt(FencelineException cause) {
+      if (!isLookup || cause.getCode() != FencelineException.Code.DISK_FULL) {
+        completeAsUnknown(cause);
+        return;
+      }
+      dispatcher
+          .startNestedCall(new StoredOutcomeCall(sessions, getAwaitedGroup(), id.toKey(), cause))
+          .whenComplete(
+              (stored, failure) -> {
+                if (failure == null) {
+                  completeWithOutcome(stored.verdict(), stored.certificate());
+                } else {
+                  completeAsUnknown(failure);
+                }
+              });
+    }
+
+    private void completeAsUnknown(Throwable cause) {
       complete(new Outcome.Unknown(id, String.valueOf(cause.getMessage()), 0));
     }
   }
@@ -102,13 +128,24 @@ final class Verdicts {
   private final Scheduler scheduler;
   private final Dispatcher dispatcher;
   private final GroupSessions sessions;
+  private final Function<DecisionId, CompletableFuture<OutcomeAnswer>> outcomeReader;
 
-  Verdicts(Environment environment, Dispatcher dispatcher, GroupSessions sessions) {
+  Verdicts(
+      Environment environment,
+      Dispatcher dispatcher,
+      GroupSessions sessions,
+      Function<DecisionId, CompletableFuture<OutcomeAnswer>> outcomeReader) {
+    this.outcomeReader = outcomeReader;
     this.membership = environment.membership();
     this.principal = environment.keyring().getPrincipal();
     this.scheduler = environment.scheduler();
     this.dispatcher = dispatcher;
     this.sessions = sessions;
+  }
+
+  /** Reads an outcome without a certificate. The future fails if the read cannot start. */
+  CompletableFuture<OutcomeAnswer> readOutcome(DecisionId id) {
+    return CompletableFuture.completedFuture(id).thenCompose(outcomeReader);
   }
 
   CompletableFuture<Outcome> lookUpOutcome(DecisionId id) {

@@ -8,11 +8,14 @@ import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.SubmitReply;
 import dev.fenceline.protocol.wire.TimestampProof;
+import dev.fenceline.protocol.wire.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -41,19 +44,26 @@ final class BatchAuthenticator {
     return Batches.signBatch(keyring, group, requests, nonces.getAsLong(), timestampProof);
   }
 
-  Receipt verifyReceipt(int group, SubmitReply reply) throws InvalidCertificateException {
-    Receipt receipt = verifier.verifyProof(reply.getProof());
-    forkDetector.observeProof(reply.getProof(), receipt);
+  Receipt verifyReceipt(int group, CommitProof proof) throws InvalidCertificateException {
+    Receipt receipt = verifier.verifyProof(proof);
+    forkDetector.observeProof(proof, receipt);
     if (receipt.getGroup() != group) {
       throw new InvalidCertificateException("the receipt is from group=" + receipt.getGroup());
     }
     long restartEpoch = verifier.getConfig().log().getRestartEpoch(group);
-    if (restartEpoch != 0
-        && Restores.parseSignedReceipt(reply.getProof()).getEpoch() < restartEpoch) {
+    if (restartEpoch != 0 && Restores.parseSignedReceipt(proof).getEpoch() < restartEpoch) {
       throw new InvalidCertificateException(
           "the proof is from before the group's restore with restart_epoch=" + restartEpoch);
     }
     return receipt;
+  }
+
+  /** Returns the default instance if the format 1 {@code certificate} has no verdict. */
+  Verdict verifyVerdict(int group, Certificate certificate) throws InvalidCertificateException {
+    Verdict verdict = verifier.verifyCertificate(certificate).result().getVerdict();
+    verifyReceipt(group, certificate.getProof());
+    forkDetector.observeOutcome(certificate, verdict);
+    return verdict;
   }
 
   /**

@@ -126,7 +126,7 @@ final class BatchSender {
         new RoundTrip(batch.sentAtNanos, scheduler.getMonotonicNanos(), reply.getOrderTimes());
     batch.submissions.forEach(submission -> submission.roundTrip = trip);
     try {
-      Receipt receipt = authenticator.verifyReceipt(group, reply);
+      Receipt receipt = authenticator.verifyReceipt(group, reply.getProof());
       List<Result> results = authenticator.verifyResults(batch, receipt, reply);
       requests.removeRequest(reply.getBatchDigest());
       recordReply(replicaIndex, batch);

@@ -4,14 +4,17 @@ import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.internal.call.Ticker;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.EpochNotice;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.LaunchReply;
 import dev.fenceline.protocol.wire.RelayReply;
+import dev.fenceline.protocol.wire.Verdict;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -37,6 +40,7 @@ public final class GroupSession {
   public final Submitter submitter;
 
   private final Relay relay;
+  private final BatchAuthenticator authenticator;
   private final ForkDetector forkDetector;
   private @Nullable LaunchHandler launchHandler;
 
@@ -55,6 +59,7 @@ public final class GroupSession {
             .toList();
     this.group = group;
     this.admission = admission;
+    this.authenticator = authenticator;
     this.forkDetector = authenticator.forkDetector;
     this.view = new GroupView(ticker);
     this.health = new ReplicaHealth(ticker, connections);
@@ -76,6 +81,11 @@ public final class GroupSession {
 
   public void setLaunchHandler(LaunchHandler handler) {
     launchHandler = handler;
+  }
+
+  /** Checks a certificate that answers no batch, as strictly as one that does. */
+  public Verdict verifyVerdict(Certificate certificate) throws InvalidCertificateException {
+    return authenticator.verifyVerdict(group, certificate);
   }
 
   void onFrame(int replicaIndex, Frame frame) {

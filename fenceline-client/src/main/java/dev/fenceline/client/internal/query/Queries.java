@@ -124,7 +124,7 @@ public final class Queries {
   }
 
   /** Reads an outcome without its certificate, which saves a round through the log. */
-  CompletableFuture<OutcomeAnswer> readOutcomeAnswer(DecisionId id) {
+  public CompletableFuture<OutcomeAnswer> readOutcomeAnswer(DecisionId id) {
     DecisionKey key = id.toKey();
     encoder.checkDecision(key);
     return operations
