@@ -13,8 +13,11 @@ the failure: 34,353 lookups took 15 MiB, so a disk that nobody frees ended looku
 and takes the outcome that 3 of them prove. Launch replies say that the share is exhausted, so a commit signs no attempt that would need a release. It reads the
 outcome instead, and returns it or `DISK_FULL`. Reclaiming the blocks of lookups was rejected on paper: consumers recompute every root, and each receipt links the chain.
 
+On real processes, 1 of 85 lookups then failed with `DISK_FULL`. A read without a prompt match of 5 answers goes through the log, which every nearly full
+disk refuses. The client now asks the replicas again after that refusal.
+
 **Test.** `DiskReserveScenarioTest.answersEveryRetryWhileAQuarterOfTheReserveIsFree`. `keepsTheReserveFromACoordinatorThatRetriesRefusedCommits`
-keeps its assertions, and now runs just below that threshold. `answersLookupsAndRetriesPastTheShareWithoutABlock` and the 4 tests after it cover the fix.
+keeps its assertions, and now runs just below that threshold. `answersLookupsAndRetriesPastTheShareWithoutABlock` and the 5 tests after it cover the fix.
 
 **Cost.** Three frame fields. A nearly full replica measures its free space once for each block and, past a share, for each launch reply. It reads up to 256 blocks or 4 MiB for a certificate.
 

@@ -9,11 +9,13 @@ import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Request;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -90,6 +92,24 @@ final class DiskReserveScenarioTest {
     }
 
     assertThat(getCommittedSequence()).isEqualTo(sequence);
+  }
+
+  /** The first 5 answers are digests, so the client tries to order the read. */
+  @Test
+  void answersAReadWhoseFullAnswersAreLost() {
+    scenario.awaitCommit(scenario.startCommit(0, "booking", Scenario.createLease("vessel", 0)));
+    setFreeDiskBytes(RESERVE_BYTES - 1);
+    AtomicBoolean isRefused = new AtomicBoolean();
+    scenario.dropFrames(
+        (_, _, frame) -> {
+          if (frame.getSubmitReply().getRefusal().getCode() == ErrorCode.DISK_FULL) {
+            isRefused.set(true);
+          }
+          return !isRefused.get() && !frame.getReadReply().getAnswer().isEmpty();
+        });
+
+    assertThat(scenario.readHolders(0, 0)).containsExactly("vessel");
+    assertThat(isRefused).isTrue();
   }
 
   @Test

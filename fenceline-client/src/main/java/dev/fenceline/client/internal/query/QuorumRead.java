@@ -24,6 +24,7 @@ import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ReadReply;
 import dev.fenceline.protocol.wire.ReadRequest;
 import dev.fenceline.protocol.wire.Request;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,6 +82,9 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
   private long orderAtNanos;
   private @Nullable Submission orderedRead;
 
+  /** Set after a full disk has refused {@link #orderedRead}. Late answers can still match. */
+  private boolean isRepeatDue;
+
   /** {@code unmatchedAnswerBytes} is the size of the answers that all pending reads retain. */
   QuorumRead(
       Environment environment,
@@ -134,7 +138,12 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
 
   @Override
   protected void onTick(long nowNanos) {
-    if (answerCount >= Quorums.QUORUM && nowNanos - orderAtNanos >= 0) {
+    if (answerCount < Quorums.QUORUM || nowNanos - orderAtNanos < 0) {
+      return;
+    }
+    if (isRepeatDue) {
+      repeatRead();
+    } else {
       orderRead();
     }
   }
@@ -142,8 +151,7 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
   @Override
   protected void onFinish() {
     getSession().requests.removeRequest(id);
-    answersByDigest.values().forEach(answer -> unmatchedAnswerBytes.addAndGet(-answer.size()));
-    answersByDigest.clear();
+    releaseAnswers();
     if (orderedRead != null) {
       orderedRead.cancel();
     }
@@ -154,6 +162,22 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
     return orderedRead != null
         ? "an ordered read in group=" + group
         : "5 answers from group=%d (%d arrived)".formatted(group, answerCount);
+  }
+
+  private void releaseAnswers() {
+    answersByDigest.values().forEach(answer -> unmatchedAnswerBytes.addAndGet(-answer.size()));
+    answersByDigest.clear();
+  }
+
+  /** Asks all replicas again, each for its whole answer. */
+  private void repeatRead() {
+    isRepeatDue = false;
+    orderedRead = null;
+    releaseAnswers();
+    Arrays.fill(digests, null);
+    answerCount = 0;
+    fullAnswerMask = -1;
+    getSession().requests.sendRequest(id, new ReadExchange());
   }
 
   private GroupSession getSession() {
@@ -258,13 +282,19 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
     getSession().submitter.submitRequest(orderedRead, /* isUrgent= */ false);
   }
 
-  /** Other requests can exhaust a block's budget, so the read is ordered again after a backoff. */
+  /**
+   * Other requests can exhaust a block's budget, so the read is ordered again after a backoff. A
+   * full disk orders no read, so there the replicas are asked again.
+   */
   private void onOrderedReadRefused(FencelineException failure) {
-    if (failure.getCode() != FencelineException.Code.RESOURCE_EXHAUSTED) {
+    if (failure.getCode() == FencelineException.Code.DISK_FULL) {
+      isRepeatDue = true;
+    } else if (failure.getCode() == FencelineException.Code.RESOURCE_EXHAUSTED) {
+      orderedRead = null;
+    } else {
       fail(failure);
       return;
     }
-    orderedRead = null;
     retryDelayNanos =
         Math.min(Math.max(Timing.TICK_NANOS, 2 * retryDelayNanos), Timing.MAX_TIMEOUT_NANOS);
     orderAtNanos = environment.scheduler().getMonotonicNanos() + retryDelayNanos;
