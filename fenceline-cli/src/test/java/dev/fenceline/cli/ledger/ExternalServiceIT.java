@@ -204,9 +204,12 @@ final class ExternalServiceIT extends ScriptedGroupFixture {
     DecisionKey decision = commitEffect(group, new Effect.ExternalCommand(ACCOUNT, "lift"));
     awaitDelivery();
     var answer = operator.readCommandState(ACCOUNT, decision, 1);
-    assertThat(readRecord())
-        .map(line -> line.get("type").asText())
-        .containsExactly("delivery", "unconfirmed_command");
+    // The query can reach the shard after the first read, and then times out during the second.
+    for (int count = 0; count < 2; count++) {
+      assertThat(readRecord())
+          .map(line -> line.get("type").asText())
+          .containsExactly("delivery", "unconfirmed_command");
+    }
     assertThat(answer).isNotDone();
 
     ConsumerPosition acknowledged =
