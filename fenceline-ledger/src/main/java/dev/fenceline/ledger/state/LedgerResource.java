@@ -9,12 +9,13 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One resource's version, balance and leases, as its delivered effects determine them. */
 public final class LedgerResource {
   private final String name;
   private final int index;
-  final LeaseCalendar calendar = new LeaseCalendar();
+  final LeaseCalendar calendar;
   long version;
   long balance;
   private CommitPosition lastCommit = CommitPosition.START;
@@ -38,14 +39,15 @@ public final class LedgerResource {
   /** Selects its slot in the cache of its {@link ResourceTable}. */
   int nameHash;
 
-  LedgerResource(String name, int index) {
+  LedgerResource(String name, int index, @Nullable LeaseCache cache) {
     this.name = name;
     this.index = index;
+    this.calendar = new LeaseCalendar(cache, index);
   }
 
   /** Returns the state of a resource that no branch has changed. */
   public static LedgerResource createEmpty(String name) {
-    return new LedgerResource(name, -1);
+    return new LedgerResource(name, -1, null);
   }
 
   public String getName() {
@@ -119,7 +121,7 @@ public final class LedgerResource {
   }
 
   LedgerResource createCopy() {
-    LedgerResource copy = new LedgerResource(name, index);
+    LedgerResource copy = new LedgerResource(name, index, null);
     copy.calendar.copyFrom(calendar);
     copy.version = version;
     copy.balance = balance;
@@ -127,23 +129,29 @@ public final class LedgerResource {
     return copy;
   }
 
-  void writeTo(DataOutput output) throws IOException {
+  /** Writes the resource as a snapshot holds it. {@code view} has its chunks on disk, if any. */
+  void writeTo(DataOutput output, SpilledResources.@Nullable View view) throws IOException {
+    output.writeUTF(name);
+    writeHeader(output);
+    calendar.writeTo(output, view);
+  }
+
+  /** Writes everything but the name, the index and the calendar. */
+  void writeHeader(DataOutput output) throws IOException {
     output.writeLong(version);
     output.writeLong(balance);
     output.writeLong(lastCommit.timestamp());
     byte[] decision = lastCommit.decision().toByteArray();
     output.writeShort(decision.length);
     output.write(decision);
-    calendar.writeTo(output);
   }
 
-  void readFrom(DataInput input) throws IOException {
+  void readHeader(DataInput input) throws IOException {
     version = input.readLong();
     balance = input.readLong();
     long timestamp = input.readLong();
     byte[] decision = new byte[input.readUnsignedShort()];
     input.readFully(decision);
     setLastCommit(new CommitPosition(timestamp, DecisionKey.parseFrom(decision)));
-    calendar.readFrom(input);
   }
 }

@@ -11,11 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A group's resources by name. The recently changed ones are in the heap, and the rest on disk. */
 public final class ResourceMap implements AutoCloseable {
+  /** A quarter of the heap that a shard allows for each resource. A snapshot can retain as much. */
+  private static final long LEASE_BYTES_PER_RESOURCE = 512;
+
   /** The next candidate for eviction is first. It supersedes the resource on disk. */
   private final LinkedHashMap<String, LedgerResource> heapResources = new LinkedHashMap<>();
 
   private final int maxHeapCount;
   private final @Nullable Path spillDirectory;
+  private final @Nullable LeaseCache leaseCache;
   private int resourceCount;
 
   /** Null until the first eviction. */
@@ -28,12 +32,17 @@ public final class ResourceMap implements AutoCloseable {
   public ResourceMap() {
     this.maxHeapCount = Integer.MAX_VALUE;
     this.spillDirectory = null;
+    this.leaseCache = null;
   }
 
-  /** Keeps the resources beyond {@code maxHeapCount} in {@code spillDirectory}, until closed. */
+  /**
+   * Keeps the resources beyond {@code maxHeapCount}, and the leases beyond a proportional size, in
+   * {@code spillDirectory}, until closed.
+   */
   public ResourceMap(int maxHeapCount, Path spillDirectory) {
     this.maxHeapCount = maxHeapCount;
     this.spillDirectory = spillDirectory;
+    this.leaseCache = new LeaseCache(maxHeapCount * LEASE_BYTES_PER_RESOURCE, this::openDatabase);
   }
 
   int getHeapCount() {
@@ -43,7 +52,7 @@ public final class ResourceMap implements AutoCloseable {
   /** Returns a resource that the caller must not change, or null. */
   @Nullable LedgerResource findResource(String name) {
     LedgerResource resource = heapResources.get(name);
-    return resource != null || spilled == null ? resource : spilled.readResource(name);
+    return resource != null || spilled == null ? resource : spilled.readResource(name, leaseCache);
   }
 
   /** Loads or creates a resource, which the caller may change until it is evicted. */
@@ -51,12 +60,16 @@ public final class ResourceMap implements AutoCloseable {
     return heapResources.computeIfAbsent(
         name,
         _ -> {
-          LedgerResource resource = spilled == null ? null : spilled.readResource(name);
-          return resource == null ? new LedgerResource(name, resourceCount++) : resource;
+          LedgerResource resource = spilled == null ? null : spilled.readResource(name, leaseCache);
+          return resource == null
+              ? new LedgerResource(name, resourceCount++, leaseCache)
+              : resource;
         });
   }
 
-  /** Moves the excess to disk by the second-chance algorithm. */
+  /**
+   * Moves the excess resources to disk by the second-chance algorithm, and then the excess leases.
+   */
   void evictResources(Consumer<LedgerResource> onEvicted) {
     while (heapResources.size() > maxHeapCount) {
       LedgerResource resource = heapResources.pollFirstEntry().getValue();
@@ -64,13 +77,21 @@ public final class ResourceMap implements AutoCloseable {
         resource.isReferenced = false;
         heapResources.putLast(resource.getName(), resource);
       } else {
-        if (spilled == null) {
-          spilled = new SpilledResources(Objects.requireNonNull(spillDirectory));
-        }
-        spilled.writeResource(resource);
+        resource.calendar.spillChunks();
+        openDatabase().writeResource(resource);
         onEvicted.accept(resource);
       }
     }
+    if (leaseCache != null) {
+      leaseCache.evictChunks();
+    }
+  }
+
+  private SpilledResources openDatabase() {
+    if (spilled == null) {
+      spilled = new SpilledResources(Objects.requireNonNull(spillDirectory));
+    }
+    return spilled;
   }
 
   /** Returns a copy for {@link #writeTo} on another thread. Close it before this map. */
@@ -89,8 +110,7 @@ public final class ResourceMap implements AutoCloseable {
     }
     output.writeInt(resourceCount);
     for (LedgerResource resource : heapResources.values()) {
-      output.writeUTF(resource.getName());
-      resource.writeTo(output);
+      resource.writeTo(output, spilledView);
     }
     if (spilledView != null) {
       spilledView.writeTo(output, heapResources.keySet());
@@ -100,8 +120,9 @@ public final class ResourceMap implements AutoCloseable {
   /** Requires an empty map. */
   void readFrom(DataInput input) throws IOException {
     for (int count = input.readInt(); count > 0; count--) {
-      var resource = new LedgerResource(input.readUTF(), resourceCount++);
-      resource.readFrom(input);
+      var resource = new LedgerResource(input.readUTF(), resourceCount++, leaseCache);
+      resource.readHeader(input);
+      resource.calendar.readFrom(input);
       heapResources.put(resource.getName(), resource);
       evictResources(_ -> {});
     }

@@ -65,7 +65,7 @@ final class LeaseCalendarTest {
 
   private static LeaseCalendar reloadCalendar(LeaseCalendar calendar) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    calendar.writeTo(new DataOutputStream(bytes));
+    calendar.writeTo(new DataOutputStream(bytes), null);
     LeaseCalendar reloaded = new LeaseCalendar();
     reloaded.readFrom(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
     return reloaded;

@@ -6,16 +6,26 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.ResourceAnswer;
+import dev.fenceline.protocol.wire.ResourceQuery;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ResourceTableTest {
   /** There are enough names for collisions in the table's cache. */
@@ -51,9 +61,6 @@ final class ResourceTableTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Eviction counts resources, and not their leases",
-      withExceptions = AssertionError.class)
   void boundsTheHeapOfIdleLeases(@TempDir Path directory) {
     String holder = "h".repeat(128);
     try (var resources = new ResourceMap(10_000, directory.resolve("spilled"))) {
@@ -72,6 +79,95 @@ final class ResourceTableTest {
       assertThat(measureLiveHeapBytes() - initialBytes).isLessThan(20 << 20);
       assertThat(table.getResource("T01/quay/berth-0").getVersion()).isOne();
     }
+  }
+
+  @Test
+  void boundsTheHeapOfOneCalendarAcrossASnapshot(@TempDir Path directory) throws IOException {
+    String name = "T01/quay/berth";
+    String holder = "h".repeat(128);
+    long initialBytes = measureLiveHeapBytes();
+    try (var resources = new ResourceMap(10_000, directory.resolve("spilled"));
+        var reloaded = new ResourceMap(10_000, directory.resolve("reloaded"))) {
+      ResourceTable table = new ResourceTable(resources);
+      for (int version = 1; version <= 1_500; version++) {
+        List<Effect> leases =
+            IntStream.range(200 * version, 200 * (version + 1))
+                .<Effect>mapToObj(start -> new Effect.AcquireLease(name, start, start + 1, holder))
+                .toList();
+        table.applyBranch(createBranch(leases, version), _ -> {});
+      }
+      reloadSnapshot(resources.createCopy(), reloaded, directory);
+
+      assertThat(measureLiveHeapBytes() - initialBytes).isLessThan(20 << 20);
+      assertThat(readResource(new ResourceTable(reloaded), name).getLeasesCount())
+          .isEqualTo(300_000);
+    }
+  }
+
+  /** Each snapshot is written 1,000 branches after its copy was made. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 40})
+  void agreesWithATableInTheHeap(int maxHeapCount, @TempDir Path directory) throws IOException {
+    List<String> names = IntStream.range(0, 8).mapToObj("T01/quay/berth-%d"::formatted).toList();
+    var random = new SplittableRandom(1);
+    var model = new ResourceTable(false);
+    try (var resources = new ResourceMap(maxHeapCount, directory.resolve("spilled"))) {
+      var table = new ResourceTable(resources);
+      for (int round = 0; round < 16; round++) {
+        List<ResourceAnswer> expected =
+            names.stream().map(name -> readResource(model, name)).toList();
+        assertThat(names).map(name -> readResource(table, name)).isEqualTo(expected);
+        try (ResourceMap copy = resources.createCopy();
+            var reloaded = new ResourceMap(maxHeapCount, directory.resolve("reloaded"))) {
+          for (int count = 0; count < 1_000; count++) {
+            String name = names.get(random.nextInt(names.size()));
+            // Phases of only additions and of only removals split and empty the chunks.
+            Effect effect = createLeaseEffect(name, random, round / 4 % 2 == 0);
+            Applied branch =
+                createBranch(List.of(effect), model.getResource(name).getVersion() + 1);
+            assertThat(table.applyBranch(branch, _ -> {}))
+                .isEqualTo(model.applyBranch(branch, _ -> {}));
+          }
+          reloadSnapshot(copy, reloaded, directory);
+          assertThat(names)
+              .map(name -> readResource(new ResourceTable(reloaded), name))
+              .isEqualTo(expected);
+        }
+      }
+      assertThat(directory.resolve("spilled")).isNotEmptyDirectory();
+    }
+  }
+
+  private static Effect createLeaseEffect(String name, SplittableRandom random, boolean isAcquire) {
+    long start = random.nextLong(-100, 100);
+    String holder = "h".repeat(start % 2 == 0 ? 128 : 60);
+    return isAcquire
+        ? new Effect.AcquireLease(name, start, start + random.nextLong(1, 3), holder)
+        : new Effect.ReleaseLease(name, start, holder);
+  }
+
+  /** Closes {@code copy}. */
+  private static void reloadSnapshot(ResourceMap copy, ResourceMap target, Path directory)
+      throws IOException {
+    Path file = directory.resolve("snapshot");
+    try (copy;
+        var output = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)))) {
+      copy.writeTo(output);
+    }
+    try (var input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+      target.readFrom(input);
+    }
+  }
+
+  private static ResourceAnswer readResource(ResourceTable table, String name) {
+    return table
+        .getResource(name)
+        .answerQuery(
+            ResourceQuery.newBuilder()
+                .setFrom(Long.MIN_VALUE)
+                .setTo(Long.MAX_VALUE)
+                .setLeaseLimit(1_000_000)
+                .build());
   }
 
   private static long measureLiveHeapBytes() {
