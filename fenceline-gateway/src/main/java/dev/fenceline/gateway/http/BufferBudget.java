@@ -17,12 +17,12 @@ final class BufferBudget {
 
   private static final int UNCOUNTED_BODY_BYTES = 32 << 10;
 
-  private record Progress(long nanos, Runnable cancelUpload) {}
+  private record Progress(long deadlineNanos, Runnable cancelTransfer) {}
 
   private final LongSupplier monotonicNanos;
 
-  /** The incomplete uploads, in the order of their latest progress. */
-  private final LinkedHashMap<Reservation, Progress> uploads = new LinkedHashMap<>();
+  /** The incomplete uploads and responses, in the order of their latest progress. */
+  private final LinkedHashMap<Reservation, Progress> transfers = new LinkedHashMap<>();
 
   private long countedBytes;
 
@@ -38,7 +38,7 @@ final class BufferBudget {
     boolean tryResize(int bodyBytes) {
       int newByteCount = Math.max(0, bodyBytes - UNCOUNTED_BODY_BYTES);
       while (countedBytes - byteCount + newByteCount > MAX_BYTES) {
-        if (!cancelStalledUpload(this)) {
+        if (!cancelStalledTransfer(this)) {
           return false;
         }
       }
@@ -47,14 +47,15 @@ final class BufferBudget {
       return true;
     }
 
-    /** {@code cancelUpload} must release this reservation. */
-    void reportProgress(Runnable cancelUpload) {
-      uploads.putLast(this, new Progress(monotonicNanos.getAsLong(), cancelUpload));
+    /** Keeps the share for at least {@code timeout}. {@code cancelTransfer} must release it. */
+    void reportProgress(Duration timeout, Runnable cancelTransfer) {
+      transfers.putLast(
+          this, new Progress(monotonicNanos.getAsLong() + timeout.toNanos(), cancelTransfer));
     }
 
     /** Keeps the share of a complete body until {@link #release}. */
     void endUpload() {
-      uploads.remove(this);
+      transfers.remove(this);
     }
 
     void release() {
@@ -63,18 +64,20 @@ final class BufferBudget {
     }
   }
 
-  /** Returns false if no upload with a share, other than {@code requester}, has stalled. */
-  private boolean cancelStalledUpload(Reservation requester) {
+  /** Returns false if no transfer with a share, other than {@code requester}, has stalled. */
+  private boolean cancelStalledTransfer(Reservation requester) {
+    long nowNanos = monotonicNanos.getAsLong();
     Progress oldest =
-        uploads.entrySet().stream()
-            .filter(upload -> !upload.getKey().equals(requester) && upload.getKey().byteCount > 0)
+        transfers.entrySet().stream()
+            .filter(entry -> !entry.getKey().equals(requester) && entry.getKey().byteCount > 0)
             .map(Map.Entry::getValue)
+            .filter(progress -> nowNanos - progress.deadlineNanos() >= 0)
             .findFirst()
             .orElse(null);
-    if (oldest == null || monotonicNanos.getAsLong() - oldest.nanos() < STALL_TIMEOUT.toNanos()) {
+    if (oldest == null) {
       return false;
     }
-    oldest.cancelUpload().run();
+    oldest.cancelTransfer().run();
     return true;
   }
 

@@ -1,6 +1,7 @@
 package dev.fenceline.gateway.http;
 
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -183,17 +184,25 @@ final class Exchange {
     addCommonHeaders(encoded);
     response.headers().forEach(encoded.headers()::set);
     HttpUtil.setContentLength(encoded, response.body().remaining());
-    channel
-        .writeAndFlush(encoded)
-        .addListener(
-            _ -> {
-              reservation.release();
-              isResponseWritten = true;
-              if (!isKeepAlive) {
-                channel.shutdownOutput();
-              }
-              finishIfComplete();
-            });
+    ChannelFuture write = channel.writeAndFlush(encoded);
+    if (!write.isDone()) {
+      ResponseMonitor.monitorWrite(write, reservation, this::cancelResponse);
+    }
+    write.addListener(
+        _ -> {
+          reservation.release();
+          isResponseWritten = true;
+          if (!isKeepAlive) {
+            channel.shutdownOutput();
+          }
+          finishIfComplete();
+        });
+  }
+
+  private void cancelResponse() {
+    isKeepAlive = false;
+    reservation.release();
+    channel.close();
   }
 
   private void startEvents(Response.Events events) {

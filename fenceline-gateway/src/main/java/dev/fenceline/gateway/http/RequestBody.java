@@ -43,7 +43,7 @@ final class RequestBody {
     }
     content.readBytes(bytes, length, count);
     if (length == 0 || newLength / PROGRESS_BYTES > length / PROGRESS_BYTES) {
-      reservation.reportProgress(cancelUpload);
+      reservation.reportProgress(BufferBudget.STALL_TIMEOUT, cancelUpload);
     }
     length = newLength;
   }

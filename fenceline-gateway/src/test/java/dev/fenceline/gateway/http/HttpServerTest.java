@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +21,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** HTTP framing and memory limits, over raw loopback sockets. */
 class HttpServerTest {
@@ -135,9 +135,6 @@ class HttpServerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An unread response holds its share until its connection is idle for 2 minutes",
-      withExceptions = AssertionError.class)
   void servesALargeResponseBesideOnesThatAreUnreadForAMinute() throws IOException {
     String request = "GET /large HTTP/1.1\r\n\r\n";
     readHead(sendText(request));
@@ -145,6 +142,29 @@ class HttpServerTest {
     nanos.addAndGet(TimeUnit.MINUTES.toNanos(1));
 
     assertThat(readHead(sendText(request))).startsWith("HTTP/1.1 200");
+  }
+
+  /** The reader takes too few bytes for the kernel to accept another write. */
+  @Test
+  void cancelsAnUnreadResponseButNotAnOlderOneWithASlowReader() throws IOException {
+    String request = "GET /large HTTP/1.1\r\nConnection: close\r\n\r\n";
+    int bodyBytes = BufferBudget.MAX_BYTES * 2 / 5;
+    Socket slowReader = sendText(request);
+    readHead(slowReader);
+    Socket idleReader = sendText(request);
+    readHead(idleReader);
+    waitForTimers(ResponseMonitor.SAMPLE_INTERVAL.multipliedBy(4));
+    nanos.addAndGet(ResponseMonitor.STALL_TIMEOUT.toNanos());
+    int byteCount = 0;
+    for (int count = 0; count < 6; count++) {
+      byteCount += slowReader.getInputStream().readNBytes(64 << 10).length;
+      waitForTimers(ResponseMonitor.SAMPLE_INTERVAL.dividedBy(2));
+    }
+
+    assertThat(readHead(sendText(request))).startsWith("HTTP/1.1 200");
+    assertThat(readHead(sendText(request))).startsWith("HTTP/1.1 429");
+    assertThat(byteCount + readToEnd(slowReader).length()).isEqualTo(bodyBytes);
+    assertThat(readToEnd(idleReader).length()).isLessThan(bodyBytes);
   }
 
   @Test
@@ -246,6 +266,11 @@ class HttpServerTest {
     socket.setSoTimeout(20_000);
     socket.getOutputStream().write(text.getBytes(US_ASCII));
     return socket;
+  }
+
+  /** Returns once the server has run each timer that is due within {@code delay}. */
+  private void waitForTimers(Duration delay) {
+    eventLoops.schedule(() -> {}, delay.toNanos(), TimeUnit.NANOSECONDS).syncUninterruptibly();
   }
 
   private void closeSockets() throws IOException {

@@ -1,0 +1,42 @@
+package dev.fenceline.gateway.http;
+
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.epoll.EpollSocketChannel;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Reports the progress of a response to its reservation. It asks the kernel when it last sent data,
+ * since a write sees a steady reader only once for each third of the send buffer.
+ */
+final class ResponseMonitor {
+  /** Long enough for a slow reader to reopen its receive window. */
+  static final Duration STALL_TIMEOUT = Duration.ofSeconds(50);
+
+  static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
+
+  private ResponseMonitor() {}
+
+  /** {@code cancelResponse} runs if {@code write} has stalled and another body needs its share. */
+  static void monitorWrite(
+      ChannelFuture write, BufferBudget.Reservation reservation, Runnable cancelResponse) {
+    var channel = (EpollSocketChannel) write.channel();
+    long intervalMs = SAMPLE_INTERVAL.toMillis();
+    reservation.reportProgress(STALL_TIMEOUT, cancelResponse);
+    // The samples overlap, so a late one misses nothing. The first interval only fills the buffers.
+    Future<?> sampling =
+        channel
+            .eventLoop()
+            .scheduleAtFixedRate(
+                () -> {
+                  if (channel.tcpInfo().lastDataSent() <= 2 * intervalMs) {
+                    reservation.reportProgress(STALL_TIMEOUT, cancelResponse);
+                  }
+                },
+                3 * intervalMs,
+                intervalMs,
+                TimeUnit.MILLISECONDS);
+    var _ = write.addListener(_ -> sampling.cancel(false));
+  }
+}
