@@ -6,10 +6,15 @@ clients read a page of 5.9 MB at 256 KiB/s while another asked for the same page
 **Cause.** That fix also closed the connection of a response that made no progress for 2 s. It saw progress only when the kernel
 accepted more bytes, which with a send buffer of 4 MiB is once for each megabyte or so.
 
-**Fix.** The rule for responses is undone. A smaller send buffer would leave the buffers of the receiver and of a proxy, which
-hide a steady reader in the same way, and a truncated response is worse than the retryable 429 that the rule saved.
+**First fix.** The rule for responses was undone, so unread ones held the budget for 2 minutes again. A smaller send buffer would leave the
+buffers of the receiver and of a proxy, which hide a steady reader in the same way.
 
-**Test.** `HttpServerTest.keepsAResponseWhoseReaderPausesWhileTheBudgetIsFull`.
+**Fix.** `ResponseMonitor` asks the kernel each second when it last sent data, which follows the receiver's window and not the send buffer.
+A response loses its connection only after 50 s without data, and only if another body needs its share.
 
-**Cost.** Unread responses can hold the budget for up to 2 minutes, as in the earlier releases.
-`HttpServerTest.servesALargeResponseBesideOnesThatAreUnreadForAMinute` is expected to fail.
+**Test.** `HttpServerTest.servesALargeResponseBesideOnesThatAreUnreadForAMinute`, `cancelsAnUnreadResponseButNotAnOlderOneWithASlowReader` and
+`keepsAResponseWhoseReaderPausesWhileTheBudgetIsFull`. On real processes, 6 readers at 8 to 48 KiB/s and 5 that read nothing filled the budget.
+Another client got the page after 52 s, one unread response was cancelled, and the 6 were complete. The tester's case truncated none.
+
+**Cost.** While the budget is full, a client that pauses for 50 s can lose its response. Until then a pause looks like an abandoned response, so
+other large bodies get the retryable 429. Slow readers can still hold the budget for 2 minutes.

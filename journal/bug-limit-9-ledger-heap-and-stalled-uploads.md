@@ -19,10 +19,21 @@ the database from it. So it needs no sync, no recovery and no place in a copy of
 **Cost.** Beyond the limit, an effect on a new or evicted resource reads the database and writes another resource to it, and the disk
 holds the evicted ones twice.
 
-**What stays open.** Eviction counts resources, so their leases can still fill the heap: `ResourceTableTest.boundsTheHeapOfIdleLeases` is expected to
-fail, with 105 MB for 300,000 leases. Weighing a resource by its leases was rejected on paper. A resource moves to disk as one value, so once the
-busy calendars exceed the limit, each effect would read and write a whole calendar. A shard's groups have equal shares, so that would begin long
-before its heap is full, and one calendar would stay unbounded. A fix must evict chunks of a calendar.
+## Leases filled the heap
+
+Eviction counted resources, so 300,000 leases retained 105 MB. On real processes, 512,000 ended a shard with a heap of 160 MiB.
+
+**Rejected on paper.** Weighing a resource by its leases: a resource moved to disk as one value, so each effect on a busy calendar would read and
+write all of it, and one calendar would stay unbounded.
+
+**Fix.** `LeaseCache` limits the chunks in the heap to a quarter of its limit, and moves the rest to the same database, each under its own key.
+A calendar keeps only each chunk's end. The snapshot's format is unchanged, and a start evicts while it reads.
+
+**Test.** `ResourceTableTest.boundsTheHeapOfIdleLeases`, `boundsTheHeapOfOneCalendarAcrossASnapshot` and `agreesWithATableInTheHeap`.
+The shard with 160 MiB then took 1,024,000 leases, half of them on one resource, 146,432 releases and 3 restarts without a violation. Its resident memory peaked at 287 MiB.
+
+**Cost.** Beyond the limit, an effect on an evicted chunk reads and deletes 2 KiB in the database, which is later written again. The effect on throughput was not measured.
+Each chunk on disk still takes 12 to 24 bytes of heap while its resource is there.
 
 ## `copy-state` hung with a state beyond its heap
 
@@ -48,5 +59,4 @@ steady stream of new requests keep every large one from finishing. This rule can
 **Test.** `HttpServerTest.servesALargeRequestBesideStalledUploads` and `cancelsOnlyAsManyUploadsThatStallNearTheirEndAsANewBodyNeeds`.
 `boundsAllRequestBodiesAndStillServesSmallOnes` required that heads alone fill the budget; it now fills it with bytes.
 
-**Cost.** With the budget full, an upload can get its 429 after `100 Continue`. A response that its client does not read still holds its
-share until the connection has been idle for 2 minutes; [the same rule is unsound for it](bug-api-42-slow-reader-loses-response.md).
+**Cost.** With the budget full, an upload can get its 429 after `100 Continue`. Unread responses have [their own rule](bug-api-42-slow-reader-loses-response.md).
