@@ -80,6 +80,11 @@ final class Attempts {
         fallbackPolicy, recentLeases, homeGroup, isContended, isFirstAttempt);
   }
 
+  /** Returns how far below the cap a corrected expiry stays. */
+  long getExpiryMarginMs() {
+    return environment.config().getSetting(Setting.MAX_ATTEMPT_LIFETIME_MS) / 4;
+  }
+
   AttemptRun createAttempt(LiveDecision decision, CandidateSelector selection, Terms terms) {
     long lifetimeMs = Timing.computeLifetimeMs(environment.config(), decision.expiredAttemptCount);
     TimestampWindow window = windowsByHomeGroup[decision.homeGroup];
@@ -106,7 +111,10 @@ final class Attempts {
               .setEpoch(session.view.getEpoch())
               .setIsVoteSkipped(group != decision.homeGroup && !selection.needsVote(group))
               .addAllLeaseOrigins(decision.leaseOrigins.getOrDefault(group, List.of()))
-              .setExpiryMs(session.view.getGroupClockMs() + lifetimeMs));
+              .setExpiryMs(
+                  session.view.getGroupClockMs()
+                      + lifetimeMs
+                      - decision.expiryCorrections.getCorrectionMs(group)));
       if (selection.needsVote(group)) {
         participants.add(session);
       }

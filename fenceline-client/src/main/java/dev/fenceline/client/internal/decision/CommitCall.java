@@ -285,11 +285,14 @@ final class CommitCall extends PendingCall<Outcome>
       }
       case EXPIRED -> {
         decision.expiredAttemptCount++;
+        decision.expiryCorrections.clearCorrections();
         renewLaunches(ended);
       }
       case INVALID_ATTEMPT -> {
-        // An expiry beyond the cap is invalid too, and a new reading of the group's clock cures it.
-        if (!spansMembershipChange(release)
+        // An expiry beyond the cap is invalid too, but the caller's input is not.
+        if (!decision.expiryCorrections.recordExcess(
+                release, ended.plan.attempt().getFencesList(), attempts.getExpiryMarginMs())
+            && !spansMembershipChange(release)
             && !attempts.hasExpiredTimestampProof(ended.plan)
             && ++invalidAttemptCount == MAX_INVALID_ATTEMPTS) {
           fail(

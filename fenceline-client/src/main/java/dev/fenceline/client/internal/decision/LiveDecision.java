@@ -27,6 +27,8 @@ final class LiveDecision {
   /** Set if the date is implicit and the outcome is recorded on another. Any thread may read it. */
   volatile @Nullable DecisionKey decidedKey;
 
+  final ExpiryCorrections expiryCorrections = new ExpiryCorrections();
+
   private final Launchers launchers;
   private final DecisionListener listener;
   private final List<EncodedBranch> branches = new ArrayList<>();
