@@ -375,6 +375,18 @@ class AdmissionTest {
         1, FailureReason.BELOW_MINIMUM_BALANCE, acquireLease(BERTH, 0, 10), postLine(BERTH, -1, 0));
   }
 
+  @Test
+  void namesAStaleVersionAfterADebitThatAReservedCreditCovers() {
+    cluster.commitRemotely(postLine(ACCOUNT, 7));
+    reserveEffects(postLine(ACCOUNT, 70));
+
+    assertFailure(
+        1,
+        FailureReason.VERSION_MISMATCH,
+        postLine(ACCOUNT, -32, 0),
+        new Effect.ExpectVersion(ACCOUNT, 0));
+  }
+
   private void assertFailure(int expectedIndex, FailureReason expectedReason, Effect... effects) {
     CandidateVote vote =
         cluster.reserveAttempt(1, cluster.createAttempt(effects)).getVote().getCandidates(0);
