@@ -3,7 +3,6 @@ package dev.fenceline.server.replica;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.SharedCapacity;
-import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.server.storage.StateStore;
@@ -14,8 +13,6 @@ import dev.fenceline.server.storage.StateStore;
  * the rest stays for the settlements and acknowledgements after which the group can prune.
  */
 final class DiskReserve {
-  private static final int CRITICAL_SPACE_DIVISOR = 4;
-  private static final long MAX_CRITICAL_BYTES = 256L << 20;
   private static final int COORDINATOR_SHARE_DIVISOR = 4;
 
   /** The receipt and the proof of a block that a batch may have to itself. */
@@ -23,44 +20,46 @@ final class DiskReserve {
 
   private final StateStore store;
   private final Principal self;
-  private final long criticalBytes;
+  private final GroupDiskSpace space;
 
-  /** What each coordinator has stored since the free space fell below {@link #criticalBytes}. */
+  /** What each coordinator has stored since the free space became critical. */
   private final SharedCapacity<Principal> storedBytes;
 
-  DiskReserve(Environment environment, StateStore store) {
+  DiskReserve(Environment environment, StateStore store, GroupDiskSpace space) {
+    this.space = space;
     this.store = store;
     self = environment.keyring().getPrincipal();
-    long reserveBytes = environment.config().getSetting(Setting.MIN_FREE_DISK_BYTES);
-    criticalBytes = Math.min(reserveBytes / CRITICAL_SPACE_DIVISOR, MAX_CRITICAL_BYTES);
-    storedBytes = new SharedCapacity<>(criticalBytes / COORDINATOR_SHARE_DIVISOR, 0);
+    storedBytes = new SharedCapacity<>(space.criticalBytes / COORDINATOR_SHARE_DIVISOR, 0);
   }
 
-  /** A follower times what it forwards, and would depose a leader whose count of bytes differs. */
+  /**
+   * A follower times what it forwards, and would depose a leader whose view of the group's disks
+   * differs.
+   */
   void checkBatch(PendingBatch pending, boolean isForwarded) throws RefusalException {
-    if (!store.isNearlyFull()) {
+    if (!(isForwarded ? store.isNearlyFull() : space.isNearlyFull())) {
       return;
     }
     if (pending.hasNewWork()) {
-      throw new RefusalException(ErrorCode.DISK_FULL, "the disk of " + self + " is nearly full");
+      throw new RefusalException(ErrorCode.DISK_FULL, describeShortage());
     }
     Principal sender = pending.batch.sender();
     if (!isForwarded && isShareExhausted(sender)) {
       throw new RefusalException(
           ErrorCode.DISK_FULL,
-          "the disk of %s is nearly full, and %s has used its share of min_free_disk_bytes"
-              .formatted(self, sender));
+          "%s, and %s has used its share of min_free_disk_bytes"
+              .formatted(describeShortage(), sender));
     }
   }
 
   boolean isShareExhausted(Principal sender) {
     return sender.role() == Principal.Role.COORDINATOR
         && !storedBytes.hasRoom(sender)
-        && isSpaceCritical();
+        && space.isCritical();
   }
 
   void onBlockCommitted(CommittedBlock block) {
-    if (!isSpaceCritical()) {
+    if (!space.isCritical()) {
       storedBytes.clear();
       return;
     }
@@ -75,7 +74,9 @@ final class DiskReserve {
     }
   }
 
-  private boolean isSpaceCritical() {
-    return store.isNearlyFull() && store.getFreeDiskBytes() < criticalBytes;
+  private String describeShortage() {
+    return store.isNearlyFull()
+        ? "the disk of " + self + " is nearly full"
+        : "the disks of peers of " + self + " are nearly full, so fewer than 5 replicas have space";
   }
 }

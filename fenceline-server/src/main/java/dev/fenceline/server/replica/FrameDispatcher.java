@@ -27,6 +27,7 @@ record FrameDispatcher(
     ResultReceiver resultReceiver,
     DeliveryReporter deliveryReporter,
     DeliveryAudit deliveryAudit,
+    GroupDiskSpace diskSpace,
     ReadService readService,
     RelayService relayService,
     StreamService streamService,
@@ -77,6 +78,7 @@ record FrameDispatcher(
           deliveryAudit.onReport(connection, frame.getDeliveryReport());
         }
       }
+      case DISK_REPORT -> diskSpace.onReport(peer, frame.getDiskReport());
       case SUBMIT_REPLY -> resolver.onSubmitReply(connection, frame.getSubmitReply());
       case READ -> readService.onRead(connection, frame.getRead());
       case AGREEMENT_KEYS -> keyExchange.onKeys(peer, frame.getAgreementKeys());

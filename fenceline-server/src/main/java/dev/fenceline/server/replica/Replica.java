@@ -134,6 +134,7 @@ public final class Replica implements Endpoint, FramePreparer {
     services.groupLinks.onTick(now, services.consensus.isLeaderOrSuccessor());
     services.resultForwarder.onTick(now);
     services.deliveryReporter.onTick(now);
+    services.diskSpace.onTick(now);
     services.readBarrier.onTick(now);
     services.speculationService.onTick(now);
     services.submitService.dispatchBatches();

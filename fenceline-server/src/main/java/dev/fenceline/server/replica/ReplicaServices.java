@@ -46,6 +46,7 @@ final class ReplicaServices {
   final Consensus consensus;
   final ReadBarrier readBarrier;
   final OrderTimer orderTimer;
+  final GroupDiskSpace diskSpace;
   final SubmitService submitService;
   final SpeculationService speculationService;
   final StreamService streamService;
@@ -105,7 +106,8 @@ final class ReplicaServices {
     clients = new ClientConnections(consensus, forkDetector);
     readBarrier = new ReadBarrier(environment, chain, background, this::sendLaunchReplies);
     orderTimer = new OrderTimer(environment.scheduler(), observer);
-    DiskReserve diskReserve = new DiskReserve(environment, store);
+    diskSpace = new GroupDiskSpace(environment, store);
+    DiskReserve diskReserve = new DiskReserve(environment, store, diskSpace);
     submitService =
         new SubmitService(
             environment,
@@ -164,11 +166,12 @@ final class ReplicaServices {
             new ResultReceiver(foreignProofs, forkDetector, submitService, deliveryReporter),
             deliveryReporter,
             deliveryAudit,
+            diskSpace,
             new ReadService(
                 consensus,
                 background,
                 readBarrier,
-                new StoredOutcomes(chain, store),
+                new StoredOutcomes(chain, diskSpace),
                 restoreStatus,
                 configService.getWithdrawals()),
             relayService,

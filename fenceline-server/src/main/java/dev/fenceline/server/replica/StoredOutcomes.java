@@ -13,7 +13,6 @@ import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.IncludedResult;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
-import dev.fenceline.server.storage.StateStore;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,16 +25,16 @@ final class StoredOutcomes {
   private static final int MAX_SCANNED_BYTES = 4 << 20;
 
   private final ExecutionChain chain;
-  private final StateStore store;
+  private final GroupDiskSpace space;
 
-  StoredOutcomes(ExecutionChain chain, StateStore store) {
+  StoredOutcomes(ExecutionChain chain, GroupDiskSpace space) {
     this.chain = chain;
-    this.store = store;
+    this.space = space;
   }
 
   /** Returns null if the disk has room for an ordered lookup, or the verdict is not found. */
   @Nullable Certificate findCertificate(DecisionKey decision, DecisionOutcome outcome) {
-    if (!store.isNearlyFull()) {
+    if (!space.isNearlyFull()) {
       return null;
     }
     long byteCount = 0;

@@ -17,6 +17,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class DiskReserveScenarioTest {
@@ -92,6 +94,45 @@ final class DiskReserveScenarioTest {
     }
 
     assertThat(getCommittedSequence()).isEqualTo(sequence);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 0, true", "2, 1, true", "2, 0, false", "0, 2, false"})
+  void refusesCommitsUnlessFiveReplicasHaveSpace(
+      int fullCount, int stoppedCount, boolean isRefused) {
+    scenario.awaitCommit(scenario.startCommit(0, "booking", Scenario.createLease("vessel", 0)));
+    List<ReplicaNode> followers = scenario.cluster.listReplicas(0).reversed();
+    followers.subList(0, fullCount).forEach(node -> node.getStore().setNearlyFull(true));
+    followers.subList(fullCount, fullCount + stoppedCount).forEach(Node::kill);
+    scenario.cluster.runFor(Duration.ofSeconds(1));
+
+    if (isRefused) {
+      assertDiskFull(runCommit(0));
+    } else {
+      scenario.commitCommands(0, 1, Duration.ZERO);
+    }
+
+    assertThat(scenario.awaitResult(startLookup("booking"))).isPresent();
+    followers.subList(0, fullCount).forEach(node -> node.getStore().setNearlyFull(false));
+    scenario.cluster.runFor(Duration.ofSeconds(1));
+    scenario.commitCommands(0, 1, Duration.ZERO);
+  }
+
+  @Test
+  void keepsTheReserveOfThreeFollowersFromLookups() {
+    scenario.awaitCommit(scenario.startCommit(0, "booking", Scenario.createLease("vessel", 0)));
+    for (ReplicaNode node : scenario.cluster.listReplicas(0).subList(4, 7)) {
+      node.getStore().setNearlyFull(true);
+      node.getStore().setFreeDiskBytes(RESERVE_BYTES / 4 - 1);
+    }
+    scenario.cluster.runFor(Duration.ofSeconds(1));
+    long sequence = getCommittedSequence();
+
+    for (int index = 0; index < 100; index++) {
+      assertThat(scenario.awaitResult(startLookup("booking"))).isPresent();
+    }
+
+    assertThat(getCommittedSequence() - sequence).isLessThan(20);
   }
 
   /** The first 5 answers are digests, so the client tries to order the read. */
