@@ -13,7 +13,8 @@ of a frame, so no limit on a count applies to it.
 
 **Test.** `GroupLedgerTest.boundsTheEntryOfRefusedCommandsByTheSizeOfTheirBlock` and
 `keepsEachRefusalWithItsOwnReasonInTheRecordAndASmallSnapshot`.
-`ExternalServiceIT.returnsMoreSkippedCommandsOfOneReplacedBlockThanAFrameAllows` reads 76,800 skipped commands of one entry.
+`ExternalServiceIT.returnsMoreSkippedCommandsOfOneReplacedBlockThanAFrameAllows` reads 76,800 skipped commands of one entry. It also passes without
+packing, since a large entry is sent in fragments; `RestoredCommandsTest.boundsTheSkippedCommandsOfAReplacedBlockByItsSize` does not.
 `returnsRefusalsOfReplacedBlocksThatExceedAFrame` now has more and longer commands, so that its packed refusals still exceed a
 frame.
 

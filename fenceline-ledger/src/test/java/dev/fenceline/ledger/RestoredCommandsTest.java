@@ -31,6 +31,7 @@ import dev.fenceline.protocol.wire.Result;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -156,6 +157,32 @@ final class RestoredCommandsTest {
         .flatMap(LedgerEntry::getSkippedCommandsList)
         .map(CommandRefusal::getCommitTimestamp)
         .containsExactly(2L);
+  }
+
+  @Test
+  void boundsTheSkippedCommandsOfAReplacedBlockByItsSize() throws IOException {
+    List<Effect> commands = Collections.nCopies(256, new Effect.ExternalCommand(CRANE, "lift"));
+    Result.Builder result = createCommand(2).toBuilder();
+    result
+        .getAppliedBuilder()
+        .setPart(ByteString.copyFrom(PartCodec.encodePart(commands)))
+        .addAllVersions(Collections.nCopies(commands.size() - 1, 2L));
+    DeliveredBlock lost = createBlock(Receipt.newBuilder().setSequence(2), result.build());
+    addRecovery(2, 0, true);
+    applyBlocks(List.of(BLOCKS.getFirst()));
+    applyBlocks(List.of(lost));
+    applyBlocks(List.of(new VerifiedBlock(((VerifiedBlock) BLOCKS.get(1)).block(), 1, null)));
+
+    assertThat(
+            ledger
+                .createRecordView(0)
+                .readPage(LedgerRecordQuery.getDefaultInstance())
+                .getEntriesList())
+        .filteredOn(
+            entry -> CommandPacker.unpackEntry(entry).getSkippedCommandsCount() == commands.size())
+        .map(LedgerEntry::getSerializedSize)
+        .singleElement()
+        .matches(byteCount -> byteCount < lost.encodeBlock().length);
   }
 
   /** The skip ends at block 2, before the last command that may have run. */
