@@ -90,12 +90,8 @@ public final class GroupAssignments {
               .formatted(group, shards)
           : "group=%d is no longer assigned to %s".formatted(group, shard);
     }
+    // An empty journal has none, and one of an earlier release can be from any generation.
     LedgerAssignment recorded = state.findAssignment();
-    if (recorded == null
-        && state.getRecordedSequence() + state.getStatus().getRecoveriesCount() > 0) {
-      // An earlier release wrote the journal.
-      return null;
-    }
     if (recorded != null && recorded.getConsumer() != shard.index()) {
       return "the journal of group=%d is that of consumer-%d"
           .formatted(group, recorded.getConsumer());

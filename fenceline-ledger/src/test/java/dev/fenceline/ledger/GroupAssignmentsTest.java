@@ -51,6 +51,28 @@ final class GroupAssignmentsTest {
   }
 
   @Test
+  void needsARecoveryOfAJournalOfAnEarlierReleaseOnlyIfItsGroupHasLeft() throws IOException {
+    // This entry has no assignment, like those of an earlier release.
+    try (var ledger =
+        new GroupLedger(
+            directory.getDataDirectory(FIRST).resolve("group-0"),
+            0,
+            new GroupLedger.Options(Duration.ofDays(1)),
+            Runnable::run)) {
+      ledger.addRecovery(LedgerRecovery.getDefaultInstance());
+    }
+    setGroups(FIRST, 0);
+    setGroups(SECOND, 1);
+    openGroup(FIRST);
+
+    setGroups(FIRST);
+    setGroups(FIRST, 0);
+    assertThatThrownBy(() -> openGroup(FIRST)).hasMessageContaining("generation=3");
+    recoverGroup(FIRST);
+    openGroup(FIRST);
+  }
+
+  @Test
   void needsARecoveryOfTheJournalOfAnotherShard() throws IOException {
     recoverGroup(FIRST);
     setGroups(FIRST);
