@@ -72,8 +72,12 @@ final class ChangeValidator {
   }
 
   private void checkTerminal(TerminalAddition terminal) {
+    // A backup may precede the edit by which release 0.1.0 added a terminal to the file.
+    ClusterConfig.Terminal existing = config.terminals().get(terminal.getName());
     checkCondition(
-        !config.terminals().containsKey(terminal.getName()),
+        existing == null
+            || (existing.equals(MembershipChanges.createTerminal(terminal))
+                && !MembershipChanges.isTerminalSigned(config, terminal.getName())),
         "terminal " + Names.quote(terminal.getName()) + " exists");
     checkCondition(terminal.getGroupsCount() > 0, "the terminal has no group");
     terminal.getGroupsList().forEach(this::checkGroup);

@@ -158,14 +158,23 @@ public final class MembershipChanges {
             List.copyOf(retiredKeys)));
   }
 
-  private static void addTerminal(
-      TerminalAddition addition, Map<Principal, Member> members, Map<String, Terminal> terminals) {
+  /** Returns whether a change in the log of {@code config} adds the terminal {@code name}. */
+  public static boolean isTerminalSigned(ClusterConfig config, String name) {
+    return config.log().listChangesAfter(0).stream()
+        .map(MembershipLog::parseChange)
+        .anyMatch(change -> change.hasTerminal() && change.getTerminal().getName().equals(name));
+  }
+
+  static Terminal createTerminal(TerminalAddition addition) {
     Map<String, Integer> overrides = new LinkedHashMap<>();
     addition.getZoneOverridesList().forEach(zone -> overrides.put(zone.getZone(), zone.getGroup()));
-    terminals.put(
-        addition.getName(),
-        new Terminal(
-            List.copyOf(addition.getGroupsList()), Collections.unmodifiableMap(overrides)));
+    return new Terminal(
+        List.copyOf(addition.getGroupsList()), Collections.unmodifiableMap(overrides));
+  }
+
+  private static void addTerminal(
+      TerminalAddition addition, Map<Principal, Member> members, Map<String, Terminal> terminals) {
+    terminals.put(addition.getName(), createTerminal(addition));
     for (int index : addition.getCoordinatorsList()) {
       members.computeIfPresent(
           Principal.ofCoordinator(index),
