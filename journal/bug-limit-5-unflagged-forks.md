@@ -21,5 +21,15 @@ fast clock before the failure would raise a false alarm.
 
 **A proof with valid MACs on invalid signatures.** With 3 colluders in a group and a faulty leader in its neighbor, the neighbor acts on one side
 of a fork and holds no evidence of it. No safety promise applies, but such a fork [should be flagged](../docs/fault-model.md#beyond-the-model).
-A follower would have to verify every signature, which is the cost that the MACs exist to save. That was not built.
+A fix was built and left out, because its cost is not established. Followers verified the signatures of other groups' proofs in each proposal and passed
+them to the fork detector, and no MACs went between groups. In the simulator no follower then voted for an invalid proof, a follower proved a fork from an accepted one,
+and the scenarios of key replacement passed. No result or row changed.
+
+| `benchmark --groups 4 --profile port --rate 600`, seconds 25 to 45, one run each | load average at the end | commits/s | replica CPU, ms a commit | commit p50, ms |
+| --- | --- | --- | --- | --- |
+| without the fix | 77 | 459 | 18 | 322 |
+| with it | 111 | 36 | 112 | most were refused |
+
+The 28 replicas shared 10 cores with other work, and got 7.8 cores in the first row and 3.1 in the second. Neither build sustained the load, so the rows do not show
+the fix's cost. On idle machines, [MACs for these proofs](mac-authenticators.md) saved 30% of a follower's verification time and no measurable latency. Repeat the comparison there.
 `MacEvidenceTest.provesAForkWithTheProofThatANeighborHasAccepted` is expected to fail.
