@@ -8,7 +8,7 @@ restored from an earlier backup. The second replacement after that was refused f
 **Fix.** If the pin's receipt is not saved, and a later saved pin shows that a restore has lost it, the chain must lead to that later pin. It passes
 through the cut, so it has every kept block. The directory must also have recorded the lost receipts of the restores before that pin.
 
-After two lost pins, the first replacement after the restore expires a key set, so no later pin exists yet and the gap was reported again. The chain may then lead to the head
+After two lost pins (ops/62, from another model-run tester), the first replacement after the restore expires a key set, so no later pin exists yet and the gap was reported again. The chain may then lead to the head
 that the command has just saved, from which its own pin descends.
 
 **Test.** `RestoredReceiptsIT.needsOnlyTheRecordOfLostReceiptsForALostPinThatIsNotSaved`, `findsAGapInTheKeptBlocksBeforeALostPin`,

@@ -143,6 +143,8 @@ final class LostDecisions {
       addRecordedPart(holder, result.getApplied(), isCertified);
     } else if (isLostOutcome(verdict)
         && recordedOutcomes.add(Restores.computeFingerprint(verdict.getDecision()))) {
+      // An entry of release 0.1.0 has the part without the verdict, which a later block may repeat.
+      winners.remove(verdict.getDecision());
       reportOutcome(holder, verdict);
     }
   }

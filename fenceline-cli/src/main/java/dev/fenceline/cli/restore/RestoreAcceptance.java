@@ -33,6 +33,7 @@ final class RestoreAcceptance {
   boolean acceptLoss(
       CertificateFiles files, boolean ignoresUnreachable, LossReport report, PrintWriter progress)
       throws IOException {
+    MissingTerminals.checkTerminals(session, group);
     LossSurvey survey = new LossSurvey(session, restored, report);
     LostDecisions lost = survey.collectLoss(files, /* voidsLostBlocks= */ true);
     Map<Integer, Receipt> otherHeads = survey.getOtherHeads();

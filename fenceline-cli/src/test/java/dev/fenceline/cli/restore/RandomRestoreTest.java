@@ -26,9 +26,11 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Restores random groups from random backups, repeatedly and amid delayed messages. Every decision
@@ -56,6 +58,7 @@ class RandomRestoreTest {
   private SplittableRandom random;
   private Supply supply;
   private int firstRetainedRunIndex;
+  private boolean appendsBlockBeforeAcceptance;
 
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("fenceline.restoreSeedCount", 120));
@@ -101,6 +104,16 @@ class RandomRestoreTest {
         assertThat(reportedNames).isEmpty();
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "The group refuses a recorded result after the completed commits of an earlier import",
+      withExceptions = IOException.class)
+  void resumesAfterTwoSuccessiveBackupsOfAnUnfinishedImport() throws IOException {
+    appendsBlockBeforeAcceptance = true;
+    keepsEveryKnownOutcomeAndReportsEveryMissingEffect(75);
   }
 
   /** One decision in 8 stalls, so that later commits wait in queues and in the backlog. */
@@ -161,6 +174,9 @@ class RandomRestoreTest {
   }
 
   private void acceptRestore(int group) throws IOException {
+    if (appendsBlockBeforeAcceptance) {
+      cluster.appendBlock(group);
+    }
     EngineCluster.Acceptance acceptance =
         cluster.acceptRestore(
             group,
