@@ -25,11 +25,13 @@ A fix was built and left out, because its cost is not established. Followers ver
 them to the fork detector, and no MACs went between groups. In the simulator no follower then voted for an invalid proof, a follower proved a fork from an accepted one,
 and the scenarios of key replacement passed. No result or row changed.
 
-| `benchmark --groups 4 --profile port --rate 600`, seconds 25 to 45, one run each | load average at the end | commits/s | replica CPU, ms a commit | commit p50, ms |
+| `benchmark --groups 4 --profile port --rate 600`, seconds 25 to 45, one run a row | load average at the end | commits/s | replica CPU, ms a commit | commit p50, ms |
 | --- | --- | --- | --- | --- |
 | without the fix | 77 | 459 | 18 | 322 |
 | with it | 111 | 36 | 112 | most were refused |
+| without the fix | 84 | 324 | 19 | 863 |
+| with it | 84 | 530 | 15 | 503 |
 
-The 28 replicas shared 10 cores with other work, and got 7.8 cores in the first row and 3.1 in the second. Neither build sustained the load, so the rows do not show
+The 28 replicas shared 10 cores with other work, and got 3.1 to 7.8 of them. Neither build sustained the load, so the rows do not show
 the fix's cost. On idle machines, [MACs for these proofs](mac-authenticators.md) saved 30% of a follower's verification time and no measurable latency. Repeat the comparison there.
 `MacEvidenceTest.provesAForkWithTheProofThatANeighborHasAccepted` is expected to fail.
