@@ -23,6 +23,7 @@ import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.RestoreStart;
 import dev.fenceline.protocol.wire.SettlementProgress;
 import java.util.ArrayList;
 import java.util.List;
@@ -175,6 +176,11 @@ public final class Engine implements StateMachine {
   @Override
   public RulesVersion getRulesVersion() {
     return state.rules.getVersion();
+  }
+
+  @Override
+  public List<RestoreStart> listVoidedHistories() {
+    return state.restores.listVoidedHistories();
   }
 
   @Override

@@ -14,8 +14,11 @@ import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreProgress;
 import dev.fenceline.protocol.wire.RestoreRow;
+import dev.fenceline.protocol.wire.RestoreStart;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * What a group knows of restores: its own, which its receipts declare, and those of other groups.
@@ -236,6 +239,42 @@ final class RestoreState {
         isRowChanged = true;
       }
     }
+    if (head.getRestoresCount() > 0 && !Restores.awaitsAcceptance(head)) {
+      removeReplacedRestores(head);
+    }
+  }
+
+  /**
+   * Removes the unsigned restores that the last one of {@code head} has replaced. It may have kept
+   * blocks above their cuts, and has voided all others.
+   */
+  private void removeReplacedRestores(Receipt head) {
+    for (int index = row.getVoidedBlocksCount() - 1; index >= 0; index--) {
+      RestoreRow.VoidedBlocks voided = row.getVoidedBlocks(index);
+      long restartEpoch = voided.getRestore().getRestartEpoch();
+      if (voided.getGroup() == head.getGroup()
+          && voided.getAwaitsAcceptance()
+          && restartEpoch > Restores.getKeptRestartEpoch(head)
+          && restartEpoch < Restores.getRestartEpoch(head)) {
+        row.removeVoidedBlocks(index);
+        isRowChanged = true;
+      }
+    }
+  }
+
+  List<RestoreStart> listVoidedHistories() {
+    Map<Integer, Long> epochsByGroup = new TreeMap<>();
+    for (RestoreRow.VoidedBlocks voided : row.getVoidedBlocksList()) {
+      epochsByGroup.merge(voided.getGroup(), voided.getRestore().getRestartEpoch(), Math::max);
+    }
+    return epochsByGroup.entrySet().stream()
+        .map(
+            entry ->
+                RestoreStart.newBuilder()
+                    .setGroup(entry.getKey())
+                    .setRestartEpoch(entry.getValue())
+                    .build())
+        .toList();
   }
 
   /** Lists the restores of {@code otherGroup} after which it may have resumed. */

@@ -16,6 +16,7 @@ import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.RestoreStart;
 import dev.fenceline.protocol.wire.SettlementProgress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -157,6 +158,9 @@ public interface StateMachine {
   RulesVersion getRulesVersion();
 
   int getReservationCount();
+
+  /** Lists the last restore of each other group whose lost blocks this group refuses. */
+  List<RestoreStart> listVoidedHistories();
 
   SettlementProgress getSettlementProgress();
 

@@ -77,6 +77,7 @@ final class Auditor {
   /** The latest receipt that a replica of each group has proven. */
   private final Map<Integer, Receipt> heads = new TreeMap<>();
 
+  private final VoidedHistories voidedHistories = new VoidedHistories();
   private long proofCount;
 
   /** {@code warnings} receives a line for each source that is invalid or does not answer. */
@@ -200,6 +201,7 @@ final class Auditor {
       for (int group = 0; group < directory.getConfig().groupCount(); group++) {
         searchGroup(probe, group);
       }
+      failures.addAll(voidedHistories.describeVoidedHeads(heads));
       completeEvidence(new KeptReceipts(probe)::findReceipt);
       for (Fork fork : detector.listForks()) {
         listReplicas(fork.group()).forEach(replica -> probe.sendEvidence(replica, fork.evidence()));
@@ -294,7 +296,7 @@ final class Auditor {
     long restartEpoch = membership.getConfig().log().getRestartEpoch(group);
     if (head != null && head.getEpoch() < restartEpoch) {
       failures.add(
-          "the replicas of group=%d serve only epoch=%d, whose history the accepted restore with restart_epoch=%d has ended"
+          "the replicas of group=%d serve only epoch=%d, whose history the restore with restart_epoch=%d has ended"
               .formatted(group, head.getEpoch(), restartEpoch));
     }
     long prunedCount = getComparison(group).countPrunedAnchors();
@@ -361,6 +363,7 @@ final class Auditor {
   /** Returns the head that the replica proves. */
   private Optional<ChainComparison.Anchor> addStatus(Principal replica, ReplicaStatus status) {
     answeringReplicas.add(replica);
+    voidedHistories.addStatus(replica, status);
     status.getEvidenceList().forEach(detector::observeEvidence);
     if (!status.hasHead() || !addProof(replica.toString(), status.getHead())) {
       return Optional.empty();

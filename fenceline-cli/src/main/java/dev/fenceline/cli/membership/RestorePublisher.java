@@ -4,26 +4,57 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.protocol.config.MembershipLog;
+import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.Restore;
+import dev.fenceline.protocol.wire.RestoreStart;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.function.Predicate;
 
-/** Records an accepted restore in the membership log, which reaches every host and client. */
+/** Records a restore in the membership log, which reaches every host and client. */
 public final class RestorePublisher {
   private RestorePublisher() {}
 
-  /** Returns a configuration whose log has {@code restore}. It may be repeated. */
+  /** Returns a configuration whose log ends every history before {@code restartEpoch}. */
+  public static ClusterConfig publishRestoreStart(
+      ClusterDirectory directory, int group, long restartEpoch, Duration timeout)
+      throws IOException {
+    return publishChange(
+        directory,
+        group,
+        MembershipChange.newBuilder()
+            .setRestoreStart(
+                RestoreStart.newBuilder().setGroup(group).setRestartEpoch(restartEpoch)),
+        log -> log.getRestartEpoch(group) < restartEpoch,
+        timeout);
+  }
+
+  /** Returns a configuration whose log has {@code restore} as accepted. It may be repeated. */
   public static ClusterConfig publishRestore(
       ClusterDirectory directory, int group, Restore restore, Duration timeout) throws IOException {
+    return publishChange(
+        directory,
+        group,
+        MembershipChanges.createRestoreChange(
+            group, restore.getRestartEpoch(), restore.getKeptSequence()),
+        log -> log.getAcceptedRestartEpoch(group) < restore.getRestartEpoch(),
+        timeout);
+  }
+
+  private static ClusterConfig publishChange(
+      ClusterDirectory directory,
+      int group,
+      MembershipChange.Builder change,
+      Predicate<MembershipLog> isMissing,
+      Duration timeout)
+      throws IOException {
     try (var session =
         new OperatorSession(directory, Principal.OPERATOR, timeout, /* lockTimeout= */ timeout)) {
       session.fetchChanges(/* isExclusive= */ true);
-      if (session.getConfig().log().getRestartEpoch(group) < restore.getRestartEpoch()) {
-        session.publishChange(
-            MembershipChanges.createRestoreChange(
-                group, restore.getRestartEpoch(), restore.getKeptSequence()),
-            null);
+      if (isMissing.test(session.getConfig().log())) {
+        session.publishChange(change, null);
         // Each answer follows the change on its connection, so the locks outlast its delivery.
         session.readStatuses(group).join();
       }

@@ -4,6 +4,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.server.storage.RestartMarker;
 import dev.fenceline.server.storage.backup.BackupManifest;
@@ -90,14 +91,16 @@ final class GroupRestart {
           "epoch=%d is not a Unix time in milliseconds of the last hour, above the backup's epoch=%d"
               .formatted(epoch, backup.epoch()));
     }
-    long acceptedEpoch = directory.getConfig().log().getRestartEpoch(backup.group());
-    if (epoch <= acceptedEpoch) {
+    MembershipLog log = directory.getConfig().log();
+    long loggedEpoch = log.getRestartEpoch(backup.group());
+    if (epoch <= loggedEpoch) {
+      boolean isAccepted = loggedEpoch == log.getAcceptedRestartEpoch(backup.group());
       throw new IOException(
-          "epoch=%d is not above restart_epoch=%d of an accepted restore of the group; correct the clock, and restore all 7 replicas with a new epoch"
-              .formatted(epoch, acceptedEpoch));
+          "epoch=%d is not above restart_epoch=%d of %s restore of the group; correct the clock, and restore all 7 replicas with a new epoch"
+              .formatted(epoch, loggedEpoch, isAccepted ? "an accepted" : "a started"));
     }
     // A key replacement soon after a restore moves the group to an epoch ahead of the clock.
-    long keyEpoch = directory.getConfig().log().getKeyEpoch(backup.group());
+    long keyEpoch = log.getKeyEpoch(backup.group());
     if (epoch <= keyEpoch) {
       throw new IOException(
           "epoch=%d is not above start_epoch=%d of the group's last key replacement; restore the group after %s"

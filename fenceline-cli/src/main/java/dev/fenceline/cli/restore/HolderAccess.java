@@ -38,6 +38,9 @@ interface HolderAccess {
   /** Lists the restores of {@code group} that the membership log has. */
   List<Restore> listAcceptedRestores(int group);
 
+  /** Makes the membership log end every history of {@code group} before {@code restartEpoch}. */
+  void publishRestoreStart(int group, long restartEpoch) throws IOException;
+
   /** Adds {@code restore} to the membership log, unless it is there. */
   void publishRestore(int group, Restore restore) throws IOException;
 

@@ -78,7 +78,7 @@ final class LedgerHistory {
     }
     Receipt last = readLastReceipt(group, status);
     new RestoreLineage(access, head).checkReceipt(last);
-    if (last.getSequence() > 0 && last.getEpoch() < RestoreLineage.getKeptRestartEpoch(head)) {
+    if (last.getSequence() > 0 && last.getEpoch() < Restores.getKeptRestartEpoch(head)) {
       // The shard has not followed an earlier restore, whose import the backup holds.
       checkRecordComplete(status, head);
       return;

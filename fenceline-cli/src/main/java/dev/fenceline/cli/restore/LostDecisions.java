@@ -115,7 +115,7 @@ final class LostDecisions {
     return (verdict.hasOutcome() && isBound(verdict.getDecision()))
         || (Restores.isLost(
                 Restores.getLastRestore(head), outcome.getEpoch(), outcome.getSequence())
-            && outcome.getEpoch() >= RestoreLineage.getKeptRestartEpoch(head));
+            && outcome.getEpoch() >= Restores.getKeptRestartEpoch(head));
   }
 
   private boolean isLostCommit(DecisionKey decision, long timestamp) {

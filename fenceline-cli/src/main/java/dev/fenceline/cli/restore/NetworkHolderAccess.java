@@ -118,8 +118,19 @@ final class NetworkHolderAccess implements HolderAccess, AutoCloseable {
   }
 
   @Override
+  public void publishRestoreStart(int group, long restartEpoch) throws IOException {
+    if (verifier.getConfig().log().getRestartEpoch(group) < restartEpoch) {
+      adoptChanges(RestorePublisher.publishRestoreStart(directory, group, restartEpoch, timeout));
+    }
+  }
+
+  @Override
   public void publishRestore(int group, Restore restore) throws IOException {
-    ClusterConfig changed = RestorePublisher.publishRestore(directory, group, restore, timeout);
+    adoptChanges(RestorePublisher.publishRestore(directory, group, restore, timeout));
+  }
+
+  /** The client's connections deliver the changes before any later step. */
+  private void adoptChanges(ClusterConfig changed) {
     Membership membership = clientNode.getEnvironment().membership();
     clientNode.call(
         Executors.callable(() -> membership.restoreChanges(changed.log().listChangesAfter(0))));

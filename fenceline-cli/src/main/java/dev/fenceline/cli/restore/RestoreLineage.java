@@ -66,18 +66,12 @@ final class RestoreLineage {
   void checkRestores(List<Restore> accepted) throws IOException {
     for (Restore other : accepted) {
       checkEpoch(other.getRestartEpoch());
-      if (other.getRestartEpoch() > getKeptRestartEpoch(head)
+      if (other.getRestartEpoch() > Restores.getKeptRestartEpoch(head)
           && other.getKeptSequence() < current.getKeptSequence()) {
         throw new IOException(
             "the backup holds blocks of group=%d that the restore with restart_epoch=%d dropped; restore a backup that was taken after that restore, or one that ends at or below sequence=%d"
                 .formatted(head.getGroup(), other.getRestartEpoch(), other.getKeptSequence()));
       }
     }
-  }
-
-  /** Returns the restart epoch of the history that has the last kept block, or 0. */
-  static long getKeptRestartEpoch(Receipt head) {
-    int restoreCount = head.getRestoresCount();
-    return restoreCount < 2 ? 0 : head.getRestores(restoreCount - 2).getRestartEpoch();
   }
 }

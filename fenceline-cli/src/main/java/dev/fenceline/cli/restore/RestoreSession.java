@@ -15,6 +15,7 @@ import dev.fenceline.protocol.wire.RestoreInspection;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.WinnerPart;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -97,8 +98,18 @@ final class RestoreSession {
 
   /**
    * Makes {@code group} refuse the certificates that the restores of {@code restored} discarded.
+   * That includes every future block of the earlier history, so the membership log ends it first.
+   *
+   * @throws UncheckedIOException if the log cannot be extended, which is no failure of a holder
    */
   void voidLostBlocks(int group, Inspection restored) throws IOException {
+    if (Restores.awaitsAcceptance(restored.receipt())) {
+      try {
+        access.publishRestoreStart(restored.getGroup(), restored.getRestore().getRestartEpoch());
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
     if (restored.receipt().getRestoresCount() > 0) {
       awaitResult(
           submitStep(group, RestoreRequest.newBuilder().setVoidLostBlocks(restored.proof())));

@@ -82,6 +82,11 @@ final class EngineCluster implements HolderAccess {
   /** By group, the restores in the membership log of the operator's cluster file. */
   final Map<Integer, List<Restore>> acceptedRestores = new HashMap<>();
 
+  /** By group, the highest restart epoch of the started restores in that log. */
+  final Map<Integer, Long> startedEpochs = new HashMap<>();
+
+  boolean isMembershipLocked;
+
   /** The consumers with a key in the operator's directory. */
   List<Principal> consumersWithKeys = List.of(LEDGER);
 
@@ -231,6 +236,14 @@ final class EngineCluster implements HolderAccess {
   @Override
   public List<Restore> listAcceptedRestores(int group) {
     return acceptedRestores.getOrDefault(group, List.of());
+  }
+
+  @Override
+  public void publishRestoreStart(int group, long restartEpoch) throws IOException {
+    if (isMembershipLocked) {
+      throw new IOException("too few replicas grant the membership lock");
+    }
+    startedEpochs.merge(group, restartEpoch, Math::max);
   }
 
   @Override

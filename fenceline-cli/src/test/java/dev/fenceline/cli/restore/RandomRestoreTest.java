@@ -59,6 +59,7 @@ class RandomRestoreTest {
   private Supply supply;
   private int firstRetainedRunIndex;
   private boolean appendsBlockBeforeAcceptance;
+  private boolean hasRefusedAcceptances;
 
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("fenceline.restoreSeedCount", 120));
@@ -116,6 +117,13 @@ class RandomRestoreTest {
     keepsEveryKnownOutcomeAndReportsEveryMissingEffect(75);
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsEveryKnownOutcomeAfterRefusedAcceptances(long seed) throws IOException {
+    hasRefusedAcceptances = true;
+    keepsEveryKnownOutcomeAndReportsEveryMissingEffect(seed);
+  }
+
   /** One decision in 8 stalls, so that later commits wait in queues and in the backlog. */
   private void runWorkload(int stepCount) {
     int recordPercent = random.nextBoolean() ? 0 : 4;
@@ -166,10 +174,22 @@ class RandomRestoreTest {
         .toList();
   }
 
-  private void restoreGroup(int group) {
+  private void restoreGroup(int group) throws IOException {
     EngineGroup lost = cluster.groups.get(group);
+    if (hasRefusedAcceptances) {
+      restoreRandomBackup(lost);
+      int unreachableGroup = (group + random.nextInt(1, 3)) % EngineCluster.GROUP_COUNT;
+      cluster.isStepLost = (recipient, _) -> recipient == unreachableGroup;
+      assertThat(cluster.acceptRestore(group, directory, List.of()).hasResumed()).isFalse();
+      cluster.isStepLost = (_, _) -> false;
+      runWorkload(random.nextInt(20));
+    }
+    restoreRandomBackup(lost);
+  }
+
+  private void restoreRandomBackup(EngineGroup lost) {
     int keptSequence =
-        random.nextInt(minimumSequences.getOrDefault(group, 0), lost.blocks.size() + 1);
+        random.nextInt(minimumSequences.getOrDefault(lost.group, 0), lost.blocks.size() + 1);
     cluster.restoreGroup(lost, keptSequence);
   }
 

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.Receipt;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -152,6 +156,61 @@ class RestoreAcceptanceTest {
     cluster.isStepLost = (_, _) -> false;
     cluster.restoreGroup(original, 4);
     acceptRestore(0, List.of());
+  }
+
+  @Test
+  void endsTheEarlierHistoryOfEachSuspendedGroupBeforeAnyGroupVoidsIt() throws IOException {
+    restoreGroup(0, 0);
+    restoreGroup(1, 0);
+    Set<Integer> voidedGroups = new HashSet<>();
+    cluster.isStepLost =
+        (group, step) -> {
+          if (step.hasVoidLostBlocks()) {
+            Receipt head = Restores.parseSignedReceipt(step.getVoidLostBlocks());
+            assertThat(cluster.startedEpochs)
+                .containsEntry(head.getGroup(), Restores.getRestartEpoch(head));
+            voidedGroups.add(head.getGroup());
+          }
+          return group == 2;
+        };
+
+    assertSuspended(List.of(), "UNREACHABLE: group=2");
+    assertThat(voidedGroups).containsExactlyInAnyOrder(0, 1);
+    assertThat(cluster.acceptedRestores).isEmpty();
+  }
+
+  @Test
+  void ignoresNoGroupBecauseTheMembershipLogIsLocked() {
+    restoreGroup(0, 0);
+    cluster.isMembershipLocked = true;
+    cluster.ignoresUnreachable = true;
+
+    assertThatThrownBy(() -> acceptRestore(0, List.of())).hasMessageContaining("membership lock");
+    assertThat(cluster.groups.get(0).isSuspended()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsAVoteThatOnlyARestoreWithoutAcceptanceHasDropped(boolean isParallel)
+      throws IOException {
+    Planner.Run run =
+        planner.startDecision(
+            1, isParallel, List.of(List.of(Planner.createLine(0), Planner.createLine(1))));
+    planner.deliverMessages(message -> message.group() == 0);
+    EngineGroup original = cluster.groups.get(0);
+    // Each restore advances the clock, and the attempt must not expire.
+    cluster.timeMs -= 5_000;
+    restoreGroup(0, 0);
+    cluster.isStepLost = (group, _) -> group == 2;
+    assertSuspended(List.of(), "UNREACHABLE: group=2");
+    cluster.isStepLost = (_, _) -> false;
+    cluster.timeMs -= 5_000;
+    cluster.restoreGroup(original, original.blocks.size());
+    acceptRestore(0, List.of());
+
+    planner.deliverMessages(_ -> true);
+    assertThat(run.certificate).isPresent();
+    assertKeepsWinner(run);
   }
 
   @Test

@@ -132,6 +132,7 @@ class RestoreIT {
     CommandResult refused = runCommand("group", "accept-restore", "--group=0", "--timeout-ms=3000");
     assertThat(refused.exitCode()).isEqualTo(1);
     assertThat(refused.output()).contains("UNREACHABLE: the external service");
+    assertLogEndsOriginalHistory();
     cluster.start(List.of(LEDGER));
     CommandResult unverified = runCommand("group", "accept-restore", "--group=0");
     assertThat(unverified.exitCode()).isEqualTo(1);
@@ -260,6 +261,12 @@ class RestoreIT {
     commitTransfers(4);
     assertHealthy();
     recordLostCertificateAfterResumption(withheld);
+  }
+
+  /** Group 1 now refuses the new blocks of that history, although no loss is accepted. */
+  private void assertLogEndsOriginalHistory() {
+    await().atMost(TIMEOUT).until(() -> client.getConfig().log().getRestartEpoch(0) > 0);
+    assertThat(client.getConfig().log().listRestores(0)).isEmpty();
   }
 
   private void recordLostCertificateAfterResumption(Outcome.Certified lost) throws IOException {

@@ -44,6 +44,7 @@ final class ChangeValidator {
       case TERMINAL -> checkTerminal(change.getTerminal());
       case PIN -> checkGroup(change.getPin().getGroup());
       case RESTORE -> checkGroup(change.getRestore().getGroup());
+      case RESTORE_START -> checkGroup(change.getRestoreStart().getGroup());
       case KIND_NOT_SET -> checkCondition(false, "its kind is unknown to this release");
     }
   }

@@ -116,6 +116,10 @@ public final class MembershipChanges {
       case RESTORE ->
           "accept the restore of group %d in epoch %d"
               .formatted(change.getRestore().getGroup(), change.getRestore().getRestartEpoch());
+      case RESTORE_START ->
+          "start the restore of group %d in epoch %d"
+              .formatted(
+                  change.getRestoreStart().getGroup(), change.getRestoreStart().getRestartEpoch());
       case KIND_NOT_SET -> "unknown";
     };
   }

@@ -10,6 +10,7 @@ import dev.fenceline.protocol.wire.MemberChange;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.ReceiptPin;
 import dev.fenceline.protocol.wire.Restore;
+import dev.fenceline.protocol.wire.RestoreStart;
 import dev.fenceline.protocol.wire.SignedChange;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,6 +34,7 @@ public final class MembershipLog {
   private final Set<ByteString> retiredKeys;
   private final Map<Integer, List<KeyReplacement>> replacementsByGroup;
   private final Map<Integer, List<Restore>> restoresByGroup = new HashMap<>();
+  private final Map<Integer, Long> startedEpochsByGroup = new HashMap<>();
 
   private MembershipLog(
       List<SignedChange> changes,
@@ -140,8 +142,16 @@ public final class MembershipLog {
     return restoresByGroup.getOrDefault(group, List.of());
   }
 
-  /** Returns the highest restart epoch of the group's accepted restores, or 0. */
+  /**
+   * Returns the highest restart epoch of the group's started and accepted restores, or 0. No
+   * history of a lower epoch may continue.
+   */
   public long getRestartEpoch(int group) {
+    return Math.max(getAcceptedRestartEpoch(group), startedEpochsByGroup.getOrDefault(group, 0L));
+  }
+
+  /** Returns the highest restart epoch of the group's accepted restores, or 0. */
+  public long getAcceptedRestartEpoch(int group) {
     long restartEpoch = 0;
     for (Restore restore : listRestores(group)) {
       restartEpoch = Math.max(restartEpoch, restore.getRestartEpoch());
@@ -205,6 +215,7 @@ public final class MembershipLog {
             new HashSet<>(retiredKeys),
             new HashMap<>(replacementsByGroup));
     log.restoresByGroup.putAll(restoresByGroup);
+    log.startedEpochsByGroup.putAll(startedEpochsByGroup);
     appended.forEach(log::addChange);
     return log;
   }
@@ -230,6 +241,9 @@ public final class MembershipLog {
       addPin(change.getPin());
     } else if (change.hasRestore()) {
       addRestore(change.getRestore());
+    } else if (change.hasRestoreStart()) {
+      RestoreStart start = change.getRestoreStart();
+      startedEpochsByGroup.merge(start.getGroup(), start.getRestartEpoch(), Math::max);
     }
   }
 

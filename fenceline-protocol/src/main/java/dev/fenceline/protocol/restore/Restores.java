@@ -42,6 +42,12 @@ public final class Restores {
     return getLastRestore(receipt).getRestartEpoch();
   }
 
+  /** Returns the restart epoch of the history that has the last kept block, or 0. */
+  public static long getKeptRestartEpoch(Receipt head) {
+    int restoreCount = head.getRestoresCount();
+    return restoreCount < 2 ? 0 : head.getRestores(restoreCount - 2).getRestartEpoch();
+  }
+
   /** Returns the default instance if {@code receipt} declares no restore. */
   public static Restore getLastRestore(Receipt receipt) {
     int restoreCount = receipt.getRestoresCount();

@@ -12,6 +12,7 @@ import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.RestoreStart;
 import dev.fenceline.protocol.wire.SettlementProgress;
 import java.util.List;
 import java.util.Objects;
@@ -165,6 +166,11 @@ final class OwnedStateMachine implements StateMachine {
   @Override
   public RulesVersion getRulesVersion() {
     return getDelegate().getRulesVersion();
+  }
+
+  @Override
+  public List<RestoreStart> listVoidedHistories() {
+    return getDelegate().listVoidedHistories();
   }
 
   @Override

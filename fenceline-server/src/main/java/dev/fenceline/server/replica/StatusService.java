@@ -91,6 +91,7 @@ final class StatusService {
             .setProvisionalByteCount(provisional.getByteCount())
             .setFencedEntryCount(provisional.getFencedEntryCount())
             .setReservationCount(engine.getReservationCount())
+            .addAllVoidedHistories(engine.listVoidedHistories())
             .addAllConsumers(engine.listConsumerPositions())
             .setPruningPausedAtSequence(engine.getPruningPausedAtSequence())
             .setCommittedDecisionCount(chain.getCommittedDecisionCount())

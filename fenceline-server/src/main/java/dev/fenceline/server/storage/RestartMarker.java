@@ -53,16 +53,16 @@ public final class RestartMarker {
     long claimedEpoch = readClaimedEpoch(claimPath);
     if (precedesEpoch(data, claimedEpoch)) {
       throw new IOException(
-          "%s. Only if that restore was never accepted, delete %s instead"
+          "%s. If accept-restore has not run since that restore, deleting %s is enough"
               .formatted(describeSuperseded(data, claimedEpoch), claimPath));
     }
   }
 
   /** Like {@link #checkNotSuperseded(DataDirectory, Path)}, for a restore on any host. */
-  public static void checkNotSuperseded(DataDirectory data, long acceptedEpoch) throws IOException {
-    if (precedesEpoch(data, acceptedEpoch)) {
+  public static void checkNotSuperseded(DataDirectory data, long loggedEpoch) throws IOException {
+    if (precedesEpoch(data, loggedEpoch)) {
       throw new ConfigException(
-          describeSuperseded(data, acceptedEpoch)
+          describeSuperseded(data, loggedEpoch)
               + ". If it was restored later, correct the clock and restore the group again");
     }
   }
@@ -77,7 +77,7 @@ public final class RestartMarker {
   }
 
   private static String describeSuperseded(DataDirectory data, long restartEpoch) {
-    return "%s is from before the group's restore with restart_epoch=%d; start the replica on the restored directory or on an empty one"
+    return "%s is from before the group's restore with restart_epoch=%d; start the replica on the restored directory or on an empty one. To give up a restore that was never accepted, back up the original directories and restore the group from that backup"
         .formatted(data.getPath(), restartEpoch);
   }
 
