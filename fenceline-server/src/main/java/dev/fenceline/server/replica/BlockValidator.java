@@ -21,6 +21,7 @@ final class BlockValidator {
   private final InputParser parser;
 
   private final MacVerifier macVerifier;
+  private final ForeignProofs foreignProofs;
   private final RequestPool pool;
   private final RestoreStatus restoreStatus;
   private final ParsedBlockCache parsedBlocks;
@@ -29,6 +30,7 @@ final class BlockValidator {
   BlockValidator(
       InputParser parser,
       MacVerifier macVerifier,
+      ForeignProofs foreignProofs,
       RequestPool pool,
       ConfigService configService,
       RestoreStatus restoreStatus) {
@@ -37,6 +39,7 @@ final class BlockValidator {
 
     this.parser = parser;
     this.macVerifier = macVerifier;
+    this.foreignProofs = foreignProofs;
 
     this.pool = pool;
     parsedBlocks = new ParsedBlockCache(payload -> parser.parsePayload(payload, true).batches());
@@ -77,6 +80,9 @@ final class BlockValidator {
       if (!isTrusted) {
         checkSize(block, parts);
         batches.forEach(macVerifier::checkBatch);
+        if (!batches.stream().allMatch(foreignProofs::hasValidProofs)) {
+          return new Application.Validation.Invalid("certified_results has an invalid proof");
+        }
       } else if (rules.isAtLeast(RulesVersion.V2)) {
         configService.restoreChanges(batches);
       }

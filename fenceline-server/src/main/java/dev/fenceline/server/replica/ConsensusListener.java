@@ -140,8 +140,7 @@ final class ConsensusListener implements Application {
 
   @Override
   public BlockVote authenticateVote(BlockVote vote, ByteString receipt) {
-    return services.voteAuthenticators.authenticateVote(
-        vote, receipt, services.chain.listRoutes(vote.getSequence()));
+    return services.voteAuthenticators.authenticateVote(vote, receipt);
   }
 
   @Override
@@ -151,7 +150,7 @@ final class ConsensusListener implements Application {
 
   @Override
   public List<ByteString> listAuthenticators(long sequence, CommitProof proof) {
-    return services.voteAuthenticators.listAuthenticators(sequence, proof, services.self.group());
+    return services.voteAuthenticators.listAuthenticators(sequence, proof);
   }
 
   @Override

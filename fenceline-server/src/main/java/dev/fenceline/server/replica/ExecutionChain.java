@@ -165,16 +165,6 @@ final class ExecutionChain {
     return committedSequence + tentativeBlocks.size();
   }
 
-  /** Lists the routes of the executed, uncommitted block at {@code sequence}. */
-  List<ResultRoute> listRoutes(long sequence) {
-    for (TentativeBlock block : tentativeBlocks.reversed()) {
-      if (block.source.block.getSequence() == sequence) {
-        return block.routes;
-      }
-    }
-    return List.of();
-  }
-
   long getCommittedDecisionCount() {
     return committedDecisionCount;
   }

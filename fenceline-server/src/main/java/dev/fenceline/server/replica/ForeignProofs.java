@@ -3,10 +3,12 @@ package dev.fenceline.server.replica;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.wire.CertifiedResults;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Request;
-import java.util.function.Predicate;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Checks the proofs of {@link CertifiedResults} when a frame, a batch or a proposed block arrives.
@@ -14,8 +16,10 @@ import java.util.function.Predicate;
  */
 final class ForeignProofs {
   private final CertificateVerifier verifier;
+  private final ForkDetector forkDetector;
 
-  ForeignProofs(CertificateVerifier verifier) {
+  ForeignProofs(CertificateVerifier verifier, ForkDetector forkDetector) {
+    this.forkDetector = forkDetector;
     this.verifier = verifier;
   }
 
@@ -24,27 +28,28 @@ final class ForeignProofs {
     return verifier.verifyProof(results.getProof());
   }
 
+  /**
+   * Passes each valid proof to the fork detector. It accepts no MAC in place of a signature,
+   * because a proof that the group acts on must be usable as evidence.
+   */
   boolean hasValidProofs(ParsedBatch batch) {
-    return testResults(batch, this::hasValidProof);
-  }
-
-  /** Returns whether all {@link CertifiedResults} of the batch satisfy {@code condition}. */
-  static boolean testResults(ParsedBatch batch, Predicate<CertifiedResults> condition) {
-    for (ParsedBatch.ParsedRequest parsed : batch.requests()) {
-      if (parsed.getKind() == Request.KindCase.CERTIFIED_RESULTS
-          && !condition.test(parsed.request().getCertifiedResults())) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private boolean hasValidProof(CertifiedResults results) {
     try {
-      verifyProof(results);
+      for (CertifiedResults results : listResults(batch)) {
+        forkDetector.observeProof(results.getProof(), verifyProof(results));
+      }
       return true;
     } catch (InvalidCertificateException _) {
       return false;
     }
+  }
+
+  static List<CertifiedResults> listResults(ParsedBatch batch) {
+    List<CertifiedResults> results = new ArrayList<>(0);
+    for (ParsedBatch.ParsedRequest parsed : batch.requests()) {
+      if (parsed.getKind() == Request.KindCase.CERTIFIED_RESULTS) {
+        results.add(parsed.request().getCertifiedResults());
+      }
+    }
+    return results;
   }
 }

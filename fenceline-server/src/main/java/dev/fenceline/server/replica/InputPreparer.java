@@ -12,6 +12,7 @@ import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.Block;
+import dev.fenceline.protocol.wire.CertifiedResults;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.PrepareCertificate;
@@ -59,7 +60,7 @@ final class InputPreparer {
 
   /** Skips the signatures that have MACs, which the replica verifies only if a MAC is wrong. */
   private void prepareConsensus(ConsensusMessage message, InputParser.Prepared prepared)
-      throws InvalidProtocolBufferException {
+      throws InvalidProtocolBufferException, InvalidCertificateException {
     if (message.hasPrepareCertificate()) {
       verifyPrepareVotes(message.getPrepareCertificate());
     }
@@ -71,6 +72,9 @@ final class InputPreparer {
       for (ParsedBatch batch : prepared.payload.batches()) {
         if (batch.signed().getAuthenticator().isEmpty() && !batch.hasValidSignature(keyring)) {
           return;
+        }
+        for (CertifiedResults results : ForeignProofs.listResults(batch)) {
+          verifier.verifyProof(results.getProof());
         }
       }
     }

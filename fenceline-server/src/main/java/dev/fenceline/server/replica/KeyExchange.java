@@ -13,7 +13,6 @@ import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.AgreementKey;
 import dev.fenceline.protocol.wire.AgreementKeys;
 import dev.fenceline.protocol.wire.Frame;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,9 +22,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Derives a MAC key for each replica of this group, and of the groups that share a terminal with
- * it. Every connection between such replicas carries the signed public keys of its sender's group,
- * so followers of two groups need no connection.
+ * Derives a MAC key for each replica of this group. Every connection between them carries all the
+ * signed public keys that its sender has.
  */
 final class KeyExchange {
   /** A derivation takes milliseconds in a new process, so other events run between two. */
@@ -35,7 +33,6 @@ final class KeyExchange {
   private final Scheduler scheduler;
   private final Principal self;
   private final Membership membership;
-  private BitSet neighborGroups;
   private final @Nullable KeyAgreement agreement;
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final AgreementKeys.Builder ownGroupKeys = AgreementKeys.newBuilder();
@@ -51,14 +48,12 @@ final class KeyExchange {
     keyring = environment.keyring();
     scheduler = environment.scheduler();
     self = keyring.getPrincipal();
-    neighborGroups = environment.config().findNeighborGroups(self.group());
     agreement = keyring.createKeyAgreement();
     membership = environment.membership();
     membership.addListener(this::dropRetiredKeys);
   }
 
   private void dropRetiredKeys(ClusterConfig config) {
-    neighborGroups = config.findNeighborGroups(self.group());
     signingKeys
         .entrySet()
         .removeIf(entry -> !entry.getValue().equals(config.getPublicKey(entry.getKey())));
@@ -90,8 +85,8 @@ final class KeyExchange {
     return macKeys.get(replica);
   }
 
-  boolean sharesKeysWith(int group) {
-    return agreement != null && (group == self.group() || neighborGroups.get(group));
+  boolean isEnabled() {
+    return agreement != null;
   }
 
   void onConnected(Connection connection) {
@@ -132,18 +127,14 @@ final class KeyExchange {
   }
 
   private boolean isKeyPeer(Principal peer) {
-    return peer.role() == Principal.Role.REPLICA
-        && !peer.equals(self)
-        && sharesKeysWith(peer.group());
+    return isEnabled() && peer.isReplicaOf(self.group()) && !peer.equals(self);
   }
 
   private void addKey(Principal owner, AgreementKey key) {
     ByteString signingKey = membership.getConfig().getPublicKey(owner);
     signingKeys.put(owner, signingKey);
-    if (owner.group() == self.group()) {
-      ownGroupKeys.addKeys(key);
-      isBroadcastDue |= !owner.equals(self);
-    }
+    ownGroupKeys.addKeys(key);
+    isBroadcastDue |= !owner.equals(self);
     scheduler.schedule(
         ++pendingDerivationCount * DERIVATION_INTERVAL_NANOS,
         () -> deriveKey(owner, signingKey, key.getPublicKey()));

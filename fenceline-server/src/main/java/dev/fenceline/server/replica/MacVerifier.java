@@ -43,19 +43,12 @@ final class MacVerifier {
     this.sessionKeys = sessionKeys;
   }
 
-  /**
-   * Throws {@link IllegalArgumentException} unless a proposed batch and its other groups' proofs
-   * are authentic.
-   */
+  /** Throws {@link IllegalArgumentException} unless a proposed batch is authentic. */
   void checkBatch(ParsedBatch batch) {
     if (!hasValidMac(batch)
         && !batch.hasValidSignature(verifier.getKeyring())
         && !configService.isSignedWithRetiringKey(batch)) {
       throw new IllegalArgumentException("a batch lacks a valid signature of " + batch.sender());
-    }
-    if (!ForeignProofs.testResults(
-        batch, results -> isAuthentic(results.getProof(), results.getAuthenticatorsList()))) {
-      throw new IllegalArgumentException("certified_results has an invalid proof");
     }
   }
 

@@ -87,11 +87,12 @@ final class ReplicaServices {
     pool = new RequestPool(environment.config(), self.group(), provisional);
     parser = new InputParser(environment);
     preparer = new InputPreparer(environment);
-    ForeignProofs foreignProofs = new ForeignProofs(verifier);
+    ForeignProofs foreignProofs = new ForeignProofs(verifier, forkDetector);
     keyExchange = new KeyExchange(environment);
     voteAuthenticators = new VoteAuthenticators(self, keyExchange);
     macVerifier = new MacVerifier(verifier, keyExchange, this::findSessionKey, configService);
-    validator = new BlockValidator(parser, macVerifier, pool, configService, restoreStatus);
+    validator =
+        new BlockValidator(parser, macVerifier, foreignProofs, pool, configService, restoreStatus);
     consensus = new ConsensusNode(environment, log, new ConsensusListener(this));
     environment
         .membership()
@@ -132,7 +133,7 @@ final class ReplicaServices {
             configService.getWithdrawals());
     streamService = new StreamService(environment, chain, store, configService.getWithdrawals());
     groupLinks = new GroupLinks(environment);
-    resultForwarder = new ResultForwarder(environment, consensus, groupLinks, voteAuthenticators);
+    resultForwarder = new ResultForwarder(environment, consensus, groupLinks);
     deliveryReporter = new DeliveryReporter(environment, consensus, groupLinks);
     deliveryAudit = new DeliveryAudit(environment.scheduler(), consensus, resultForwarder);
     resolver =

@@ -34,16 +34,10 @@ final class ResultForwarder {
   private final Scheduler scheduler;
   private final Consensus consensus;
   private final GroupLinks links;
-  private final VoteAuthenticators authenticators;
   private final Map<Principal, Subscription> subscriptions = new LinkedHashMap<>();
   private ClusterConfig config;
 
-  ResultForwarder(
-      Environment environment,
-      Consensus consensus,
-      GroupLinks links,
-      VoteAuthenticators authenticators) {
-    this.authenticators = authenticators;
+  ResultForwarder(Environment environment, Consensus consensus, GroupLinks links) {
     this.scheduler = environment.scheduler();
     this.config = environment.config();
     this.consensus = consensus;
@@ -128,12 +122,7 @@ final class ResultForwarder {
       Principal recipient, CommittedBlock block, CommitProof proof, List<ResultRoute> routes) {
     Subscription subscription = subscriptions.get(recipient);
     for (Iterator<ResultRoute> remaining = routes.iterator(); remaining.hasNext(); ) {
-      CertifiedResults.Builder results =
-          CertifiedResults.newBuilder()
-              .setProof(proof)
-              .addAllAuthenticators(
-                  authenticators.listAuthenticators(
-                      block.sequence() + proof.getReceiptsCount() - 1, proof, recipient.group()));
+      CertifiedResults.Builder results = CertifiedResults.newBuilder().setProof(proof);
       int byteCount = 0;
       for (int count = 0;
           remaining.hasNext() && ResultReceiver.hasRoom(count, byteCount);

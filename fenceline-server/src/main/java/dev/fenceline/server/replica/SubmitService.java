@@ -21,7 +21,6 @@ import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Submit;
 import dev.fenceline.protocol.wire.SubmitReply;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Admits submitted batches to the pool, and replies to their senders once they commit. */
 final class SubmitService {
-  private static final int MAX_RESULT_DIGESTS = 256;
   private static final int MAX_WAITERS_PER_BATCH = 8;
 
   private final FileWithdrawals withdrawals;
@@ -43,9 +41,6 @@ final class SubmitService {
   private final DiskReserve diskReserve;
   private final RequestForwarder forwarder;
   private final OrderTimer orderTimer;
-
-  /** By the digest of their results without MACs, which only the copy of the home's leader has. */
-  private final LinkedHashMap<ByteString, ByteString> resultBatchDigests = new LinkedHashMap<>();
 
   private long refusalCount;
   private boolean isDispatchScheduled;
@@ -145,21 +140,9 @@ final class SubmitService {
    */
   void submitResults(Principal source, CertifiedResults results) {
     try {
-      ByteString contentDigest =
-          Digests.computeDigest(
-              Digests.Domain.BATCH,
-              results.toBuilder().clearAuthenticators().build().toByteArray());
-      ByteString earlierDigest = resultBatchDigests.get(contentDigest);
-      if (earlierDigest != null && isKnownBatch(earlierDigest)) {
-        return;
-      }
       ParsedBatch batch = parser.parseBatch(Batches.wrapResults(self, List.of(results)));
       if (isKnownBatch(batch.digest())) {
         return;
-      }
-      resultBatchDigests.put(contentDigest, batch.digest());
-      if (resultBatchDigests.size() > MAX_RESULT_DIGESTS) {
-        resultBatchDigests.pollFirstEntry();
       }
       PendingBatch pending = admitBatch(source, batch, Submit.getDefaultInstance(), true);
       if (!results.getIsUrgent()) {

@@ -10,7 +10,6 @@ import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.GroupAuthenticator;
 import dev.fenceline.protocol.wire.ReplicaSignature;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * proof.
  */
 final class VoteAuthenticators {
-  /** The limit of {@code BlockVote.authenticators}. Further groups verify the signature. */
-  private static final int MAX_GROUPS_PER_VOTE = 16;
-
   /** Above the number of a leader's uncommitted blocks. */
   private static final int RETAINED_VOTES_PER_REPLICA = 16;
 
@@ -38,35 +34,23 @@ final class VoteAuthenticators {
     this.keys = keys;
   }
 
-  /**
-   * Adds authenticators for the own group, and for the groups that the block's {@code routes} name.
-   */
-  BlockVote authenticateVote(BlockVote vote, ByteString receipt, List<ResultRoute> routes) {
-    SignedStatement statement =
-        new SignedStatement(self, Keyring.Domain.COMMIT, receipt, vote.getSignature());
-    BlockVote.Builder authenticated =
-        vote.toBuilder().addAuthenticators(createAuthenticator(statement, self.group()));
-    BitSet groups = ResultRoute.collectGroups(routes);
-    for (int group = groups.nextSetBit(0);
-        group >= 0 && authenticated.getAuthenticatorsCount() < MAX_GROUPS_PER_VOTE;
-        group = groups.nextSetBit(group + 1)) {
-      if (keys.sharesKeysWith(group)) {
-        authenticated.addAuthenticators(createAuthenticator(statement, group));
-      }
-    }
-    return authenticated.build();
+  BlockVote authenticateVote(BlockVote vote, ByteString receipt) {
+    int group = self.group();
+    ByteString macs =
+        new SignedStatement(self, Keyring.Domain.COMMIT, receipt, vote.getSignature())
+            .createAuthenticator(group, index -> keys.findKey(Principal.ofReplica(group, index)));
+    return vote.toBuilder()
+        .addAuthenticators(GroupAuthenticator.newBuilder().setGroup(group).setMacs(macs))
+        .build();
   }
 
   void addVote(int signerIndex, BlockVote vote) {
     recentVotes[getSlot(signerIndex, vote.getSequence())] = vote;
   }
 
-  /**
-   * Lists each signer's authenticator for {@code group}. The proof signs the block at {@code
-   * sequence}.
-   */
-  List<ByteString> listAuthenticators(long sequence, CommitProof proof, int group) {
-    if (!keys.sharesKeysWith(group)) {
+  /** Lists each signer's authenticator. The proof signs the block at {@code sequence}. */
+  List<ByteString> listAuthenticators(long sequence, CommitProof proof) {
+    if (!keys.isEnabled()) {
       return List.of();
     }
     List<ByteString> authenticators = new ArrayList<>(Quorums.QUORUM);
@@ -75,18 +59,9 @@ final class VoteAuthenticators {
       authenticators.add(
           vote == null || vote.getSequence() != sequence
               ? MISSING_AUTHENTICATOR
-              : findAuthenticator(vote, group));
+              : findAuthenticator(vote, self.group()));
     }
     return authenticators;
-  }
-
-  private GroupAuthenticator createAuthenticator(SignedStatement statement, int group) {
-    return GroupAuthenticator.newBuilder()
-        .setGroup(group)
-        .setMacs(
-            statement.createAuthenticator(
-                group, index -> keys.findKey(Principal.ofReplica(group, index))))
-        .build();
   }
 
   private static ByteString findAuthenticator(BlockVote vote, int group) {

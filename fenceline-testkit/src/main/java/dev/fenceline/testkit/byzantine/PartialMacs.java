@@ -18,12 +18,6 @@ record PartialMacs(RandomGenerator random) implements ByzantineBehavior {
     if (frame.hasSubmit()) {
       SignedBatch.Builder batch = altered.getSubmitBuilder().getBatchBuilder();
       batch.setAuthenticator(corruptMacs(batch.getAuthenticator()));
-    } else if (frame.hasCertifiedResults()) {
-      altered
-          .getCertifiedResultsBuilder()
-          .clearAuthenticators()
-          .addAllAuthenticators(
-              corruptAuthenticators(frame.getCertifiedResults().getAuthenticatorsList()));
     } else if (frame.hasConsensus()) {
       ConsensusMessage.Builder message = altered.getConsensusBuilder();
       message

@@ -1,16 +1,26 @@
 package dev.fenceline.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.Branch;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.Block;
+import dev.fenceline.protocol.wire.BlockPayload;
+import dev.fenceline.protocol.wire.CertifiedResults;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.RequestBatch;
+import dev.fenceline.protocol.wire.SignedBatch;
 import dev.fenceline.protocol.wire.StreamRequest;
 import dev.fenceline.testkit.byzantine.Behavior;
 import dev.fenceline.testkit.byzantine.FaultyBehavior;
@@ -19,7 +29,9 @@ import dev.fenceline.testkit.simulation.world.SignatureRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -36,20 +48,90 @@ final class AuthenticatorScenarioTest {
   private int decisionCount;
 
   @Test
-  void verifiesOtherGroupsProofsOnlyAtLeaders() {
+  void verifiesOtherGroupsProofsAtEveryReplica() {
     startCluster(ClusterPlan.createDefault(2));
     commitLeases(5);
-    assertThat(listForeignProofVerifiers()).containsOnly(0);
+    assertThat(listForeignProofVerifiers()).contains(0, 1, 2, 3, 4, 5, 6);
+  }
+
+  @Test
+  void commitsNoProofOfAnotherGroupWithAnInvalidSignature() {
+    scenario = new Scenario(withLyingLeaders(Behavior.INVALID_SIGNATURES));
+    cluster = scenario.cluster;
+    cluster.runFor(Duration.ofSeconds(1));
+    Map<List<Long>, List<CertifiedResults>> proposed = recordProposedResults(1);
+    Set<List<Long>> prepared = new HashSet<>();
+    cluster
+        .getNetwork()
+        .addFilter(
+            (sender, _, frame) -> {
+              ConsensusMessage message = frame.getConsensus();
+              if (sender.isReplicaOf(1) && sender.index() != 0) {
+                message
+                    .getPrepareVotesList()
+                    .forEach(vote -> prepared.add(List.of(message.getEpoch(), vote.getSequence())));
+              }
+              return true;
+            });
+
+    commitLeases(20);
+
+    var verifier =
+        new CertificateVerifier(cluster.getConfig(), cluster.createKeyring(Principal.OPERATOR));
+    proposed
+        .values()
+        .removeIf(
+            block ->
+                block.stream()
+                    .allMatch(
+                        results ->
+                            catchThrowable(() -> verifier.verifyProof(results.getProof()))
+                                == null));
+    assertThat(proposed).isNotEmpty();
+    assertThat(prepared).isNotEmpty().doesNotContainAnyElementsOf(proposed.keySet());
+  }
+
+  @Test
+  void provesAForkWithTheProofThatANeighborHasAccepted() throws Exception {
+    startCluster(ClusterPlan.createDefault(2));
+    cluster.getMonitor().getViolations().disableSafetyChecks();
+    Map<List<Long>, List<CertifiedResults>> proposed = recordProposedResults(1);
+    commitLeases(1);
+    CertifiedResults accepted =
+        proposed.values().stream().flatMap(List::stream).findFirst().orElseThrow();
+    ByteString twinReceipt =
+        Receipt.parseFrom(accepted.getProof().getReceipts(0)).toBuilder()
+            .setBlockHash(ByteString.copyFrom(new byte[32]))
+            .build()
+            .toByteString();
+    CertifiedResults.Builder twin = accepted.toBuilder().clearProof();
+    twin.getProofBuilder().addReceipts(twinReceipt);
+    for (int index = 0; index < Quorums.QUORUM; index++) {
+      Keyring keyring = cluster.createKeyring(Principal.ofReplica(0, index));
+      twin.getProofBuilder()
+          .addSignaturesBuilder()
+          .setReplicaIndex(index)
+          .setSignature(keyring.sign(Keyring.Domain.COMMIT, twinReceipt));
+    }
+    ReplicaNode follower = cluster.getReplica(1, 3);
+    // A faulty leader would ignore the other side.
+    scenario.dropFrames(
+        (sender, _, frame) -> sender.equals(follower.getPrincipal()) && frame.hasSubmit());
+
+    scenario.sendFrame(
+        cluster.getReplica(0, 3),
+        List.of(follower),
+        Frame.newBuilder().setCertifiedResults(twin).build());
+
+    cluster.runFor(TICK);
+    assertThat(cluster.getAlarms()).containsKey(follower.getPrincipal());
   }
 
   @Test
   void verifiesBatchesOnlyAtLeaders() {
     startCluster(ClusterPlan.createDefault(2));
     commitLeases(5);
-    assertThat(verifications)
-        .filteredOn(entry -> entry.statement.signer().role() == Principal.Role.COORDINATOR)
-        .extracting(entry -> entry.verifier.index())
-        .containsOnly(0);
+    assertThat(listBatchVerifiers()).containsOnly(0);
   }
 
   @Test
@@ -65,11 +147,11 @@ final class AuthenticatorScenarioTest {
     commitLeases(1);
     verifications.clear();
     commitLeases(5);
-    assertThat(listForeignProofVerifiers()).containsOnly(1);
+    assertThat(listBatchVerifiers()).containsOnly(1);
   }
 
   @Test
-  void ordersNoSecondCopyOfVerdictsThatAFollowerSendsWithoutMacs() {
+  void ordersNoSecondCopyOfVerdictsThatAFollowerSends() {
     startCluster(ClusterPlan.createDefault(2));
     Runnable stopDropping =
         scenario.dropFrames(
@@ -81,7 +163,7 @@ final class AuthenticatorScenarioTest {
     stopDropping.run();
     // For 10 s, the followers of group 1 receive the verdicts too, to report on the leader.
     cluster.runFor(Duration.ofSeconds(15));
-    verifications.clear();
+    Map<List<Long>, List<CertifiedResults>> proposed = recordProposedResults(1);
     Set<Integer> senderIndexes = new HashSet<>();
     cluster
         .getNetwork()
@@ -95,14 +177,19 @@ final class AuthenticatorScenarioTest {
 
     commitLeases(5);
     assertThat(senderIndexes).hasSizeGreaterThan(1);
-    assertThat(listForeignProofVerifiers()).containsOnly(0);
+    assertThat(proposed.values().stream().flatMap(List::stream))
+        .isNotEmpty()
+        .doesNotHaveDuplicates();
   }
 
   @Test
   void verifiesSignaturesWhoseMacsAreWrong() {
-    startCluster(withLyingLeaders(Behavior.PARTIAL_MACS));
+    startCluster(
+        withFaultyCoordinator(
+            withLyingLeaders(Behavior.PARTIAL_MACS), FaultyCoordinator.Behavior.PARTIAL_MACS));
     commitLeases(5);
-    assertThat(listForeignProofVerifiers()).contains(1, 2, 3, 4, 5, 6);
+    scenario.commitCommands(1, 20, Duration.ZERO);
+    assertThat(listBatchVerifiers()).contains(1, 2, 3, 4, 5, 6);
     assertThat(List.of(cluster.getEpoch(0), cluster.getEpoch(1))).containsOnly(0L);
   }
 
@@ -200,15 +287,7 @@ final class AuthenticatorScenarioTest {
   void fetchesCertifiedBlocksWhoseBatchSignaturesItRejected() {
     ClusterPlan plan = withLyingLeaders(Behavior.ACCEPT_INVALID_SIGNATURES);
     scenario =
-        new Scenario(
-            new ClusterPlan(
-                plan.groupCount(),
-                2,
-                plan.settings(),
-                plan.network(),
-                plan.maxSyncNanos(),
-                plan.liars(),
-                Set.of(FaultyCoordinator.Behavior.INVALID_SIGNATURES)));
+        new Scenario(withFaultyCoordinator(plan, FaultyCoordinator.Behavior.INVALID_SIGNATURES));
     cluster = scenario.cluster;
 
     ReplicaNode keyless = cluster.getReplica(0, 6);
@@ -239,6 +318,18 @@ final class AuthenticatorScenarioTest {
     scenario.awaitSettlement();
   }
 
+  private static ClusterPlan withFaultyCoordinator(
+      ClusterPlan plan, FaultyCoordinator.Behavior behavior) {
+    return new ClusterPlan(
+        plan.groupCount(),
+        2,
+        plan.settings(),
+        plan.network(),
+        plan.maxSyncNanos(),
+        plan.liars(),
+        Set.of(behavior));
+  }
+
   private static ClusterPlan withLyingLeaders(Behavior behavior) {
     return ClusterPlan.createDefault(2)
         .withLiar(Principal.ofReplica(0, 0), FaultyBehavior.of(behavior))
@@ -260,6 +351,45 @@ final class AuthenticatorScenarioTest {
                 verifications.add(new Verification(verifier, statement));
               }
             });
+  }
+
+  /** Returns the other groups' results in later proposals, by epoch and sequence. */
+  private Map<List<Long>, List<CertifiedResults>> recordProposedResults(int group) {
+    Map<List<Long>, List<CertifiedResults>> proposed = new LinkedHashMap<>();
+    cluster
+        .getNetwork()
+        .addFilter(
+            (sender, _, frame) -> {
+              if (sender.isReplicaOf(group) && frame.getConsensus().hasProposal()) {
+                try {
+                  Block block =
+                      Block.parseFrom(frame.getConsensus().getProposal().getData().getBlock());
+                  proposed.put(List.of(block.getEpoch(), block.getSequence()), listResults(block));
+                } catch (InvalidProtocolBufferException exception) {
+                  throw new AssertionError(exception);
+                }
+              }
+              return true;
+            });
+    return proposed;
+  }
+
+  private static List<CertifiedResults> listResults(Block block)
+      throws InvalidProtocolBufferException {
+    List<CertifiedResults> results = new ArrayList<>();
+    for (SignedBatch batch : BlockPayload.parseFrom(block.getPayload()).getBatchesList()) {
+      RequestBatch.parseFrom(batch.getBody()).getRequestsList().stream()
+          .filter(Request::hasCertifiedResults)
+          .forEach(request -> results.add(request.getCertifiedResults()));
+    }
+    return results;
+  }
+
+  private List<Integer> listBatchVerifiers() {
+    return verifications.stream()
+        .filter(entry -> entry.statement.signer().role() == Principal.Role.COORDINATOR)
+        .map(entry -> entry.verifier.index())
+        .toList();
   }
 
   private List<Integer> listForeignProofVerifiers() {
