@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -71,8 +70,7 @@ class LimitedGatewayIT {
   @Test
   void treatsALaunchThatIsRetriedOnTheNextDateAsOneLaunch() throws Exception {
     JsonNode first = launchBranches("retried", "a", "b");
-    long launchSecond = Instant.now().getEpochSecond();
-    await().until(() -> Instant.now().getEpochSecond() > launchSecond + 1);
+    awaitNextDate();
     JsonNode retry = launchBranches("retried", "a", "b");
     assertThat(retry.at("/branches/0/branch_id")).isNotEqualTo(first.at("/branches/0/branch_id"));
 
@@ -88,22 +86,60 @@ class LimitedGatewayIT {
         .containsExactly(first.at("/branches/1/branch_id"));
   }
 
+  @Test
+  void keepsAWithdrawnBranchInADifferentLaunchOfTheNextDate() throws Exception {
+    JsonNode first = launchBranches("standby", "a", "b");
+    awaitNextDate();
+    JsonNode standby = launchBranches("standby", "a", "c");
+
+    withdrawFirstBranch("standby", first);
+
+    ObjectNode commit = createDecision("standby").set("launch_id", standby.get("launch_id"));
+    commit.putArray("branch_ids").addAll(standby.findValues("branch_id"));
+    assertThat(gateway.postJson("/v1/decisions/commit", commit, 200).get("branch_id"))
+        .isEqualTo(standby.at("/branches/0/branch_id"));
+  }
+
+  @Test
+  void reportsTheDateOfTheLaunchForABranchThatIsAddedOnTheNextDate() throws Exception {
+    JsonNode launch = launchBranches("added", "a");
+    awaitNextDate();
+
+    JsonNode addition =
+        gateway.postJson(
+            "/v1/decisions/add-branch",
+            createDecision("added").set("branch", createBranch("b")),
+            200);
+
+    assertThat(addition.at("/decision/date").asLong())
+        .isPositive()
+        .isEqualTo(launch.at("/decision/date").asLong());
+  }
+
+  private static void awaitNextDate() {
+    long startSecond = Instant.now().getEpochSecond();
+    await().until(() -> Instant.now().getEpochSecond() > startSecond + 1);
+  }
+
+  private static ObjectNode createBranch(String account) {
+    ObjectNode branch = Json.MAPPER.createObjectNode();
+    branch
+        .putArray("effects")
+        .addObject()
+        .put("op", "post_ledger_line")
+        .put("resource", "T01/quay-1/" + account)
+        .put("amount", 1);
+    return branch;
+  }
+
   private String readAlarms() throws IOException {
     return gateway.getJson("/v1/status").get("alarms").toString();
   }
 
-  private JsonNode launchBranches(String name, String... berths) throws IOException {
+  private JsonNode launchBranches(String name, String... accounts) throws IOException {
     ObjectNode request = createDecision(name);
-    for (String berth : List.of(berths)) {
-      request
-          .withArrayProperty("branches")
-          .addObject()
-          .putArray("effects")
-          .addObject()
-          .put("op", "post_ledger_line")
-          .put("resource", "T01/quay-1/" + berth)
-          .put("amount", 1)
-          .put("memo", "fee");
+    for (String account : accounts) {
+      request.withArrayProperty("branches").add(createBranch(account));
     }
     return gateway.postJson("/v1/decisions/launch", request, 200);
   }

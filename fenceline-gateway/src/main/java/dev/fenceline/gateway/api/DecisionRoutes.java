@@ -98,7 +98,7 @@ public final class DecisionRoutes {
               branchLog.addBranch(launch, branchId);
               return launch.awaitSpeculations();
             })
-        .thenApply(speculations -> formatAddition(id, launchId, branchId, speculations))
+        .thenApply(speculations -> formatAddition(launch.getId(), launchId, branchId, speculations))
         .whenComplete(
             (_, failure) -> {
               if (failure != null
@@ -145,9 +145,9 @@ public final class DecisionRoutes {
       if (!isNamed) {
         launches.recordWithdrawal(id, launch, branchId);
       }
-      // A launch of another date has the same branch under another id.
+      // A repetition of the launch on another date has the same branch under another id.
       for (Decision other : launches.listLaunches(id)) {
-        if (other.getId().date() != launch.getId().date()) {
+        if (other.getId().date() != launch.getId().date() && launches.isRepetition(other, launch)) {
           other.getBranchIds().stream()
               .filter(otherId -> other.getBranch(otherId).equals(branch))
               .findFirst()

@@ -70,11 +70,7 @@ final class LaunchRegistry {
       Set<BranchId> ambiguousIds,
       Set<BranchId> withdrawnIds,
       long launchBytes,
-      Map<BranchId, Integer> addedBranchBytes) {
-    boolean isRepetitionOf(Usage other) {
-      return initialIds.equals(other.initialIds) || initialDigest.equals(other.initialDigest);
-    }
-  }
+      Map<BranchId, Integer> addedBranchBytes) {}
 
   private final Scheduler scheduler;
   private final long maxBytes;
@@ -208,14 +204,19 @@ final class LaunchRegistry {
     return selectLaunch(id, launch -> getUsage(launch).withdrawnIds().contains(branchId));
   }
 
+  /** Returns whether two launches began with equal branches, on any dates. */
+  boolean isRepetition(Decision launch, Decision other) {
+    return getUsage(launch).initialIds().equals(getUsage(other).initialIds())
+        || getUsage(launch).initialDigest().equals(getUsage(other).initialDigest());
+  }
+
   private Optional<Decision> selectLaunch(DecisionId id, Predicate<Decision> isCandidate) {
     List<Decision> launches = listLaunches(id);
     launches.removeIf(isCandidate.negate());
     if (!evictableLaunches.containsAll(launches)) {
       launches.removeIf(evictableLaunches::contains);
     }
-    if (!launches.stream()
-        .allMatch(launch -> getUsage(launch).isRepetitionOf(getUsage(launches.getFirst())))) {
+    if (!launches.stream().allMatch(launch -> isRepetition(launch, launches.getFirst()))) {
       throw new Problem(
           409,
           "NOT_LAUNCHED",
