@@ -19,19 +19,11 @@ verifier sees the two does not help, since a certificate can be shown at any lat
 A rule on commit timestamps above the restart epoch was rejected on paper. It catches only honest replicas, which now stop, and a
 fast clock before the failure would raise a false alarm.
 
-**A proof with valid MACs on invalid signatures.** With 3 colluders in a group and a faulty leader in its neighbor, the neighbor acts on one side
-of a fork and holds no evidence of it. No safety promise applies, but such a fork [should be flagged](../docs/fault-model.md#beyond-the-model).
-A fix was built and left out, because its cost is not established. Followers verified the signatures of other groups' proofs in each proposal and passed
-them to the fork detector, and no MACs went between groups. In the simulator no follower then voted for an invalid proof, a follower proved a fork from an accepted one,
-and the scenarios of key replacement passed. No result or row changed.
+**A proof with valid MACs on invalid signatures.** With 3 colluders in a group and a faulty leader in its neighbor, the neighbor acted on one side
+of a fork and held no evidence of it. No safety promise applies, but such a fork [should be flagged](../docs/fault-model.md#beyond-the-model).
+Followers now verify the signatures of other groups' proofs in each proposal and pass them to the fork detector, and no MACs go between groups.
+No result or row changed. In `AuthenticatorScenarioTest`, no follower votes for an invalid proof, and a follower proves a fork from an accepted one.
 
-| `benchmark --groups 4 --profile port --rate 600`, seconds 25 to 45, one run a row | load average at the end | commits/s | replica CPU, ms a commit | commit p50, ms |
-| --- | --- | --- | --- | --- |
-| without the fix | 77 | 459 | 18 | 322 |
-| with it | 111 | 36 | 112 | most were refused |
-| without the fix | 84 | 324 | 19 | 863 |
-| with it | 84 | 530 | 15 | 503 |
-
-The 28 replicas shared 10 cores with other work, and got 3.1 to 7.8 of them. Neither build sustained the load, so the rows do not show
-the fix's cost. On idle machines, [MACs for these proofs](mac-authenticators.md) saved 30% of a follower's verification time and no measurable latency. Repeat the comparison there.
-`MacEvidenceTest.provesAForkWithTheProofThatANeighborHasAccepted` is expected to fail.
+**Cost.** [MACs for these proofs](mac-authenticators.md) had saved 30% of a follower's verification time and no measurable latency.
+[The comparison with `834f8e4`](correctness-costs.md#with-other-groups-proofs-verified-at-followers) has the total. An earlier comparison with the preceding commit,
+on 10 shared cores at a load average of 77 to 111, showed nothing: of 600 decisions/s, it committed 459 and 324 without the fix, and 36 and 530 with it.

@@ -65,9 +65,26 @@ was contended: the virtual CPUs waited for 304 to 634 s in each run, and both co
 
 In all six runs `check` passed and no outcome was unknown.
 
+## With other groups' proofs verified at followers
+
+The method was the same. The candidate was `c254db6c` with the change of `447f8db9`, which [verifies those proofs' signatures](bug-limit-5-unflagged-forks.md).
+
+| measure | `834f8e4` | candidate | ratio of medians |
+| --- | --- | --- | --- |
+| commit p50 | 17.4; 18.5; 21.4 | 18.3; 19.4; 18.0 | 0.99 |
+| commit p99 | 31.4; 44.5; 88.5 | 52.3; 60.9; 36.2 | 1.18 |
+| single-group p99 | 29.4; 40.4; 78.8 | 48.1; 54.1; 33.9 | 1.19 |
+| multi-group p99 | 33.0; 48.1; 97.9 | 57.7; 67.2; 38.2 | 1.20 |
+| delivery p50 | 38.3; 38.7; 44.4 | 34.9; 37.8; 33.5 | 0.90 |
+| delivery p99 | 61.2; 82.4; 156.9 | 98.6; 110.2; 66.0 | 1.20 |
+| replica CPU time a commit | 14.43; 15.01; 16.91 | 16.53; 18.19; 15.57 | 1.10 |
+| seconds for which the virtual CPUs waited for their host | 5.34; 24.67; 10.22 | 1.54; 15.67; 6.8 | |
+
+In all six runs `check` passed, no decision was refused or unknown, and no leader changed. Each median that rose lies inside the older commit's range.
+
 ## Not measured
 
 - A real network. On loopback the additional message delay and packets cost little; on one-core hosts they will cost more.
 - Peak throughput.
 - The wait of a request for an unconfirmed command's state. Delivery latency does not include it.
-- On a quiet host, later commits, such as `1d95344c`, which defers the execution of a lone small block.
+- Commits after `447f8db9`.

@@ -58,7 +58,7 @@ By the medians, the three uses cut a follower's verification time by 30% (other 
 save about 5% of a commit's CPU time. I had expected more. The leader paces blocks by their commit time, so much of the saving becomes more blocks and lower latency.
 More than 2 groups, where a block holds more foreign proofs, were not measured.
 
-All three are kept, for the verification time that each saves. The case for own proofs is the weakest: it saves nothing below 20 blocks/s.
+All three were kept, for the verification time that each saves. 0.2.0 [removed the use for other groups' proofs](bug-limit-5-unflagged-forks.md). The case for own proofs is the weakest: it saves nothing below 20 blocks/s.
 
 ## Keys
 
