@@ -3,15 +3,18 @@ package dev.fenceline.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.client.Branch;
+import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.client.Compensation;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -76,6 +79,24 @@ final class ImplicitDateScenarioTest {
     assertThat(scenario.awaitCommit(standby.commit(later, branches)).decision()).isEqualTo(earlier);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 0, VERDICT", "1, 1, VERDICT", "1, 0, VOTES", "1, 1, VOTES"})
+  void returnsTheFirstDecisionWhileDisksAreNearlyFull(
+      int feeGroup, int fullGroup, CertificateFormat format) {
+    List<Branch> branches = List.of(createFee(feeGroup, 5));
+    scenario.awaitCommit(primary.commit(earlier, branches));
+    scenario.cluster.listReplicas(fullGroup).forEach(node -> node.getStore().setNearlyFull(true));
+
+    assertThat(scenario.awaitCommit(startCommit(later, branches, format)).decision())
+        .isEqualTo(earlier);
+
+    DecisionId undecided = standby.createDecisionId(ClusterPlan.getZone(0), "undecided");
+    var call = startCommit(undecided, branches, format);
+    scenario.cluster.runUntil(Scenario.TIMEOUT, "the call completes", call::isDone);
+    assertThat(((FencelineException) call.exceptionNow()).getCode())
+        .isEqualTo(FencelineException.Code.DISK_FULL);
+  }
+
   @Test
   void keepsAnAbortedNameAborted() {
     scenario.awaitResult(primary.abort(earlier));
@@ -99,6 +120,12 @@ final class ImplicitDateScenarioTest {
     Decision retry = standby.launch(later, List.of(fee));
 
     assertThat(retry.getBranch(scenario.awaitCommit(retry.abort()).branchId())).isEqualTo(fee);
+  }
+
+  private CompletableFuture<Outcome> startCommit(
+      DecisionId id, List<Branch> branches, CertificateFormat format) {
+    Decision launch = standby.launch(id, branches);
+    return launch.commit(launch.getBranchIds(), Duration.ofSeconds(10), format);
   }
 
   private DecisionId createIdOnNextDate(FencelineClient client) {

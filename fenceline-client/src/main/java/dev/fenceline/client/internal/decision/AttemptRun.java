@@ -33,6 +33,9 @@ abstract sealed class AttemptRun permits HomeLastRun, ParallelRun {
     /** The attempt can never commit. */
     void onReleased(Release release, Certificate certificate);
 
+    /** A group has refused the attempt, and the home has then released it. */
+    void onRefused(FencelineException refusal);
+
     /** The attempt has no verdict. If {@code isInDoubt}, it may still commit. */
     void onFailed(FencelineException failure, boolean isInDoubt);
   }
@@ -243,7 +246,7 @@ abstract sealed class AttemptRun permits HomeLastRun, ParallelRun {
     if (verdict.hasOutcome()) {
       owner.onOutcome(verdict, certificate);
     } else if (refusal != null) {
-      owner.onFailed(refusal, false);
+      owner.onRefused(refusal);
     } else {
       owner.onReleased(cancellation == null ? verdict.getRelease() : cancellation, certificate);
     }

@@ -148,7 +148,7 @@ final class CommitCall extends PendingCall<Outcome>
       return "the leases of the releases with an ambiguous name or time";
     }
     if (isReadingOutcome) {
-      return "any earlier outcome, since a full disk refuses new attempts";
+      return "any earlier outcome, since a group refuses new attempts";
     }
     if (awaitedWindow != null) {
       return "group=" + lastWindowGroup + " to answer this client's earlier commits";
@@ -319,6 +319,17 @@ final class CommitCall extends PendingCall<Outcome>
     }
   }
 
+  @Override
+  public void onRefused(FencelineException refusal) {
+    attempt = null;
+    // The release that Resolve gets does not show an outcome on another date.
+    if (decision.id.isDateImplicit()) {
+      failUnlessDecided(refusal);
+    } else {
+      fail(refusal);
+    }
+  }
+
   private void redirectToOutcome(DecisionId decided) {
     decidedKey = decided.toKey();
     decision.decidedKey = decidedKey;
@@ -341,7 +352,6 @@ final class CommitCall extends PendingCall<Outcome>
   }
 
   /** Ends the call without signing an attempt, which would stay in doubt without a release. */
-  @SuppressWarnings("FutureReturnValueIgnored")
   private void handleFullDisks(List<PartLaunch> launches) {
     if (!isDiskProbed) {
       isDiskProbed = true;
@@ -349,19 +359,26 @@ final class CommitCall extends PendingCall<Outcome>
       startAttemptIfReady();
       return;
     }
-    isReadingOutcome = true;
     String message =
         "the disks of group=%d are nearly full".formatted(launches.get(0).launcher.session.group);
+    failUnlessDecided(new FencelineException(FencelineException.Code.DISK_FULL, message));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void failUnlessDecided(FencelineException refusal) {
+    isReadingOutcome = true;
     verdicts
         .readOutcome(decision.id)
         .whenComplete(
             (answer, failure) -> {
               if (failure != null) {
                 String reason =
-                    message + ", and the outcome is unreadable: " + failure.getMessage();
+                    refusal.getMessage()
+                        + ", and the outcome is unreadable: "
+                        + failure.getMessage();
                 complete(new Outcome.Unknown(decision.id, reason, attemptCount));
               } else if (!answer.hasOutcome()) {
-                fail(new FencelineException(FencelineException.Code.DISK_FULL, message));
+                fail(refusal);
               } else if (!isFinished()) {
                 redirectToOutcome(Outcomes.getDecidedId(decision.id, answer));
               }
