@@ -147,7 +147,7 @@ public final class DecisionRoutes {
       }
       // A repetition of the launch on another date has the same branch under another id.
       for (Decision other : launches.listLaunches(id)) {
-        if (other.getId().date() != launch.getId().date() && launches.isRepetition(other, launch)) {
+        if (other.getId().date() != launch.getId().date() && launches.isRepetition(launch, other)) {
           other.getBranchIds().stream()
               .filter(otherId -> other.getBranch(otherId).equals(branch))
               .findFirst()
