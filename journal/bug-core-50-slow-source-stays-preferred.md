@@ -11,7 +11,7 @@ It could also look fast by repeating blocks that the replica had. And if only li
 A source gets no probe for 8 times its last wait. Speed counts only new blocks. Three probes that are answered as discarded start a snapshot, and commits end that request
 only when they reach its checkpoint, or when it has found none in 3 s.
 
-**Other transfers.** Snapshots and history ask all sources in parallel, with a fixed timeout of 2 s for a chunk. A consumer's deadline is for reaching the proven head, not for one page. Neither changed.
+**Other transfers.** Snapshots and history ask all sources in parallel; their timeout is [a separate bug](bug-core-70-snapshot-chunks-time-out.md). A consumer's deadline is for reaching the proven head, not for one page. Neither changed.
 
 **Tests.** `FaultySourceTests` (5 cases, each times out without the fix), `SnapshotTransferTest.finishesWhileSingleBlocksBelowItsCheckpointCommit`,
 `CatchUpScenarioTest.installsChangesWhileASlowSourceSuppliesEarlierBlocks`, which compares the stored rows after commits during a download,

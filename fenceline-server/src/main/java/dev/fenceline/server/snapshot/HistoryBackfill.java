@@ -80,7 +80,9 @@ final class HistoryBackfill {
   }
 
   void onReply(int senderIndex, SnapshotMessage message) {
-    if (download != null) {
+    if (download == null) {
+      sources.onReply(senderIndex, message);
+    } else {
       download.onReply(senderIndex, message);
     }
   }

@@ -22,12 +22,18 @@ final class Pin {
   /** Each byte of the manifest extends the deadline by this much: a minimum rate of 1 MB/s. */
   private static final long NANOS_PER_BYTE = 1000;
 
+  /** For the first bytes the minimum is 0.5 Mbit/s. Their count bounds what a liar gains. */
+  private static final long INITIAL_NANOS_PER_BYTE = 16_000;
+
+  private static final long INITIAL_BYTE_COUNT = 128 << 20;
+
   private final SnapshotScope scope;
   private final long startNanos;
   private final LinkedHashSet<ByteString> queuedChunkKeys = new LinkedHashSet<>();
   private long deadlineNanos;
   private long lastRequestNanos;
   private long executedSequence;
+  private long creditedByteCount;
   private ByteString creditedKey = ByteString.EMPTY;
   private ByteString pageKey = ByteString.EMPTY;
   private SnapshotManifest.Builder manifest = SnapshotManifest.newBuilder();
@@ -122,7 +128,10 @@ final class Pin {
                 .compareTo(ChunkPosition.decodeKey(creditedKey))
             >= 0) {
       creditedKey = encoded.nextKey();
-      deadlineNanos += chunk.getRows().size() * NANOS_PER_BYTE;
+      long nanosPerByte =
+          creditedByteCount < INITIAL_BYTE_COUNT ? INITIAL_NANOS_PER_BYTE : NANOS_PER_BYTE;
+      creditedByteCount += chunk.getRows().size();
+      deadlineNanos += chunk.getRows().size() * nanosPerByte;
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.fenceline.server.snapshot;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
@@ -30,7 +31,6 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
   static final long MIN_STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotDownload.class);
-  private static final long CHUNK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_WRITING_CHUNKS = 8;
 
   /** No chunk is requested or kept while this much waits for its check and its write. */
@@ -41,8 +41,6 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
     final int index;
     final ByteString digest;
     final BitSet requestedSources = new BitSet();
-    int source = ChunkSources.NONE;
-    long requestNanos;
     boolean isWriting;
 
     PendingChunk(ManifestPage page, int index, ByteString digest) {
@@ -61,6 +59,9 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
   private final ChunkSources sources;
   private final long startNanos;
   private final Map<ByteString, PendingChunk> pendingChunks = new LinkedHashMap<>();
+
+  /** The sources that have lost a request since the last progress. */
+  private final BitSet sourcesWithLoss = new BitSet();
 
   /** Used only by background work. */
   private final CertificateVerifier verifier;
@@ -112,21 +113,31 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
     return lastProgressNanos - startNanos;
   }
 
-  /** The more work a restart would lose, the longer it waits, up to the peers' idle timeout. */
+  /**
+   * The more work a restart would lose, the longer it waits, up to the peers' idle timeout. It also
+   * waits that long for a chunk that may be in transit, unless 3 sources have lost requests.
+   */
   boolean isStalled(long minimumTimeoutNanos) {
+    boolean isChunkInTransit =
+        sourcesWithLoss.cardinality() < Quorums.WEAK_QUORUM
+            && pendingChunks.keySet().stream().anyMatch(key -> sources.hasOpenRequest(scope, key));
     long timeoutNanos =
-        Math.min(Math.max(minimumTimeoutNanos, getProgressNanos()), Pin.IDLE_TIMEOUT_NANOS);
+        isChunkInTransit
+            ? Pin.IDLE_TIMEOUT_NANOS
+            : Math.min(Math.max(minimumTimeoutNanos, getProgressNanos()), Pin.IDLE_TIMEOUT_NANOS);
     return writingCount == 0 && scheduler.getMonotonicNanos() - lastProgressNanos > timeoutNanos;
   }
 
   /** Sends the requests that are due, including those that have timed out. */
   void resendRequests() {
-    requestPage();
-    for (PendingChunk chunk : pendingChunks.values()) {
-      if (chunk.source != ChunkSources.NONE
-          && scheduler.getMonotonicNanos() - chunk.requestNanos > CHUNK_TIMEOUT_NANOS) {
-        sources.suspendSource(chunk.source);
-        releaseSource(chunk);
+    // Copies of a manifest page would queue behind the chunks of a late source.
+    BitSet lateSources = sources.findLateSources();
+    for (int index : peers.listIndexes()) {
+      if (lateSources.get(index)) {
+        peers.sendMessage(
+            index, scope.createMessage().setProbeRequest(scheduler.getMonotonicNanos()));
+      } else {
+        requestPage(index);
       }
     }
     requestChunks();
@@ -139,14 +150,17 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
     }
   }
 
-  /** Handles a manifest or a chunk, unless it belongs to another scope. */
+  /** Handles a manifest, a chunk or a probe reply. One of another scope only closes requests. */
   void onReply(int senderIndex, SnapshotMessage message) {
+    if (sources.onReply(senderIndex, message)) {
+      sourcesWithLoss.set(senderIndex);
+    }
     if (!scope.equals(SnapshotScope.fromMessage(message))) {
       return;
     }
     if (message.hasManifest()) {
       onManifest(senderIndex, message.getManifest());
-    } else {
+    } else if (message.hasChunk()) {
       onChunk(senderIndex, message.getChunk());
     }
   }
@@ -156,7 +170,7 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
       previousPage.addManifest(senderIndex, manifest);
     }
     if (page.addManifest(senderIndex, manifest)) {
-      lastProgressNanos = scheduler.getMonotonicNanos();
+      recordProgress();
       SnapshotManifestPage accepted = manifest.getPage();
       for (int index = 0; index < accepted.getFromKeysCount(); index++) {
         pendingChunks.put(
@@ -175,7 +189,6 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
         || sources.isExcluded(senderIndex)) {
       return;
     }
-    releaseSource(chunk);
     if (writingByteCount >= MAX_WRITING_BYTES) {
       // It is requested again when a write ends.
       return;
@@ -211,12 +224,17 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
     if (isValid) {
       pendingChunks.remove(reply.getFromKey());
       receivedByteCount += reply.getSerializedSize();
-      lastProgressNanos = scheduler.getMonotonicNanos();
+      recordProgress();
     } else {
       LOGGER.warn("replica index={} sent an invalid chunk of {}", source, scope);
       sources.excludeSource(source);
     }
     advanceDownload();
+  }
+
+  private void recordProgress() {
+    lastProgressNanos = scheduler.getMonotonicNanos();
+    sourcesWithLoss.clear();
   }
 
   private void advanceDownload() {
@@ -232,16 +250,14 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
         && pendingChunks.size() < Pin.CHUNKS_PER_PAGE * 3 / 4) {
       previousPage = page;
       page = new ManifestPage(accepted.getNextKey());
-      requestPage();
+      peers.listIndexes().forEach(this::requestPage);
     }
     requestChunks();
   }
 
-  private void requestPage() {
-    for (int index : peers.listIndexes()) {
-      if (!page.hasManifest(index)) {
-        peers.sendMessage(index, scope.createMessage().setManifestRequest(page.getFromKey()));
-      }
+  private void requestPage(int peerIndex) {
+    if (!page.hasManifest(peerIndex)) {
+      peers.sendMessage(peerIndex, scope.createMessage().setManifestRequest(page.getFromKey()));
     }
   }
 
@@ -251,22 +267,13 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
     }
     for (Map.Entry<ByteString, PendingChunk> entry : pendingChunks.entrySet()) {
       PendingChunk chunk = entry.getValue();
-
-      if (chunk.source == ChunkSources.NONE && !chunk.isWriting) {
-        chunk.source = sources.acquireSource(chunk.page, chunk.index);
-        if (chunk.source != ChunkSources.NONE) {
-          chunk.requestNanos = scheduler.getMonotonicNanos();
-          chunk.requestedSources.set(chunk.source);
-          peers.sendMessage(chunk.source, scope.createMessage().setChunkRequest(entry.getKey()));
+      if (!chunk.isWriting) {
+        int source = sources.acquireSource(scope, entry.getKey(), chunk.page, chunk.index);
+        if (source != ChunkSources.NONE) {
+          chunk.requestedSources.set(source);
+          peers.sendMessage(source, scope.createMessage().setChunkRequest(entry.getKey()));
         }
       }
-    }
-  }
-
-  private void releaseSource(PendingChunk chunk) {
-    if (chunk.source != ChunkSources.NONE) {
-      sources.releaseSource(chunk.source);
-      chunk.source = ChunkSources.NONE;
     }
   }
 }

@@ -78,6 +78,10 @@ final class SnapshotServer {
     }
   }
 
+  void onProbeRequest(int requesterIndex, SnapshotScope scope, long requestNanos) {
+    sendIfWritable(requesterIndex, scope.createMessage().setProbeReply(requestNanos));
+  }
+
   void onExecuted(int requesterIndex, long sequence, long executedSequence) {
     Pin pin = checkpoints.getPin(requesterIndex);
     if (pin != null && pin.getSequence() == sequence) {

@@ -95,10 +95,11 @@ public final class SnapshotTransfer {
       case MANIFEST_REQUEST ->
           server.onManifestRequest(senderIndex, scope, message.getManifestRequest());
       case CHUNK_REQUEST -> server.onChunkRequest(senderIndex, scope, message.getChunkRequest());
+      case PROBE_REQUEST -> server.onProbeRequest(senderIndex, scope, message.getProbeRequest());
       case EXECUTED_SEQUENCE ->
           server.onExecuted(senderIndex, scope.sequence(), message.getExecutedSequence());
       case OFFER -> onOffer(senderIndex, message.getOffer());
-      case MANIFEST, CHUNK -> {
+      case MANIFEST, CHUNK, PROBE_REPLY -> {
         if (download == null) {
           backfill.onReply(senderIndex, message);
         } else {

@@ -1,0 +1,142 @@
+package dev.fenceline.server.snapshot;
+
+import static dev.fenceline.server.snapshot.SnapshotGroup.SECOND_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.engine.StoredHistory;
+import dev.fenceline.protocol.wire.SnapshotMessage;
+import dev.fenceline.server.storage.StateStore;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Transfers over a limited inbound link, which the sources' ordered connections share equally. */
+class SlowLinkTest {
+  private static final int CHUNK_BYTES = 256 << 10;
+  private static final int CHUNK_COUNT = 70;
+  private static final int PACKET_BYTES = 1500;
+
+  private final SnapshotGroup group = new SnapshotGroup(0);
+  private final Map<Integer, Deque<Packet>> packetsBySender = new TreeMap<>();
+  private BiPredicate<Integer, SnapshotMessage> isDropped = (_, _) -> false;
+
+  private record Packet(int byteCount, Runnable onDelivered) {}
+
+  @ParameterizedTest
+  @CsvSource({"1, 3", "1, 6", "2, 4", "4, 4", "4, 6", "10, 6"})
+  void downloadsASnapshotAboutOnce(int rateMbit, int sourceCount) {
+    isDropped = (sender, _) -> sender > sourceCount;
+    assertInstallsSnapshot(rateMbit);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "4, false", "4, true"})
+  void downloadsASnapshotWhileTwoLiarsWithholdChunks(int rateMbit, boolean areProbesAnswered) {
+    isDropped =
+        (sender, message) ->
+            (sender <= 2 && !message.hasOffer() && !message.hasManifest())
+                ? message.hasChunk() || !areProbesAnswered
+                : sender == 6;
+    assertInstallsSnapshot(rateMbit);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void requestsChunksAgainAfterEveryConnectionLosesItsQueue(int rateMbit) {
+    long transferNanos = computeTransferNanos(rateMbit, CHUNK_COUNT * CHUNK_BYTES);
+    group.scheduler.schedule(
+        transferNanos / 2, () -> packetsBySender.values().forEach(Deque::clear));
+    assertInstallsSnapshot(rateMbit);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void downloadsTheHistoryAboutOnce(int rateMbit) {
+    storeBlocks();
+    try (StateStore.RowWriter writer = group.stores.getFirst().openWriter()) {
+      StoredHistory.writeBoundary(writer, group.sequence + 1);
+    }
+    group.transfers.set(0, group.createTransfer(0));
+
+    assertCompletes(rateMbit, () -> group.transfers.getFirst().countMissingHistoryBlocks() == 0);
+  }
+
+  @Test
+  void keepsItsPinWhileCheckpointsAdvance() {
+    storeBlocks();
+    long expectedSequence = group.sequence;
+    for (int second = 1; second < 200; second++) {
+      group.scheduler.schedule(second * SECOND_NANOS, () -> group.storeCheckpoint(0));
+    }
+    group.transfers.getFirst().requestSnapshot(0);
+
+    assertCompletes(1, () -> !group.installedSequences.isEmpty());
+    assertThat(group.installedSequences).containsExactly(expectedSequence);
+  }
+
+  private void assertInstallsSnapshot(int rateMbit) {
+    storeBlocks();
+    group.transfers.getFirst().requestSnapshot(0);
+
+    assertCompletes(rateMbit, () -> !group.installedSequences.isEmpty());
+    assertThat(group.listRows(0).equals(group.listRows(3))).isTrue();
+  }
+
+  private void storeBlocks() {
+    for (int count = 0; count < CHUNK_COUNT; count++) {
+      group.storeCheckpoint(0, ByteString.copyFrom(new byte[CHUNK_BYTES]));
+    }
+    group.runSeconds(3);
+  }
+
+  /** Requires completion within 130% of the time in which the link carries each chunk once. */
+  private void assertCompletes(int rateMbit, BooleanSupplier isComplete) {
+    group.filter =
+        (sender, recipient, message) -> {
+          if (recipient == 0 && !isDropped.test(sender, message)) {
+            enqueueMessage(sender, message);
+          }
+          return recipient == 0 ? null : message;
+        };
+    transmitPackets(rateMbit);
+    long timeoutNanos = computeTransferNanos(rateMbit, CHUNK_COUNT * CHUNK_BYTES) * 13 / 10;
+
+    group.runUntil(isComplete, timeoutNanos);
+
+    assertThat(isComplete.getAsBoolean()).isTrue();
+  }
+
+  private void enqueueMessage(int sender, SnapshotMessage message) {
+    Deque<Packet> packets = packetsBySender.computeIfAbsent(sender, _ -> new ArrayDeque<>());
+    int byteCount = message.getSerializedSize();
+    for (; byteCount > PACKET_BYTES; byteCount -= PACKET_BYTES) {
+      packets.add(new Packet(PACKET_BYTES, () -> {}));
+    }
+    packets.add(new Packet(byteCount, () -> group.transfers.getFirst().onMessage(sender, message)));
+  }
+
+  private void transmitPackets(int rateMbit) {
+    long delayNanos = 0;
+    for (Deque<Packet> packets : packetsBySender.values()) {
+      Packet packet = packets.poll();
+      if (packet != null) {
+        delayNanos += computeTransferNanos(rateMbit, packet.byteCount);
+        group.scheduler.schedule(delayNanos, packet.onDelivered);
+      }
+    }
+    group.scheduler.schedule(
+        delayNanos == 0 ? SECOND_NANOS / 1000 : delayNanos, () -> transmitPackets(rateMbit));
+  }
+
+  private static long computeTransferNanos(int rateMbit, long byteCount) {
+    return byteCount * 8_000 / rateMbit;
+  }
+}
