@@ -26,11 +26,9 @@ public final class Names {
 
   /** Checks that {@code text} is well-formed Unicode of an allowed length in UTF-8. */
   public static void checkText(String field, String text, int minimumBytes, int maximumBytes) {
-    // The encoder substitutes "?" for an unpaired surrogate.
-    boolean isAscii =
-        text.getBytes(StandardCharsets.UTF_8).length == text.length() && text.indexOf('?') < 0;
-    int byteCount = isAscii ? text.length() : 0;
-    for (int index = byteCount; index < text.length(); ) {
+    // String.getBytes would substitute "?" for an unpaired surrogate.
+    int byteCount = 0;
+    for (int index = 0; index < text.length(); ) {
       int codePoint = text.codePointAt(index);
       if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
         throw new IllegalArgumentException(field + " has an unpaired surrogate at index " + index);

@@ -9,6 +9,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class NamesTest {
   @ParameterizedTest
+  @ValueSource(strings = {"e\ud83d", "\udc80e", "?\ud83d", "\u00e4\ud83d", "\ude00\ud83d"})
+  void rejectsAnUnpairedSurrogate(String text) {
+    assertThatThrownBy(() -> Names.checkText("memo", text, 0, 10))
+        .hasMessageContaining("unpaired surrogate");
+    assertThatThrownBy(() -> Names.checkResource("a/b/" + text))
+        .hasMessageContaining("unpaired surrogate");
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 7, 8, 9, 17})
   void classifiesEveryCharacterAtEveryIndex(int length) {
     int[] expected = IntStream.rangeClosed('!', '~').filter(value -> value != '?').toArray();

@@ -11,6 +11,8 @@ import dev.fenceline.client.internal.query.AppliedParts;
 import dev.fenceline.client.internal.query.BranchParts;
 import dev.fenceline.client.stream.AppliedCursor;
 import dev.fenceline.protocol.Fragments;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
@@ -153,6 +155,7 @@ public final class LedgerClient implements AutoCloseable {
 
   /** Reads the service's own leases and balance of a resource. */
   public CompletableFuture<ResourceAnswer> readResource(ResourceQuery query) {
+    Names.checkResource(query.getResource());
     return sendRequest(
             getConfig().getGroup(query.getResource()),
             LedgerRequest.newBuilder().setResource(query))
@@ -165,6 +168,7 @@ public final class LedgerClient implements AutoCloseable {
    */
   public CompletableFuture<CommandAnswer> readCommandState(
       String resource, DecisionKey decision, long commitTimestamp) {
+    Names.checkResource(resource);
     CommandQuery.Builder query =
         CommandQuery.newBuilder()
             .setResource(resource)
@@ -212,6 +216,8 @@ public final class LedgerClient implements AutoCloseable {
 
   /** As the operator, makes the service refuse a resource's commands, or accept them again. */
   public CompletableFuture<LedgerStatus> setOutage(String resource, boolean isDown, String reason) {
+    Names.checkResource(resource);
+    Names.checkText("reason", reason, 0, Limits.MAX_TEXT_BYTES);
     Outage.Builder outage =
         Outage.newBuilder().setResource(resource).setIsDown(isDown).setReason(reason);
     return sendRequest(
