@@ -156,7 +156,10 @@ final class GroupWorker {
     switch (answer.getState()) {
       case COMMAND_EXECUTED, COMMAND_REFUSED ->
           confirmCommands(sequence -> onReply.accept(createReply(answer, sequence == 0)));
-      case COMMAND_PENDING -> onReply.accept(createReply(answer, isVerified && !isOutdated));
+      // The block that stopped delivery, or a later one, can raise the bound of uncertain commands.
+      case COMMAND_PENDING ->
+          onReply.accept(
+              isStopped ? createUnknownReply() : createReply(answer, isVerified && !isOutdated));
       // Only its delivery tells whether a recovery covers a command.
       default ->
           onReply.accept(
@@ -195,7 +198,7 @@ final class GroupWorker {
       return reply.setCommand(answer);
     }
     if (isOutdated) {
-      return reply.setCommand(CommandAnswer.newBuilder().setState(CommandState.COMMAND_UNKNOWN));
+      return createUnknownReply();
     }
     String message =
         "group="
@@ -205,6 +208,11 @@ final class GroupWorker {
         Refusal.newBuilder()
             .setCode(ErrorCode.UNAVAILABLE)
             .setMessage(streamError.isEmpty() ? message : message + "; see `external status`"));
+  }
+
+  private static LedgerReply.Builder createUnknownReply() {
+    return LedgerReply.newBuilder()
+        .setCommand(CommandAnswer.newBuilder().setState(CommandState.COMMAND_UNKNOWN));
   }
 
   private void subscribe(GroupState state) {

@@ -232,6 +232,27 @@ final class ExternalServiceIT extends ScriptedGroupFixture {
   }
 
   @Test
+  void reportsAnUncertainCommandAboveTheResumeTimestampAsUnknown() throws Exception {
+    commitLine(group, 1);
+    awaitDelivery();
+    cluster.killMember(SHARD);
+    group.restoreInPlace(1);
+    Result.Builder resumption = Result.newBuilder();
+    resumption.getRestoreBuilder().setResumeTimestamp(1);
+    group.appendBlock(resumption.build());
+    cluster.start(List.of(SHARD));
+    awaitDelivery();
+
+    long timestamp = group.getHeadSequence() + 1;
+    group.setUnboundedCommitTimestamp(timestamp);
+    DecisionKey decision = commitEffect(group, new Effect.ExternalCommand(ACCOUNT, "lift"));
+    awaitUncertainCommand();
+
+    assertThat(operator.readCommandState(ACCOUNT, decision, timestamp).join().getState())
+        .isEqualTo(CommandState.COMMAND_UNKNOWN);
+  }
+
+  @Test
   void needsAChoiceForCommandsAfterARestoreThatItHasMissed() throws Exception {
     commitLine(group, 1);
     awaitDelivery();
@@ -242,10 +263,7 @@ final class ExternalServiceIT extends ScriptedGroupFixture {
     group.reinstateBlocks(lost, 2);
     sources.forEach(source -> source.setGroup(group));
     cluster.start(List.of(SHARD));
-    await()
-        .atMost(TIMEOUT)
-        .until(
-            () -> operator.readStatus(0).join().getStreamError().startsWith("COMMANDS_UNCERTAIN"));
+    awaitUncertainCommand();
     assertThat(operator.readCommandState(ACCOUNT, decision, 2).join().getState())
         .isEqualTo(CommandState.COMMAND_UNKNOWN);
     cluster.killMember(SHARD);
@@ -439,5 +457,12 @@ final class ExternalServiceIT extends ScriptedGroupFixture {
               .createApplied(0, version, versions);
     }
     group.appendBlock(results);
+  }
+
+  private void awaitUncertainCommand() {
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> operator.readStatus(0).join().getStreamError().startsWith("COMMANDS_UNCERTAIN"));
   }
 }
