@@ -54,6 +54,8 @@ final class ReplaceHostCommand implements Callable<Integer> {
   private void replaceHost(ClusterDirectory directory) throws IOException {
     Path bundleRoot = ClusterDirectory.getBundleRoot(directory.getRoot());
     List<Principal> movedMembers = findMovedMembers(directory, bundleRoot);
+    // Another copy of the directory may have replaced a key, which leaves the retired one here.
+    movedMembers.forEach(directory::loadKeyring);
     checkHistories(directory, movedMembers);
     ClusterConfig config = directory.getConfig().moveMembers(movedMembers, newHost);
     // A bundle's data directories claim that their replicas never voted, so they stay behind. The

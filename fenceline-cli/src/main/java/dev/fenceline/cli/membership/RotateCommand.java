@@ -47,6 +47,9 @@ final class RotateCommand extends MemberChangeCommand {
 
   private boolean wasRunning;
 
+  /** Whether another copy of the directory began the replacement, and has its private keys. */
+  private boolean lacksNewKeys;
+
   @Override
   void publishChanges(OperatorSession session) throws IOException, InterruptedException {
     Principal principal = getMember();
@@ -65,6 +68,11 @@ final class RotateCommand extends MemberChangeCommand {
           ExpiringReceipts.checkLostReceipts(session.getDirectory(), principal);
         }
         replaceKey(session, principal);
+      } else if (!session.getDirectory().hasKeys(principal)) {
+        lacksNewKeys = true;
+        printLine("Signing only the pin of the interrupted replacement, whose keys are not here.");
+        pinReceipt(session, principal);
+        return;
       } else {
         printLine(
             "Completing the interrupted replacement, with the key and address that it chose.");
@@ -87,6 +95,11 @@ final class RotateCommand extends MemberChangeCommand {
 
   @Override
   void finishChanges(OperatorSession session) throws IOException, InterruptedException {
+    if (lacksNewKeys) {
+      throw new ConfigException(
+          "the replacement is complete, but %s lacks the new keys of %s, so it has written no bundle. Run this command again to replace the keys once more, or use the bundle of the directory that began the replacement and run `fenceline certificate save-receipts`"
+              .formatted(session.getDirectory().getRoot(), memberName));
+    }
     if (wasRunning) {
       try (LocalCluster cluster = LocalCluster.openDetached(session.getDirectory())) {
         cluster.start(List.of(getMember()));

@@ -233,6 +233,29 @@ class InitCommandTest {
   }
 
   @Test
+  void bundlesNoKeyThatTheClusterFileDoesNotName() throws IOException {
+    Path hosts =
+        Files.writeString(root.resolve("hosts.txt"), REPLICA_HOSTS.replace("host-", "127.0.0.1"));
+    initialize("--hosts=" + hosts, "--base-port=" + FreePorts.findRange(32)).getOutput();
+    ClusterDirectory directory = ClusterDirectory.open(root);
+    Files.writeString(
+        directory.getSigningKeyFile(Principal.ofReplica(0, 0)),
+        Files.readString(directory.getSigningKeyFile(Principal.ofReplica(0, 1))));
+
+    assertThat(
+            runCommand(
+                    "cluster",
+                    "replace-host",
+                    "--directory",
+                    root,
+                    "--old=127.0.0.10",
+                    "--new=spare")
+                .errors())
+        .contains("does not match the public_key of replica-0-0");
+    assertThat(root.resolve("hosts/spare")).doesNotExist();
+  }
+
+  @Test
   void retiresTheStaleBundleOfAReplacementHost() throws IOException {
     Path hosts =
         Files.writeString(root.resolve("hosts.txt"), REPLICA_HOSTS.replace("host-", "127.0.0.1"));

@@ -16,9 +16,11 @@ import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.ReceiptPin;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.Restore;
+import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.testkit.fixture.StreamSource;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -109,16 +111,29 @@ class ReplacementChecksIT extends ScriptedReplicasFixture {
   @Test
   void advisesAgainstARepetitionIfOnlyTheSaveOfTheReceiptsFails() throws IOException {
     Files.writeString(Files.createDirectory(root.resolve("receipts")).resolve("group-0.txt"), "?");
-    setStatuses(
-        sources,
-        status ->
-            status
-                .getPinBuilder()
-                .setStartEpoch(directory.reloadFiles().getConfig().log().getKeyEpoch(0)));
-    group.appendBlock();
+    reportPin();
 
     assertThat(runOnCluster("member", "rotate", "replica-0-0", "--timeout-ms=3000").errors())
         .contains("a repetition would replace the key again");
+  }
+
+  @Test
+  void bundlesNoRetiredKeyWhenItCompletesTheReplacementOfAnotherDirectory() throws IOException {
+    Path keyFile = directory.getSigningKeyFile(Principal.ofReplica(0, 0));
+    String retiredKey = Files.readString(keyFile);
+    // The scripted replicas report no pin.
+    assertThat(runOnCluster("member", "rotate", "replica-0-0", "--timeout-ms=1000").errors())
+        .contains("is retired");
+    Files.writeString(keyFile, retiredKey);
+    DurableFiles.deleteRecursively(root.resolve("members"));
+    reportPin();
+
+    CommandResult result = runOnCluster("member", "rotate", "replica-0-0", "--timeout-ms=3000");
+
+    assertThat(root.resolve("members")).doesNotExist();
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.errors()).contains("lacks the new keys of replica-0-0");
+    assertThat(directory.reloadFiles().getConfig().log().findLastReplacement(0).pin()).isNotNull();
   }
 
   @Test
@@ -134,6 +149,16 @@ class ReplacementChecksIT extends ScriptedReplicasFixture {
           .until(() -> publication.isDone() || thread.getState() == Thread.State.TIMED_WAITING);
     }
     assertThat(publication.get().log().getRestartEpoch(0)).isEqualTo(1_000);
+  }
+
+  private void reportPin() {
+    setStatuses(
+        sources,
+        status ->
+            status
+                .getPinBuilder()
+                .setStartEpoch(directory.reloadFiles().getConfig().log().getKeyEpoch(0)));
+    group.appendBlock();
   }
 
   private void assertRefused(String expectedError, Object... arguments) {
