@@ -55,6 +55,7 @@ export function verifyCertificate(cluster, { bytes, ...readableFields }) {
 
 /**
  * Like `verifyCertificate`, but also takes an object that holds the certificate in `certificate`.
+ * The result lists that object's fields that the certificate does not cover in `unchecked_fields`.
  * @type {(cluster: Cluster, json: Record<string, any>) => Record<string, any>}
  */
 export function verifyDocument(cluster, json) {
@@ -80,18 +81,37 @@ export function verifyDocument(cluster, json) {
       "is_compensation disagrees with the certificate",
     );
   }
-  return fields;
+  return addUncheckedFields(
+    fields,
+    listOtherFields(json, [...CLAIMS, "certificate", "is_compensation"]),
+  );
+}
+
+/** @type {(json: Record<string, any>, checkedNames: string[]) => string[]} */
+function listOtherFields(json, checkedNames) {
+  return Object.keys(json).filter((name) => json[name] !== null && !checkedNames.includes(name));
+}
+
+/** @type {(fields: Record<string, any>, names: string[]) => Record<string, any>} */
+function addUncheckedFields(fields, names) {
+  return names.length === 0 ? fields : { unchecked_fields: names, ...fields };
 }
 
 /** @type {(cluster: Cluster, json: Record<string, any>) => Record<string, any>} */
 function verifyCompensation(cluster, json) {
-  const fields = verifyDocument(cluster, json.compensation);
+  const { unchecked_fields: innerNames = [], ...fields } = verifyDocument(
+    cluster,
+    json.compensation,
+  );
   checkCondition(
     fields.decision?.is_compensation === true &&
       json.status === (fields.outcome === "COMMITTED" ? "REVERSED" : "ABORTED"),
     "status disagrees with the certificate",
   );
-  return fields;
+  return addUncheckedFields(fields, [
+    ...listOtherFields(json, ["status", "compensation"]),
+    ...innerNames.map((/** @type {string} */ name) => `compensation.${name}`),
+  ]);
 }
 
 /** @type {(cluster: Cluster, base64: unknown) => Record<string, any>} */

@@ -68,6 +68,19 @@ test("checks the status of a compensate response", () => {
   }
 });
 
+test("lists the fields that it has not checked", () => {
+  const certificate = vectors.valid.aborted_compensation;
+  const outcome = { outcome: "ABORTED", branch_index: null, certificate };
+  assert.equal(verifyDocument(cluster, outcome).unchecked_fields, undefined);
+  const compensation = { ...outcome, branch_index: 1 };
+  assert.deepEqual(verifyDocument(cluster, compensation).unchecked_fields, ["branch_index"]);
+  const response = { status: "ABORTED", reversing_effects: [], compensation };
+  assert.deepEqual(verifyDocument(cluster, response).unchecked_fields, [
+    "reversing_effects",
+    "compensation.branch_index",
+  ]);
+});
+
 test("checks whether a history line is of a compensation", () => {
   const { decision, bytes } = vectors.valid.committed;
   const line = { home: decision.home, name: decision.name, certificate: bytes };

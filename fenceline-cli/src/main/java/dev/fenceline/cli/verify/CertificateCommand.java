@@ -15,6 +15,7 @@ import dev.fenceline.protocol.certificate.SignedJson;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.crypto.Ed25519Keyring;
+import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.wire.Certificate;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,6 +45,12 @@ import picocli.CommandLine.Spec;
 public final class CertificateCommand {
   private static final String CERTIFICATE_FIELD = "certificate";
   private static final String COMPENSATION_FIELD = "is_compensation";
+  private static final List<String> CLAIM_FIELDS =
+      List.of(
+          "outcome", "decision", "branch_id", "commit_timestamp", "epoch", "home", "date", "name");
+  private static final List<String> CHECKED_FIELDS =
+      Stream.concat(CLAIM_FIELDS.stream(), Stream.of(CERTIFICATE_FIELD, COMPENSATION_FIELD))
+          .toList();
   private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(1);
 
   @Spec CommandSpec spec;
@@ -53,11 +61,22 @@ public final class CertificateCommand {
    * object's claims must agree with the certificate too.
    */
   static Certificate readCertificate(Path file) throws IOException, InvalidCertificateException {
-    JsonNode json = SignedJson.readFile(file);
+    return parseResponse(SignedJson.readFile(file), new ArrayList<>());
+  }
+
+  /** Adds the fields that the certificate does not cover to {@code uncheckedFields}. */
+  private static Certificate parseResponse(JsonNode json, List<String> uncheckedFields)
+      throws InvalidCertificateException {
     JsonNode compensation = json.path("compensation");
     if (json.hasNonNull(CERTIFICATE_FIELD) || !compensation.hasNonNull(CERTIFICATE_FIELD)) {
+      if (json.hasNonNull(CERTIFICATE_FIELD)) {
+        uncheckedFields.addAll(listOtherFields(json, CHECKED_FIELDS));
+      }
       return parseDocument(json);
     }
+    uncheckedFields.addAll(listOtherFields(json, List.of("status", "compensation")));
+    listOtherFields(compensation, CHECKED_FIELDS)
+        .forEach(field -> uncheckedFields.add("compensation." + field));
     Certificate certificate = parseDocument(compensation);
     ObjectNode claims = CertificateJson.formatCertificate(certificate);
     String status = json.path("status").asText();
@@ -84,16 +103,7 @@ public final class CertificateCommand {
     if (claims.get("decision") instanceof ObjectNode decision) {
       claims.setAll(decision);
     }
-    for (String field :
-        List.of(
-            "outcome",
-            "decision",
-            "branch_id",
-            "commit_timestamp",
-            "epoch",
-            "home",
-            "date",
-            "name")) {
+    for (String field : CLAIM_FIELDS) {
       if (json.hasNonNull(field)) {
         SignedJson.checkField(field, claims, json);
       }
@@ -104,6 +114,13 @@ public final class CertificateCommand {
           COMPENSATION_FIELD, addCompensationDefault(claims), addCompensationDefault(json));
     }
     return certificate;
+  }
+
+  private static List<String> listOtherFields(JsonNode json, List<String> checkedFields) {
+    return json.properties().stream()
+        .map(Map.Entry::getKey)
+        .filter(field -> json.hasNonNull(field) && !checkedFields.contains(field))
+        .toList();
   }
 
   private static ObjectNode addCompensationDefault(JsonNode object) {
@@ -125,11 +142,15 @@ public final class CertificateCommand {
     ClusterDirectory directory = directoryOption.open();
     PrintWriter output = spec.commandLine().getOut();
     try {
-      Certificate certificate = readCertificate(file);
+      List<String> uncheckedFields = new ArrayList<>();
+      Certificate certificate = parseResponse(SignedJson.readFile(file), uncheckedFields);
       verifyLinkedCertificate(directory, certificate);
       ObjectNode fields = CertificateJson.formatCertificate(certificate);
       fields.remove(SignedJson.BYTES_FIELD);
       output.println("VALID");
+      if (!uncheckedFields.isEmpty()) {
+        output.println("  unchecked_fields: " + Json.MAPPER.valueToTree(uncheckedFields));
+      }
       fields
           .properties()
           .forEach(field -> output.println("  " + field.getKey() + ": " + field.getValue()));

@@ -154,6 +154,20 @@ final class CertificateVectorsTest {
   }
 
   @Test
+  void listsTheFieldsThatItHasNotChecked() throws IOException {
+    ObjectNode outcome = Json.MAPPER.createObjectNode().put("outcome", "ABORTED");
+    outcome.putNull("branch_index").set("certificate", vectors.at("/valid/aborted_compensation"));
+    assertThat(verifyText(outcome.toString()).getOutput()).doesNotContain("unchecked");
+    assertThat(verifyText(outcome.put("branch_index", 1).toString()).getOutput())
+        .startsWith("VALID\n  unchecked_fields: [\"branch_index\"]\n");
+
+    ObjectNode response = Json.MAPPER.createObjectNode().put("status", "ABORTED");
+    response.putArray("reversing_effects");
+    assertThat(verifyText(response.set("compensation", outcome).toString()).getOutput())
+        .contains("unchecked_fields: [\"reversing_effects\",\"compensation.branch_index\"]");
+  }
+
+  @Test
   void checksWhetherAHistoryLineIsOfACompensation() throws IOException {
     ObjectNode line = vectors.at("/valid/committed/decision").deepCopy();
     line.set("certificate", vectors.at("/valid/committed/bytes"));
