@@ -99,13 +99,13 @@ final class ResourceTable {
     return part;
   }
 
-  /** Refuses a part that would create a resource whose name looks like another. */
+  /** Refuses a part that would create a resource whose name looks like another, or expect none. */
   private static void checkNewNames(ResolvedPart part) throws RefusalException {
     for (ResolvedEffect effect : part.effects) {
       Resource resource = effect.resource;
       if (effect.previous == null
           && resource.getCommittedVersion() == 0
-          && canCreateResource(effect)) {
+          && acceptsMissingResource(effect)) {
         Optional<String> error = AmbiguousNames.describeNewResource(resource.getName());
         if (error.isPresent()) {
           throw new RefusalException(ErrorCode.INVALID_ARGUMENT, error.get());
@@ -115,16 +115,15 @@ final class ResourceTable {
   }
 
   /** A chain that needs a stored resource is infeasible instead, which clients rely on. */
-  private static boolean canCreateResource(ResolvedEffect chain) {
-    boolean hasWrite = false;
+  private static boolean acceptsMissingResource(ResolvedEffect chain) {
+    boolean hasOnlyReleases = true;
     for (ResolvedEffect effect = chain; effect != null; effect = effect.next) {
-      if (effect.operation != EffectCursor.EXPECT_VERSION) {
-        hasWrite |= !effect.isRelease();
-      } else if (effect.first > 0) {
+      if (effect.operation == EffectCursor.EXPECT_VERSION && effect.first > 0) {
         return false;
       }
+      hasOnlyReleases &= effect.isRelease();
     }
-    return hasWrite;
+    return !hasOnlyReleases;
   }
 
   /** The reversal of a line pair takes two records, so it may exceed the limits of a part. */

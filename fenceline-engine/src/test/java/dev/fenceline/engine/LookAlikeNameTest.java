@@ -54,6 +54,14 @@ class LookAlikeNameTest {
   }
 
   @Test
+  void refusesAnExpectationThatALookAlikeIsMissing() {
+    Attempt attempt = cluster.createAttempt(new Effect.ExpectVersion(LOOK_ALIKE, 0));
+
+    assertThat(cluster.commitAttempt(attempt).getReleaseReason())
+        .isEqualTo(ReleaseReason.INVALID_ATTEMPT);
+  }
+
+  @Test
   void appliesALookAlikeThatWasReservedUnderVersion2() {
     String resource = "T01/z1/b\u0435rth";
     Attempt attempt = cluster.createAttempt(postLine(resource, 1));

@@ -46,9 +46,21 @@ public final class InputRules {
         .or(() -> describeTime("start", start));
   }
 
-  /** Describes why no new resource can have this name. */
+  /** Describes the ambiguity of a name that clients refuse whether or not it is stored. */
   public static Optional<String> describeResource(String resource) {
     return AmbiguousNames.describePath("resource", resource);
+  }
+
+  /** Describes why a resource that is not stored cannot be created with this name. */
+  public static Optional<String> describeMissingResource(String resource) {
+    return describeResource(resource).or(() -> AmbiguousNames.describeNewResource(resource));
+  }
+
+  /** Returns whether {@code effect} is a release that may be invalid input if it finds no lease. */
+  public static boolean isAmbiguousRelease(Effect effect) {
+    return effect instanceof Effect.ReleaseLease
+        && (describeRelease(effect).isPresent()
+            || AmbiguousNames.describeNewResource(effect.resource()).isPresent());
   }
 
   /** Describes the error in {@code query} if it is the likely cause of an empty answer. */
@@ -56,7 +68,7 @@ public final class InputRules {
     if (answer.getLeasesCount() > 0 || answer.getHasMoreLeases()) {
       return Optional.empty();
     }
-    return describeResource(query.getResource())
+    return describeMissingResource(query.getResource())
         .filter(error -> answer.getVersion() == 0)
         .or(() -> describeTime("from", query.getFrom()));
   }

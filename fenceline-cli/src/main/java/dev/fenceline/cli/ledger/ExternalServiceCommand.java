@@ -19,6 +19,7 @@ import dev.fenceline.protocol.wire.ResourceQuery;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -128,7 +129,17 @@ public final class ExternalServiceCommand {
           String reason,
       @Parameters(paramLabel = "RESOURCE", description = "terminal/zone/name") String resource) {
     InputRules.throwIfPresent(InputRules.describeResource(resource));
-    setOutage(directoryOption.open(), resource, true, reason);
+    ClusterDirectory directory = directoryOption.open();
+    Optional<String> error = InputRules.describeMissingResource(resource);
+    if (error.isPresent()) {
+      try (LedgerClient client = new LedgerClient(directory, Principal.OPERATOR, TIMEOUT)) {
+        ResourceQuery query = ResourceQuery.newBuilder().setResource(resource).build();
+        if (client.readResource(query).join().getVersion() == 0) {
+          InputRules.throwIfPresent(error);
+        }
+      }
+    }
+    setOutage(directory, resource, true, reason);
   }
 
   @Command(

@@ -111,6 +111,20 @@ final class ExternalServiceIT extends ScriptedGroupFixture {
   }
 
   @Test
+  void marksAResourceWithAHomoglyphDownOnlyIfItIsStored() {
+    String resource = ACCOUNT + "b\u0435rth";
+    assertThat(runCommand("external", "set-down", "--directory", root, resource).errors())
+        .contains("U+0435");
+    assertThatThrownBy(() -> operator.setOutage(ACCOUNT + "\ud83d", true, ""))
+        .hasMessageContaining("unpaired surrogate");
+
+    commitEffect(group, new Effect.ExternalCommand(resource, "move"));
+    awaitDelivery();
+    assertThat(runCommand("external", "set-down", "--directory", root, resource).exitCode())
+        .isZero();
+  }
+
+  @Test
   void refusesCommandsWhileTheOperatorMarksTheResourceDown() {
     runCommand("external", "set-down", "--directory", root, "--reason", "hoist fault", ACCOUNT)
         .getOutput();

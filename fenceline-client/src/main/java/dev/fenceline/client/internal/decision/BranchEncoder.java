@@ -89,7 +89,7 @@ public final class BranchEncoder {
     for (Effect effect : branch.effects()) {
       if (isNewInput) {
         InputRules.checkEffect(effect, branch.effects());
-        hasAmbiguousRelease |= InputRules.describeRelease(effect).isPresent();
+        hasAmbiguousRelease |= InputRules.isAmbiguousRelease(effect);
       }
       byte[] resource = effect.resource().getBytes(StandardCharsets.UTF_8);
       int zoneLength = PartWriter.findZoneLength(resource);

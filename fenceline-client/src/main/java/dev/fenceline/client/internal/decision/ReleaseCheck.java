@@ -25,7 +25,7 @@ final class ReleaseCheck {
     List<Effect> effects = branch.getEffects();
     for (int index = 0; index < effects.size(); index++) {
       if (effects.get(index) instanceof Effect.ReleaseLease release
-          && InputRules.describeRelease(release).isPresent()) {
+          && InputRules.isAmbiguousRelease(release)) {
         var failure = new Infeasibility(branch.id, index, release, FailureReason.LEASE_NOT_HELD);
         check = check.thenCompose(ignored -> checkLease(release, failure));
       }
@@ -39,11 +39,13 @@ final class ReleaseCheck {
         .apply(release.resource(), new TimeWindow(start, start + 1))
         .thenAccept(
             state -> {
-              if (state.leases().stream()
-                  .noneMatch(
-                      lease ->
-                          lease.start() == release.start()
-                              && lease.holder().equals(release.holder()))) {
+              // A name with only a homoglyph is valid if it is stored. The read fails otherwise.
+              if (failure.findWarning().isPresent()
+                  && state.leases().stream()
+                      .noneMatch(
+                          lease ->
+                              lease.start() == release.start()
+                                  && lease.holder().equals(release.holder()))) {
                 throw new FencelineException(
                     FencelineException.Code.INVALID_ARGUMENT, failure.formatMessage());
               }

@@ -112,7 +112,7 @@ public final class Queries {
               if (fromVersion <= 1
                   && answer.getRecordsCount() == 0
                   && answer.getPrunedVersion() == 0) {
-                refuseEmptyAnswer(InputRules.describeResource(resource));
+                refuseEmptyAnswer(InputRules.describeMissingResource(resource));
               }
               return new HistoryPage(
                   resource,

@@ -33,6 +33,9 @@ final class AmbiguousInputTest extends ScriptedTestBase {
   private static final DecisionId AMBIGUOUS_ID = new DecisionId("T01/g0", 0, "call\u00a01");
   private static final Branch AMBIGUOUS_RELEASE =
       Branch.of(new Effect.ReleaseLease(AMBIGUOUS_BERTH, 0, "holder"));
+  private static final String HOMOGLYPH_BERTH = "T01/g0/b\u0435rth";
+  private static final Branch HOMOGLYPH_RELEASE =
+      Branch.of(new Effect.ReleaseLease(HOMOGLYPH_BERTH, 0, "holder"));
   private static final EffectFailure REMOTE_FAILURE =
       EffectFailure.newBuilder().setGroup(1).setReason(FailureReason.LEASE_NOT_HELD).build();
   private static final long MILLISECONDS = 1_896_048_000_000L;
@@ -156,6 +159,43 @@ final class AmbiguousInputTest extends ScriptedTestBase {
 
     assertThat(getFailureCode(outcome)).isEqualTo(FencelineException.Code.INVALID_ARGUMENT);
     assertThatThrownBy(outcome::join).hasMessageContaining("U+0020 at index 12");
+  }
+
+  @Test
+  void failsAReadOfAMissingResourceWithAHomoglyph() {
+    assertEmptyAnswerFails(client.readResource(HOMOGLYPH_BERTH), "U+0435");
+    assertEmptyAnswerFails(client.readHistory(HOMOGLYPH_BERTH, 1, 10), "U+0435");
+    assertEmptyAnswerFails(
+        client.findFreeWindows(HOMOGLYPH_BERTH, TimeWindow.ALL, Duration.ZERO), "U+0435");
+
+    var stored = client.findFreeWindows(HOMOGLYPH_BERTH, TimeWindow.ALL, Duration.ZERO);
+    answerLeaseRead("holder");
+    assertThat(stored).isCompleted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void neitherRejectsNorFallsBackIfAReleaseHasAMissingResourceWithAHomoglyph(int branchCount) {
+    Branch[] ranking = {HOMOGLYPH_RELEASE, createBranch("berth", 0)};
+    var outcome = startCommit(Arrays.copyOf(ranking, branchCount));
+
+    Attempt attempt = failCandidate(FailureReason.LEASE_NOT_HELD);
+    assertThat(attempt.getCandidatesCount()).isOne();
+    assertThat(attempt.getIsLast()).isFalse();
+    assertEmptyAnswerFails(outcome, "U+0435");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void continuesAfterAFailedReleaseOfAStoredResourceWithAHomoglyph(int branchCount) {
+    Branch[] ranking = {HOMOGLYPH_RELEASE, createBranch("berth", 0)};
+    var outcome = startCommit(Arrays.copyOf(ranking, branchCount));
+
+    failCandidate(FailureReason.LEASE_NOT_HELD);
+    answerLeaseRead("another holder");
+
+    assertThat(getAttempt(home.takeBatch()).attempt().getIsLast()).isTrue();
+    assertThat(outcome).isNotDone();
   }
 
   private void answerLeaseRead(String holder) {
