@@ -198,6 +198,20 @@ test("looks a recent launch up with its implicit date", async (context) => {
   await page.locator("#decision").getByText("ABORTED", { exact: true }).waitFor();
 });
 
+test("does not report a branch as discarded if an equal one won on another date", async (context) => {
+  const effects = [{ op: "post_ledger_line", resource: "T01/quay-1/dues", amount: 1 }];
+  const request = { ...createDecision("relaunched"), branches: [{ effects }] };
+  const yesterday = new Date(Date.now() - 86_400_000).toISOString().slice(0, 10);
+  await postJson("/v1/decisions/commit", { ...request, date: yesterday });
+  await postJson("/v1/decisions/launch", { ...request, date: "today" });
+  const page = await openPage(context, token);
+  await page.getByRole("button", { name: "relaunched" }).click();
+  await page.locator("#decision").getByText("COMMITTED", { exact: true }).waitFor();
+  assert.deepEqual(await page.locator("#decision td:last-child").allTextContents(), [
+    "unknown: the winner may have equal effects",
+  ]);
+});
+
 test("repeats a lookup until every participant has answered", async (context) => {
   const decision = createDecision("two-groups");
   const effects = ["T01/quay-1/fees", "T01/quay-2/fees"].map((resource) => ({

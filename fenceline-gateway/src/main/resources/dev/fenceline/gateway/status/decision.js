@@ -44,10 +44,15 @@ export function renderDecision({ outcome, reasons, runs, certificate }) {
   const statesByBranchId = new Map(
     runs.flatMap((run) => run.branches).map((branch) => [branch.branch_id, branch.state]),
   );
+  // Equal effects have another id on another date, so an unlisted winner may equal a listed branch.
+  const isWinnerUnlisted = certificate?.branch_id && !statesByBranchId.has(certificate.branch_id);
   /** @type {(branchId: string) => HTMLElement} */
   const describeResult = (branchId) => {
     if (certificate?.branch_id === branchId) {
       return createElement("b", "good", "committed");
+    }
+    if (isWinnerUnlisted) {
+      return createElement("span", "muted", "unknown: the winner may have equal effects");
     }
     const state = outcome === "UNKNOWN" ? outcome : String(statesByBranchId.get(branchId));
     return createElement(
