@@ -27,6 +27,7 @@ would keep a shard down during another group's outage, so `copy-state` sets `all
 Exposing the receipt's field was rejected: each application would have to save and raise the bound itself.
 
 **Test.** `RestoredTimestampTest.coversAReconstructedCommitBeforeItApplies` and `hasAFinalBoundBesideAReservationFromAfterTheResumption`.
+`RestoredStateCopyIT` runs `StateCopy.readState` and `copy-state` against scripted replicas.
 
 **Cost.** A field in the query. After a restore, an application cannot copy the state while the home of such a reservation is down.
 
