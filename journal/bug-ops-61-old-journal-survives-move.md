@@ -12,5 +12,11 @@ shard, or left it out of this one.
 **Test.** `GroupAssignmentsTest.needsARecoveryOfAJournalOfAnEarlierReleaseOnlyIfItsGroupHasLeft`.
 
 **Cost.** If such a change precedes the upgrade, a current journal is refused once too, until `external recover --commands execute`.
-An earlier release's journal also names no shard, so a copy of it in the directory of the group's next shard starts without a recovery,
-as it did in that release.
+
+**Open.** An earlier release's journal also names no shard. If the operator copies it to the group's next shard and omits the
+[documented recovery](../docs/external-service.md#moving-a-group), that shard starts, as it did in that release. An outdated copy can then run commands again.
+`GroupAssignmentsTest.needsARecoveryOfAnotherShardsJournalOfAnEarlierRelease` is expected to fail.
+
+**Rejected on paper.** Deriving the first shard from the membership log: it omits the first cluster file, and a change has only the member's new groups.
+So "consumer-0 has none, consumer-1 has 0 and 1" does not tell which of the two groups has moved. Refusing both would close the gap, but would
+also stop a shard whose group never moved after any change of its entry, such as a key rotation.

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each of two shards starts with the group of its own index. */
 final class GroupAssignmentsTest {
@@ -52,15 +53,7 @@ final class GroupAssignmentsTest {
 
   @Test
   void needsARecoveryOfAJournalOfAnEarlierReleaseOnlyIfItsGroupHasLeft() throws IOException {
-    // This entry has no assignment, like those of an earlier release.
-    try (var ledger =
-        new GroupLedger(
-            directory.getDataDirectory(FIRST).resolve("group-0"),
-            0,
-            new GroupLedger.Options(Duration.ofDays(1)),
-            Runnable::run)) {
-      ledger.addRecovery(LedgerRecovery.getDefaultInstance());
-    }
+    writeEntryWithoutAssignment();
     setGroups(FIRST, 0);
     setGroups(SECOND, 1);
     openGroup(FIRST);
@@ -75,14 +68,20 @@ final class GroupAssignmentsTest {
   @Test
   void needsARecoveryOfTheJournalOfAnotherShard() throws IOException {
     recoverGroup(FIRST);
-    setGroups(FIRST);
-    setGroups(SECOND, 0, 1);
-    Files.move(
-        directory.getDataDirectory(FIRST).resolve("group-0"),
-        directory.getDataDirectory(SECOND).resolve("group-0"));
+    moveGroupWithJournal();
     assertThatThrownBy(() -> openGroup(SECOND)).hasMessageContaining("that of consumer-0");
     recoverGroup(SECOND);
     openGroup(SECOND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Neither that journal nor the membership log names the group's first shard",
+      withExceptions = AssertionError.class)
+  void needsARecoveryOfAnotherShardsJournalOfAnEarlierRelease() throws IOException {
+    writeEntryWithoutAssignment();
+    moveGroupWithJournal();
+    assertThatThrownBy(() -> openGroup(SECOND)).isInstanceOf(IOException.class);
   }
 
   @Test
@@ -132,6 +131,26 @@ final class GroupAssignmentsTest {
     setMember(FIRST, application);
     setMember(FIRST, null);
     assertThat(GroupAssignments.mayHaveHadShard(directory.getConfig())).isFalse();
+  }
+
+  private void writeEntryWithoutAssignment() throws IOException {
+    // This entry has no assignment, like those of an earlier release.
+    try (var ledger =
+        new GroupLedger(
+            directory.getDataDirectory(FIRST).resolve("group-0"),
+            0,
+            new GroupLedger.Options(Duration.ofDays(1)),
+            Runnable::run)) {
+      ledger.addRecovery(LedgerRecovery.getDefaultInstance());
+    }
+  }
+
+  private void moveGroupWithJournal() throws IOException {
+    setGroups(FIRST);
+    setGroups(SECOND, 0, 1);
+    Files.move(
+        directory.getDataDirectory(FIRST).resolve("group-0"),
+        directory.getDataDirectory(SECOND).resolve("group-0"));
   }
 
   private void setGroups(Principal shard, Integer... groups) {
