@@ -41,11 +41,7 @@ final class CommitImport {
    */
   void reinstateResult(Applied applied) throws RefusalException {
     Commit commit = createCommit(applied);
-    if (applied.getVersionsCount() != commit.part.effects.size()
-        || applied.getOriginsCount() == 0) {
-      throw createRefusal("the result needs an origin, and one version for each effect");
-    }
-    List<ResolvedEffect> writes = listWrites(commit, index -> applied.getVersions(index) != 0);
+    List<ResolvedEffect> writes = listAppliedWrites(commit, applied);
     if (isKept(commit, applied, writes)) {
       return;
     }
@@ -77,6 +73,21 @@ final class CommitImport {
       LeaseOrigins.restoreOrigins(commit.part, PartCodec.decodeLeaseOrigins(applied).iterator());
     }
     addCommit(commit, writes, remainder);
+  }
+
+  /** Returns whether the state has {@code applied}, so that reinstating it changes nothing. */
+  boolean isResultKept(Applied applied) throws RefusalException {
+    Commit commit = createCommit(applied);
+    return isKept(commit, applied, listAppliedWrites(commit, applied));
+  }
+
+  private static List<ResolvedEffect> listAppliedWrites(Commit commit, Applied applied)
+      throws RefusalException {
+    if (applied.getVersionsCount() != commit.part.effects.size()
+        || applied.getOriginsCount() == 0) {
+      throw createRefusal("the result needs an origin, and one version for each effect");
+    }
+    return listWrites(commit, index -> applied.getVersions(index) != 0);
   }
 
   /**

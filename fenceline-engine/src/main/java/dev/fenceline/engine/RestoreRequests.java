@@ -241,7 +241,10 @@ final class RestoreRequests {
     }
     if (result.getIndex() == progress.getReinstatedCount()) {
       checkArgument(
-          progress.getCompletedTimestamp() == 0 || followsCompletion(result.getApplied(), progress),
+          progress.getCompletedTimestamp() == 0
+              || followsCompletion(result.getApplied(), progress)
+              || (state.rules.isAtLeast(RulesVersion.V3)
+                  && commits.isResultKept(result.getApplied())),
           "an earlier run has imported commits that follow every reinstated result");
       commits.reinstateResult(result.getApplied());
       state.restores.updateProgress().setReinstatedCount(result.getIndex() + 1);

@@ -30,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Restores random groups from random backups, repeatedly and amid delayed messages. Every decision
@@ -108,10 +107,6 @@ class RandomRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "The group refuses a recorded result after the completed commits of an earlier import",
-      withExceptions = IOException.class)
   void resumesAfterTwoSuccessiveBackupsOfAnUnfinishedImport() throws IOException {
     appendsBlockBeforeAcceptance = true;
     keepsEveryKnownOutcomeAndReportsEveryMissingEffect(75);
