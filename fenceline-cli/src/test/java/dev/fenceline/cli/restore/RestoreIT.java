@@ -19,6 +19,7 @@ import dev.fenceline.client.delivery.Delivery;
 import dev.fenceline.client.delivery.EffectConsumer;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.Subscription;
+import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateJson;
@@ -61,6 +62,10 @@ class RestoreIT {
   private FencelineClient client;
   private EffectConsumer consumer;
   private Subscription subscription;
+
+  /** The subscription's position before the last restore. No later lost block has effects. */
+  private Position resumePosition;
+
   private List<String> zones;
   private int transferCount;
 
@@ -111,7 +116,7 @@ class RestoreIT {
     client.abort(aborted).join();
     commitTransfers(40);
     awaitDelivery();
-    restoreGroup(0);
+    restoreGroup(0, /* isLedgerRunning= */ true);
 
     CommandResult audit = runCommand("audit");
     assertThat(audit.exitCode()).isEqualTo(1);
@@ -179,7 +184,7 @@ class RestoreIT {
     commitBranch(0, "delivered", createCommand(0, "before the restore"));
     commitTransfers(1);
     awaitDelivery();
-    restoreGroup(0);
+    restoreGroup(0, /* isLedgerRunning= */ true);
     cluster.stopMember(LEDGER);
     cluster.start(List.of(LEDGER));
 
@@ -199,7 +204,10 @@ class RestoreIT {
 
   /** Afterward the subscription's position is in the new history, so its sequence is comparable. */
   private void assertEachVersionIsDelivered() {
-    await().atMost(TIMEOUT).until(() -> deliveredVersions.contains((long) transferCount));
+    await()
+        .atMost(TIMEOUT)
+        .failFast(() -> assertThat(subscription.getTermination()).isNotDone())
+        .until(() -> deliveredVersions.contains((long) transferCount));
     assertThat(deliveredVersions)
         .isEqualTo(LongStream.rangeClosed(1, transferCount).boxed().toList());
   }
@@ -224,7 +232,7 @@ class RestoreIT {
         (Outcome.Certified) client.abort(client.createDecisionId(zones.get(0), "withheld")).join();
 
     Path history = writeHistory(recorded, createLease(100));
-    restoreGroup(0);
+    restoreGroup(0, /* isLedgerRunning= */ false);
     startLedgerWithCurrentData();
 
     assertThat(
@@ -299,11 +307,15 @@ class RestoreIT {
     assertThat(save.output()).contains("group-1.txt has the receipts through");
   }
 
-  private void restoreGroup(int group) throws Exception {
+  private void restoreGroup(int group, boolean isLedgerRunning) throws Exception {
     List<Principal> replicas =
         cluster.listMembers().stream().filter(member -> member.isReplicaOf(group)).toList();
     long headSequence = consumer.readHead(group, TIMEOUT).join().getSequence();
     await().atMost(TIMEOUT).until(() -> subscription.getPosition().getSequence() >= headSequence);
+    resumePosition = subscription.getPosition();
+    if (isLedgerRunning) {
+      awaitLedgerSequence(group, resumePosition.getSequence());
+    }
     cluster.kill(replicas);
     for (Principal replica : replicas) {
       DurableFiles.deleteRecursively(cluster.getDirectory().getDataDirectory(replica));
@@ -325,13 +337,22 @@ class RestoreIT {
     assertSubscriptionFails("RESTORE_PENDING");
   }
 
+  /** An import covers no consumer position beyond the shard's record. */
+  private void awaitLedgerSequence(int group, long sequence) {
+    try (var ledger = new LedgerClient(cluster.getDirectory(), Principal.OPERATOR, TIMEOUT)) {
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> ledger.readStatus(group).join().getSequence() >= sequence);
+    }
+  }
+
   private void startLedgerWithCurrentData() throws Exception {
     runCommand("external", "recover", "--index=0", "--group=0", "--commands=execute").getOutput();
     cluster.start(List.of(LEDGER));
   }
 
   private void subscribeAgain() {
-    subscription = consumer.subscribe(subscription.getPosition(), this::recordVersions);
+    subscription = consumer.subscribe(resumePosition, this::recordVersions);
   }
 
   private void assertSubscriptionFails(String expectedMessage) {
