@@ -18,3 +18,4 @@ no configuration; for it the command takes the consumers' keys in `D/keys`.
 has or had one, or if an application of the first file was revoked. The same holds after an application is removed by hand. `RestoreAnswer` has one more field under rules version 3.
 A shard whose port is removed by hand is named as `NOT ASKED`, like an application. After a backup without blocks, a shard whose entry and key are both
 deleted leaves the same files and state as a cluster that never had one.
+Both stay open, with tests in `WithdrawnShardTest` that are expected to fail. The replicated state has no ports, so a backup cannot tell a shard from an application.

@@ -17,3 +17,5 @@ and `accept-restore` leaves the group suspended. New pins always have the field,
 
 **Cost.** Three scans of the receipts for each older pin that excludes a proof, and 2 bytes in a pin. If a later restore has its cut exactly at an older pin and
 the next receipt is not saved, a block that the group dropped above that pin passes like one below it (limit/1).
+`OlderPinsIT.acceptsNoBlockAboveAPinThatTheRestoreHasFollowedWithoutSavedReceipts` is expected to fail. `UNDECIDED` in that case would also refuse
+the genuine lost blocks above a pin of the cut, as in ops/25.

@@ -2,15 +2,19 @@ package dev.fenceline.cli.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The only shard has recorded a commit, and an unsigned edit removes it from the cluster file. */
 class WithdrawnShardTest {
@@ -25,17 +29,9 @@ class WithdrawnShardTest {
     cluster.appendBlock(0);
     lost = new Planner(cluster).commitEffects(0, false, Planner.createLine(0));
     cluster.recordBlocks(0);
-    ClusterConfig config = cluster.config;
-    var members = new HashMap<>(config.members());
+    var members = new HashMap<>(cluster.config.members());
     members.remove(Principal.ofConsumer(0));
-    editedFile =
-        new ClusterConfig(
-            config.clusterId(),
-            "",
-            config.groupCount(),
-            members,
-            config.terminals(),
-            config.settings());
+    editedFile = createClusterFile(members);
     cluster.setClusterFile(editedFile);
   }
 
@@ -75,6 +71,43 @@ class WithdrawnShardTest {
     cluster.restoreGroup(cluster.groups.get(0), 1);
 
     assertThat(cluster.acceptRestore(0, directory, List.of()).hasResumed()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No file and no state names the shard",
+      withExceptions = AssertionError.class)
+  void findsAShardWithoutEntryAndKeyAfterABackupWithoutBlocks() throws IOException {
+    cluster.consumersWithKeys = List.of();
+    cluster.restoreGroup(new EngineGroup(editedFile, 0), 0);
+
+    assertThat(cluster.acceptRestore(0, directory, List.of()).hasResumed()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A shard without a port counts as an application",
+      withExceptions = AssertionError.class)
+  void reportsAShardWhosePortAnEditHasRemoved() throws IOException {
+    var members = new HashMap<>(cluster.config.members());
+    members.put(
+        Principal.ofConsumer(0),
+        new ClusterConfig.Member(ByteString.EMPTY, "", 0, 0, Set.of(), List.of(0, 1, 2)));
+    cluster.setClusterFile(createClusterFile(members));
+    cluster.restoreGroup(cluster.groups.get(0), 1);
+
+    assertStaysSuspended("group=0");
+  }
+
+  private ClusterConfig createClusterFile(Map<Principal, ClusterConfig.Member> members) {
+    ClusterConfig config = cluster.config;
+    return new ClusterConfig(
+        config.clusterId(),
+        "",
+        config.groupCount(),
+        members,
+        config.terminals(),
+        config.settings());
   }
 
   private void assertStaysSuspended(String expectedGroup) throws IOException {

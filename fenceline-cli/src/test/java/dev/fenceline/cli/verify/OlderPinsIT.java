@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore has cut 41 blocks back to 2, and a pin from before rules version 3 follows. */
 class OlderPinsIT extends ScriptedReplicasFixture {
@@ -115,6 +116,17 @@ class OlderPinsIT extends ScriptedReplicasFixture {
     saveRestoreChange();
 
     assertVerdict(lost, "INVALID");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the next receipt shows that the keys changed before the restore",
+      withExceptions = AssertionError.class)
+  void acceptsNoBlockAboveAPinThatTheRestoreHasFollowedWithoutSavedReceipts() throws IOException {
+    savePin(createPin(group, CUT_SEQUENCE), 1);
+    saveRestoreChange();
+
+    assertVerdict(lost, "UNDECIDED");
   }
 
   @Test
