@@ -243,8 +243,7 @@ final class RestoreRequests {
       checkArgument(
           progress.getCompletedTimestamp() == 0
               || followsCompletion(result.getApplied(), progress)
-              || (state.rules.isAtLeast(RulesVersion.V3)
-                  && commits.isResultKept(result.getApplied())),
+              || repeatsEarlierImport(result.getApplied()),
           "an earlier run has imported commits that follow every reinstated result");
       commits.reinstateResult(result.getApplied());
       state.restores.updateProgress().setReinstatedCount(result.getIndex() + 1);
@@ -259,6 +258,15 @@ final class RestoreRequests {
     return progress.getCompletedRestartEpoch() != 0
         && applied.getOriginsList().stream()
             .anyMatch(origin -> origin.getRestartEpoch() >= progress.getCompletedRestartEpoch());
+  }
+
+  /** The record also repeats the commits that an import before the last completion has applied. */
+  private boolean repeatsEarlierImport(Applied applied) throws RefusalException {
+    long keptRestartEpoch = Restores.getKeptRestartEpoch(state.lastReceipt);
+    return state.rules.isAtLeast(RulesVersion.V3)
+        && applied.getOriginsList().stream()
+            .anyMatch(origin -> origin.getRestartEpoch() > keptRestartEpoch)
+        && commits.isResultKept(applied);
   }
 
   private void recordCompletion(long timestamp) {
