@@ -470,9 +470,11 @@ public final class GroupStream {
     @Override
     public void onPollCompleted() {
       if (positionCheck.isSuspended(getHead())) {
-        throw positionCheck.createSuspensionFailure(getHead());
-      }
-      if (!isClosed) {
+        // A later block may have resumed the group.
+        if (heads.isLastCertified(getHead().getSequence())) {
+          throw positionCheck.createSuspensionFailure(getHead());
+        }
+      } else if (!isClosed) {
         listener.onHead(getHead().getSequence());
       }
     }

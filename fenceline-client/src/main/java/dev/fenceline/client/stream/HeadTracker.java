@@ -3,11 +3,15 @@ package dev.fenceline.client.stream;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ReplicaState;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.StatusRequest;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +34,8 @@ final class HeadTracker {
   private final StreamContext context;
   private final int group;
   private final Listener listener;
+  private final Map<Integer, Long> executedSequences = new TreeMap<>();
+  private final BitSet earlierHistoryReplicas = new BitSet();
 
   private long requestId;
   private int nextReplicaIndex;
@@ -48,6 +54,15 @@ final class HeadTracker {
 
   boolean isPollComplete() {
     return Integer.bitCount(answeredReplicas) >= Quorums.QUORUM;
+  }
+
+  /**
+   * Returns whether 5 replicas have reported no executed block after {@code sequence}. Any 5
+   * include an honest signer of each certified block, who may not have its proof yet.
+   */
+  boolean isLastCertified(long sequence) {
+    return executedSequences.values().stream().filter(executed -> executed <= sequence).count()
+        >= Quorums.QUORUM;
   }
 
   /** Until this call, the answer to any earlier request counts, however long it takes. */
@@ -89,10 +104,35 @@ final class HeadTracker {
     if (head != null && status.getState() == ReplicaState.ACTIVE) {
       boolean wasComplete = isPollComplete();
       answeredReplicas |= bit;
+      executedSequences.put(replicaIndex, status.getExecutedSequence());
+      discardAbandonedRestore(replicaIndex, status, head);
       listener.onActiveStatus(replicaIndex, status, head);
       if (!wasComplete && isPollComplete()) {
         listener.onPollCompleted();
       }
+    }
+  }
+
+  /**
+   * Discards the head of an unsigned restore once 5 replicas serve the earlier history again. From
+   * the start of an acceptance, the membership log excludes that history.
+   */
+  private void discardAbandonedRestore(int replicaIndex, ReplicaStatus status, Position head) {
+    Receipt newest = context.getHead(group);
+    boolean servesEarlierHistory =
+        Restores.awaitsAcceptance(newest)
+            && !status.hasPendingRestore()
+            && head.getEpoch() < Restores.getRestartEpoch(newest)
+            && head.getEpoch() >= context.verifier().getConfig().log().getRestartEpoch(group);
+    earlierHistoryReplicas.set(replicaIndex, servesEarlierHistory);
+    if (!servesEarlierHistory) {
+      return;
+    }
+    executedSequences.remove(replicaIndex);
+    if (earlierHistoryReplicas.cardinality() >= Quorums.QUORUM) {
+      earlierHistoryReplicas.clear();
+      context.heads().remove(group);
+      observeStatus(status);
     }
   }
 

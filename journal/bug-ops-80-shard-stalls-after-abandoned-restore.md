@@ -1,0 +1,12 @@
+# ops/80: a running shard delivered nothing after a restore was given up
+
+Found by a model-run tester of the operator's tools. The restored replicas had run, `accept-restore` had not, and the original directories were put back.
+The shard reported `RESTORE_PENDING` until it was restarted.
+
+**Cause.** A consumer keeps the head with the highest epoch, which was the suspended one.
+
+**Fix.** It discards the head of an unsigned restore once 5 active replicas serve the earlier history, unless the membership log has ended that history.
+
+**Test.** `EffectConsumerTest.followsTheOriginalHistoryAfterAnAbandonedRestore`.
+
+**Cost.** Until it learns of an acceptance, a running consumer follows 5 old directories, as a restarted one already did.
