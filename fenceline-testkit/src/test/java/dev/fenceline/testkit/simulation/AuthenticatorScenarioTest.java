@@ -148,6 +148,10 @@ final class AuthenticatorScenarioTest {
     verifications.clear();
     commitLeases(5);
     assertThat(listBatchVerifiers()).containsOnly(1);
+    // A follower verifies every proof until the subscription of group 1's new leader has ended.
+    cluster.runFor(Duration.ofSeconds(15));
+    verifications.clear();
+    assertOwnProofsUseMacs(Principal.ofReplica(0, 2));
   }
 
   @Test
@@ -190,26 +194,14 @@ final class AuthenticatorScenarioTest {
     commitLeases(5);
     scenario.commitCommands(1, 20, Duration.ZERO);
     assertThat(listBatchVerifiers()).contains(1, 2, 3, 4, 5, 6);
+    assertThat(listForeignProofVerifiers()).contains(1, 2, 3, 4, 5, 6);
     assertThat(List.of(cluster.getEpoch(0), cluster.getEpoch(1))).containsOnly(0L);
   }
 
   @Test
   void verifiesOneOwnProofForEachTickWithoutDelayingReads() {
     startCluster(ClusterPlan.createDefault(2));
-    long startNanos = cluster.getQueue().getNowNanos();
-    for (int count = 0; count < 50; count++) {
-      scenario.awaitCommit(scenario.startCommand(0));
-      CompletableFuture<?> read = cluster.getCoordinator(0).readResource(Scenario.getBerth(0));
-      cluster.runUntil(TICK.dividedBy(3), "the read completes", read::isDone);
-    }
-    long tickCount = 1 + (cluster.getQueue().getNowNanos() - startNanos) / TICK.toNanos();
-    assertThat(tickCount).isLessThan(25);
-    assertThat(verifications)
-        .filteredOn(
-            entry ->
-                entry.verifier.equals(Principal.ofReplica(0, 3))
-                    && entry.statement.domain() == Keyring.Domain.COMMIT)
-        .hasSizeBetween(1, (int) tickCount * Quorums.QUORUM);
+    assertOwnProofsUseMacs(Principal.ofReplica(0, 3));
   }
 
   @Test
@@ -316,6 +308,23 @@ final class AuthenticatorScenarioTest {
     cluster.listReplicas(0).forEach(Node::start);
     scenario.commitCommands(0, 1, Duration.ZERO);
     scenario.awaitSettlement();
+  }
+
+  private void assertOwnProofsUseMacs(Principal follower) {
+    long startNanos = cluster.getQueue().getNowNanos();
+    for (int count = 0; count < 50; count++) {
+      scenario.awaitCommit(scenario.startCommand(0));
+      CompletableFuture<?> read = cluster.getCoordinator(0).readResource(Scenario.getBerth(0));
+      cluster.runUntil(TICK.dividedBy(3), "the read completes", read::isDone);
+    }
+    long tickCount = 1 + (cluster.getQueue().getNowNanos() - startNanos) / TICK.toNanos();
+    assertThat(tickCount).isLessThan(25);
+    assertThat(verifications)
+        .filteredOn(
+            entry ->
+                entry.verifier.equals(follower)
+                    && entry.statement.domain() == Keyring.Domain.COMMIT)
+        .hasSizeBetween(1, (int) tickCount * Quorums.QUORUM);
   }
 
   private static ClusterPlan withFaultyCoordinator(
