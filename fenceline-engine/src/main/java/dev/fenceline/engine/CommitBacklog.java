@@ -31,6 +31,9 @@ final class CommitBacklog {
   /** The home group of a decision whose terminal the configuration no longer has. */
   private static final int UNKNOWN_GROUP = Integer.MAX_VALUE;
 
+  /** An application stores the part in a result, in its copy for a future date, and in the row. */
+  private static final int COPIES_PER_APPLICATION = 3;
+
   private final StateReader reader;
   private final WriteBuffer rows;
   private final ResourceTable resources;
@@ -40,6 +43,12 @@ final class CommitBacklog {
 
   /** The commits that a scan of the store may not find yet, by the checkpoint that adds them. */
   private final NavigableMap<Long, List<RowKey>> unstoredKeys = new TreeMap<>();
+
+  /**
+   * At least the sum of {@link #computeByteCount} over the commits. No row stores it, so it differs
+   * between replicas and must not affect execution.
+   */
+  private long maxCommitByteCount;
 
   CommitBacklog(
       StateReader reader, WriteBuffer rows, ResourceTable resources, Authorizer authorizer) {
@@ -61,6 +70,30 @@ final class CommitBacklog {
 
   void restoreBacklogs() {
     resourceRows.loadRows(reader, ResourceBacklogRow.parser()).forEach(this::attachBacklog);
+    maxCommitByteCount = sumResourceByteCounts();
+  }
+
+  /**
+   * Returns an upper bound of the bytes that applying the backlog will store. A commit is applied
+   * in at most one step for each of its waiting resources. It also takes at most one step now, and
+   * one for each older reservation that settles.
+   *
+   * @param reservations the group's reservations, oldest first
+   */
+  long estimateDrainBytes(Collection<ReservedAttempt> reservations) {
+    long lastTimestamp = 0;
+    for (ResourceBacklog backlog : listBacklogs()) {
+      lastTimestamp = Math.max(lastTimestamp, backlog.getSums().getLastTimestamp());
+    }
+    long stepCount = 1;
+    for (ReservedAttempt reservation : reservations) {
+      if (reservation.proposedTimestamp() > lastTimestamp) {
+        break;
+      }
+      stepCount++;
+    }
+    return COPIES_PER_APPLICATION
+        * Math.min(sumResourceByteCounts(), stepCount * maxCommitByteCount);
   }
 
   /** Returns a view of the resources' backlogs, none of which is empty. */
@@ -127,6 +160,7 @@ final class CommitBacklog {
     }
     RowKey key = createCommitKey(findHomeGroup(commit), commit.timestamp);
     commit.backlogKey = key;
+    maxCommitByteCount += computeByteCount(commit);
     unstoredKeys.computeIfAbsent(sequence, _ -> new ArrayList<>()).add(key);
     rows.putRow(createDecisionKey(commit.decisionId), key.getBytes());
     updateCommit(commit);
@@ -158,6 +192,7 @@ final class CommitBacklog {
   void updateCommit(Commit commit) {
     RowKey key = Objects.requireNonNull(commit.backlogKey);
     if (commit.queuedChains.isEmpty()) {
+      maxCommitByteCount -= computeByteCount(commit);
       rows.deleteRow(key);
       rows.deleteRow(createDecisionKey(commit.decisionId));
     } else {
@@ -166,6 +201,7 @@ final class CommitBacklog {
   }
 
   void captureChanges(Checkpoint checkpoint) {
+    maxCommitByteCount = Math.min(maxCommitByteCount, sumResourceByteCounts());
     rows.captureChanges(checkpoint);
     resourceRows.captureChanges(checkpoint);
   }
@@ -173,6 +209,11 @@ final class CommitBacklog {
   void onCheckpointStored(long sequence) {
     rows.onCheckpointStored(sequence);
     unstoredKeys.headMap(sequence, true).clear();
+  }
+
+  /** Counts each commit once for each resource that has not applied it. */
+  private long sumResourceByteCounts() {
+    return listBacklogs().stream().mapToLong(backlog -> backlog.getSums().getByteCount()).sum();
   }
 
   private ResourceBacklog createBacklog(Resource resource) {

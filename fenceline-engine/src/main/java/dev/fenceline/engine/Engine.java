@@ -215,6 +215,11 @@ public final class Engine implements StateMachine {
   }
 
   @Override
+  public long estimateDrainBytes() {
+    return state.backlog.estimateDrainBytes(state.reservations.listAttempts());
+  }
+
+  @Override
   public boolean isClockAdvanceDue(long wallClockMs) {
     return state.reservations.findElapsedTimestampLimit(getGroupClockMs(wallClockMs))
         > state.clock.getTimestamp();

@@ -167,6 +167,9 @@ public interface StateMachine {
   /** Returns whether the next block would apply commits of the backlog, even without requests. */
   boolean isBacklogDue();
 
+  /** Estimates the bytes that applying the backlog will store. It may differ between replicas. */
+  long estimateDrainBytes();
+
   /** Returns whether a block made now would let launches pass a reservation that is in doubt. */
   boolean isClockAdvanceDue(long wallClockMs);
 

@@ -12,6 +12,7 @@ import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,6 +75,39 @@ class CommitBacklogTest {
         (key, _) -> {
           throw new AssertionError("a row remains in the key space " + key[0]);
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 8})
+  void boundsTheBytesOfADrainByTheNumberOfSettlements(int blockerCount) {
+    int commitCount = 20;
+    List<Effect> lines =
+        IntStream.range(0, 64).<Effect>mapToObj(index -> postLine(ACCOUNT + index, 1)).toList();
+    int lineCount = lines.size() / blockerCount;
+    List<Attempt> blockers = new ArrayList<>();
+    for (int start = 0; start < lines.size(); start += lineCount) {
+      blockers.add(reserveEffects(lines.subList(start, start + lineCount).toArray(Effect[]::new)));
+    }
+    for (int count = 0; count < commitCount; count++) {
+      commitLocally(lines.toArray(Effect[]::new));
+    }
+    long commitBytes = (long) commitCount * lines.size() * Quotas.LIMIT_BYTES_PER_EFFECT;
+    assertThat(group.engine.estimateDrainBytes()).isEqualTo(3 * (blockerCount + 1) * commitBytes);
+
+    for (Attempt blocker : blockers) {
+      long estimatedBytes = group.engine.estimateDrainBytes();
+      group.appliedResults.clear();
+      cluster.cancelAttempt(blocker);
+      while (group.engine.isBacklogDue()) {
+        group.executeBlock(List.of());
+      }
+      assertThat(group.appliedResults).hasSize(commitCount);
+      long resultBytes = group.appliedResults.stream().mapToLong(Applied::getSerializedSize).sum();
+      assertThat(estimatedBytes - group.engine.estimateDrainBytes())
+          .isGreaterThanOrEqualTo(3 * resultBytes);
+    }
+
+    assertThat(group.engine.estimateDrainBytes()).isZero();
   }
 
   @Test

@@ -78,7 +78,7 @@ final class GroupDiskSpace {
   }
 
   private boolean isOwnDiskCritical() {
-    return store.isNearlyFull() && store.getFreeDiskBytes() < criticalBytes;
+    return store.isNearlyFull() && store.getAvailableDiskBytes() < criticalBytes;
   }
 
   /** Returns whether a peer reports {@code condition}, and fewer than 5 others are connected. */

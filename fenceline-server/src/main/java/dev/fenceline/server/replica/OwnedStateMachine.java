@@ -189,6 +189,11 @@ final class OwnedStateMachine implements StateMachine {
   }
 
   @Override
+  public long estimateDrainBytes() {
+    return getDelegate().estimateDrainBytes();
+  }
+
+  @Override
   public boolean isClockAdvanceDue(long wallClockMs) {
     return getDelegate().isClockAdvanceDue(wallClockMs);
   }

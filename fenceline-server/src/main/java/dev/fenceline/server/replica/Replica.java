@@ -143,7 +143,11 @@ public final class Replica implements Endpoint, FramePreparer {
       services.consensus.onRequestsPending();
     }
     services.streamService.servePolls();
-    services.background.runWhenIdle(() -> services.resolver.onTick(now));
+    services.background.runWhenIdle(
+        () -> {
+          services.store.setPendingWriteBytes(services.chain.getEngine().estimateDrainBytes());
+          services.resolver.onTick(now);
+        });
     services.consensus.releaseBlocksThrough(
         Math.min(
             services.store.getDurableSequence(), services.snapshots.getOldestRetainedSequence()));

@@ -2,6 +2,7 @@ package dev.fenceline.server.snapshot;
 
 import dev.fenceline.engine.StoredHistory;
 import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Receipt;
@@ -29,6 +30,13 @@ public final class SnapshotTransfer {
   /** How long a request waits for offers, and for a pause of the backfill, despite commits. */
   private static final long OFFER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  private static final long DISK_FULL_RETRY_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final int RESERVE_DIVISOR = 8;
+  private static final long MAX_RESERVE_BYTES = 128L << 20;
+
+  /** Below {@code min_free_disk_bytes}: a nearly full group may need this replica to prune. */
+  private final long reserveBytes;
+
   private final Environment environment;
   private final Scheduler scheduler;
   private final StateStore store;
@@ -41,6 +49,7 @@ public final class SnapshotTransfer {
   private final SnapshotOffers offers = new SnapshotOffers();
   private long committedSequence;
   private long requestNanos;
+  private long earliestDownloadNanos;
   private long stallTimeoutNanos = SnapshotDownload.MIN_STALL_TIMEOUT_NANOS;
   private long installedSequence;
   private long catchUpDeadlineNanos;
@@ -64,6 +73,9 @@ public final class SnapshotTransfer {
     scheduler = environment.scheduler();
     this.store = store;
     this.onInstalled = onInstalled;
+    long minFreeBytes = environment.config().getSetting(Setting.MIN_FREE_DISK_BYTES);
+    reserveBytes = Math.min(minFreeBytes / RESERVE_DIVISOR, MAX_RESERVE_BYTES);
+    earliestDownloadNanos = scheduler.getMonotonicNanos();
     peers = new SnapshotPeers(environment);
     checkpoints = new RetainedCheckpoints(environment, store);
     server = new SnapshotServer(environment, store, peers, checkpoints);
@@ -102,6 +114,8 @@ public final class SnapshotTransfer {
       case MANIFEST, CHUNK, PROBE_REPLY -> {
         if (download == null) {
           backfill.onReply(senderIndex, message);
+        } else if (message.hasChunk() && store.getFreeDiskBytes() < reserveBytes) {
+          postponeDownload();
         } else {
           download.onReply(senderIndex, message);
         }
@@ -188,7 +202,19 @@ public final class SnapshotTransfer {
     }
   }
 
+  /** Frees the incomplete generation, since a write to a full disk would stop the replica. */
+  private void postponeDownload() {
+    LOGGER.warn(
+        "postponing the snapshot download: the free disk space is below {} bytes", reserveBytes);
+    earliestDownloadNanos = scheduler.getMonotonicNanos() + DISK_FULL_RETRY_NANOS;
+    abortDownload();
+  }
+
   private void startDownload() {
+    if (scheduler.getMonotonicNanos() - earliestDownloadNanos < 0) {
+      offers.clear();
+      return;
+    }
     Receipt base = isBaseForeign ? null : StoredHistory.readIndexedBase(store);
     SnapshotScope scope =
         offers.selectScope(base == null ? 0 : base.getSequence(), committedSequence);

@@ -37,6 +37,7 @@ public final class MemoryStateStore implements StateStore {
   private long crashCount;
   private boolean isNearlyFull;
   private long freeDiskBytes = Long.MAX_VALUE;
+  private long pendingWriteBytes;
 
   /** Creates an empty store whose delays come from a fixed seed. */
   public MemoryStateStore(Scheduler scheduler) {
@@ -184,12 +185,22 @@ public final class MemoryStateStore implements StateStore {
 
   @Override
   public boolean isNearlyFull() {
-    return isNearlyFull;
+    return isNearlyFull || getAvailableDiskBytes() < 0;
   }
 
   @Override
   public long getFreeDiskBytes() {
     return freeDiskBytes;
+  }
+
+  @Override
+  public void setPendingWriteBytes(long byteCount) {
+    pendingWriteBytes = byteCount;
+  }
+
+  @Override
+  public long getAvailableDiskBytes() {
+    return freeDiskBytes - pendingWriteBytes;
   }
 
   @Override

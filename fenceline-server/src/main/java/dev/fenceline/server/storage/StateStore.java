@@ -65,6 +65,12 @@ public interface StateStore extends StateReader {
   /** Measures the free space of the store's volume. */
   long getFreeDiskBytes();
 
+  /** Sets the space that admitted work will still take, which then does not count as available. */
+  void setPendingWriteBytes(long byteCount);
+
+  /** Measures the free space of the store's volume, less the pending writes. It may be negative. */
+  long getAvailableDiskBytes();
+
   /** Runs slow work off the scheduler thread, in call order, and then {@code onDone} on it. */
   void runInBackground(Runnable work, Runnable onDone);
 }

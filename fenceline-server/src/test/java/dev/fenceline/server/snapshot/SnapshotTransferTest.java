@@ -64,6 +64,30 @@ class SnapshotTransferTest {
   }
 
   @Test
+  void postponesADownloadThatWouldFillTheDisk() {
+    List<SnapshotMessage> chunks = new ArrayList<>();
+    group.filter =
+        (_, _, message) -> {
+          if (message.hasChunk()) {
+            chunks.add(message);
+          }
+          return message;
+        };
+    group.transfers.getFirst().requestSnapshot(0);
+    group.runUntil(() -> chunks.size() > 20, 5 * SECOND_NANOS);
+    group.stores.getFirst().setFreeDiskBytes(127 << 20);
+    group.runSeconds(1);
+    chunks.clear();
+    group.runSeconds(20);
+
+    assertThat(group.stores.getFirst().getDurableSequence()).isZero();
+    assertThat(chunks).isEmpty();
+
+    group.stores.getFirst().setFreeDiskBytes(129 << 20);
+    assertInstallsLatestState(30);
+  }
+
+  @Test
   void transfersRowsLargerThanAFrameInFragments() {
     for (int resultBytes : new int[] {Limits.MAX_FRAME_BYTES + 1, Limits.MAX_FRAGMENT_BYTES}) {
       byte[] result = new byte[resultBytes];

@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class DiskReserveScenarioTest {
@@ -133,6 +134,36 @@ final class DiskReserveScenarioTest {
     }
 
     assertThat(getCommittedSequence() - sequence).isLessThan(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesCommitsWhileTheBacklogNeedsTheFreeSpace(boolean isRestarted) {
+    scenario = createScenario(2);
+    Runnable endDrop =
+        scenario.dropFrames((_, _, frame) -> frame.getCertifiedResults().getVerdictsCount() > 0);
+    scenario.awaitCommit(scenario.startCommit(0, "first", Scenario.createLease("vessel", 0, 1)));
+    scenario.cluster.listReplicas(0).forEach(Node::kill);
+    scenario.cluster.runFor(Duration.ofSeconds(1));
+    for (int index = 1; index <= 20; index++) {
+      scenario.awaitCommit(runLeaseCommit(index));
+      scenario.cluster.runFor(Duration.ofMillis(500));
+    }
+    List<ReplicaNode> replicas = scenario.cluster.listReplicas(1);
+    if (isRestarted) {
+      replicas.forEach(Node::kill);
+      replicas.forEach(Node::start);
+    }
+    replicas.forEach(node -> node.getStore().setFreeDiskBytes(8 << 10));
+    scenario.cluster.runFor(Duration.ofSeconds(5));
+
+    assertDiskFull(runLeaseCommit(21));
+
+    endDrop.run();
+    scenario.cluster.listReplicas(0).forEach(Node::start);
+    scenario.awaitSettlement();
+    scenario.cluster.runFor(Duration.ofSeconds(2));
+    scenario.awaitCommit(runLeaseCommit(22));
   }
 
   /** The first 5 answers are digests, so the client tries to order the read. */
@@ -276,6 +307,21 @@ final class DiskReserveScenarioTest {
             .cluster
             .getCoordinator(coordinator)
             .launch(Scenario.createId(name), List.of(branch))
+            .commit(COMMIT_TIMEOUT);
+    scenario.cluster.runUntil(Scenario.TIMEOUT, "the call completes", call::isDone);
+    return call;
+  }
+
+  /** Leases the interval number {@code index} of group 1's berth, with that group as the home. */
+  private CompletableFuture<Outcome> runLeaseCommit(int index) {
+    String name = "lease-" + index;
+    var id = new DecisionId(ClusterPlan.getZone(1), Scenario.createId(name).date(), name);
+    var lease = new Effect.AcquireLease(Scenario.getBerth(1), 10L * index, 10L * index + 10, name);
+    CompletableFuture<Outcome> call =
+        scenario
+            .cluster
+            .getCoordinator(1)
+            .launch(id, List.of(Branch.of(lease)))
             .commit(COMMIT_TIMEOUT);
     scenario.cluster.runUntil(Scenario.TIMEOUT, "the call completes", call::isDone);
     return call;

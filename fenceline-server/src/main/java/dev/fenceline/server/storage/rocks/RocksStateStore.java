@@ -45,7 +45,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
    * How a store is opened.
    *
    * @param flushIntervalMs the time after a flush from which a checkpoint triggers the next one
-   * @param minFreeDiskBytes the free space below which the store is nearly full
+   * @param minFreeDiskBytes the available space below which the store is nearly full
    * @param firstFlushShare the share of the usual time or size after which the first flush is due.
    *     Replicas with different shares flush at different times, so a quorum is never delayed.
    * @param niceIncrement how far the priority of the store's and RocksDB's threads is lowered
@@ -77,6 +77,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   private double flushShare;
   private long lastFlushNanos = System.nanoTime();
   private long freeSpaceDeadlineNanos = System.nanoTime();
+  private long pendingWriteBytes;
   private boolean isNearlyFull;
 
   private RocksStateStore(
@@ -265,9 +266,19 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     long nowNanos = System.nanoTime();
     if (nowNanos - freeSpaceDeadlineNanos >= 0) {
       freeSpaceDeadlineNanos = nowNanos + FREE_SPACE_INTERVAL_NANOS;
-      isNearlyFull = getFreeDiskBytes() < options.minFreeDiskBytes;
+      isNearlyFull = getAvailableDiskBytes() < options.minFreeDiskBytes;
     }
     return isNearlyFull;
+  }
+
+  @Override
+  public void setPendingWriteBytes(long byteCount) {
+    pendingWriteBytes = byteCount;
+  }
+
+  @Override
+  public long getAvailableDiskBytes() {
+    return getFreeDiskBytes() - pendingWriteBytes;
   }
 
   /** Any thread may call it. */

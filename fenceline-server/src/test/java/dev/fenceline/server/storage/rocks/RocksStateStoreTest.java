@@ -266,6 +266,17 @@ class RocksStateStoreTest {
     }
   }
 
+  @Test
+  void countsPendingWritesAgainstTheFreeSpace() throws IOException {
+    try (RocksStateStore store = fixture.openStore(data, 0)) {
+      store.setPendingWriteBytes(Long.MAX_VALUE);
+
+      assertThat(store.isNearlyFull()).isTrue();
+      assertThat(store.getAvailableDiskBytes()).isNegative();
+      assertThat(store.getFreeDiskBytes()).isPositive();
+    }
+  }
+
   private void assertRestartsAt(int sequence) throws IOException {
     try (RocksStateStore store = fixture.openStore(data, NO_TIMED_FLUSH)) {
       assertThat(store.getDurableSequence()).isEqualTo(sequence);

@@ -93,6 +93,16 @@ public final class MonitoredStateStore implements StateStore {
   }
 
   @Override
+  public void setPendingWriteBytes(long byteCount) {
+    store.setPendingWriteBytes(byteCount);
+  }
+
+  @Override
+  public long getAvailableDiskBytes() {
+    return store.getAvailableDiskBytes();
+  }
+
+  @Override
   public void runInBackground(Runnable work, Runnable onDone) {
     store.runInBackground(work, onDone);
   }
