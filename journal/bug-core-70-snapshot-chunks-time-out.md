@@ -25,3 +25,5 @@ The other 17.5 MB were not identified. The likely cause is that agreement resend
 
 **Cost.** Two snapshot messages in wire version 3. A liar can delay a chunk by up to 30 s on a slow link, delay the restart of a stalled download to 60 s, and hold a pin for up to 34 minutes longer.
 From the code, a snapshot above about 290 MB still loses its pins at 1 Mbit/s while the group commits. Without that bound, a liar could make its peers keep their logs for many hours.
+
+**Regression.** A probe with an unknown `content` stopped its recipient. `ReplicaInputTest` and `GeneratedFrameTest` found that, and such a probe is now ignored.

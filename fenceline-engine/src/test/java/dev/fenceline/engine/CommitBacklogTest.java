@@ -92,7 +92,7 @@ class CommitBacklogTest {
       commitLocally(lines.toArray(Effect[]::new));
     }
     long commitBytes = (long) commitCount * lines.size() * Quotas.LIMIT_BYTES_PER_EFFECT;
-    assertThat(group.engine.estimateDrainBytes()).isEqualTo(3 * (blockerCount + 1) * commitBytes);
+    assertThat(group.engine.estimateDrainBytes()).isEqualTo(3L * (blockerCount + 1) * commitBytes);
 
     for (Attempt blocker : blockers) {
       long estimatedBytes = group.engine.estimateDrainBytes();

@@ -6,6 +6,7 @@ import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.SnapshotContent;
 import dev.fenceline.protocol.wire.SnapshotMessage;
 import dev.fenceline.protocol.wire.SnapshotOffer;
 import dev.fenceline.protocol.wire.SnapshotOfferRequest;
@@ -107,7 +108,11 @@ public final class SnapshotTransfer {
       case MANIFEST_REQUEST ->
           server.onManifestRequest(senderIndex, scope, message.getManifestRequest());
       case CHUNK_REQUEST -> server.onChunkRequest(senderIndex, scope, message.getChunkRequest());
-      case PROBE_REQUEST -> server.onProbeRequest(senderIndex, scope, message.getProbeRequest());
+      case PROBE_REQUEST -> {
+        if (message.getContent() != SnapshotContent.UNRECOGNIZED) {
+          server.onProbeRequest(senderIndex, scope, message.getProbeRequest());
+        }
+      }
       case EXECUTED_SEQUENCE ->
           server.onExecuted(senderIndex, scope.sequence(), message.getExecutedSequence());
       case OFFER -> onOffer(senderIndex, message.getOffer());
