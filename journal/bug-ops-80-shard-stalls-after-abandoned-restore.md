@@ -10,3 +10,6 @@ The shard reported `RESTORE_PENDING` until it was restarted.
 **Test.** `EffectConsumerTest.followsTheOriginalHistoryAfterAnAbandonedRestore`.
 
 **Cost.** Until it learns of an acceptance, a running consumer follows 5 old directories, as a restarted one already did.
+
+**Open.** Replicas that keep serving the suspended proof bring that head back, and delivery stalls without an error: `ignoresTwoReplicasThatServeAnAbandonedRestore` is expected to fail.
+The tester also saw a running gateway answer 504 until its restart, probably because `GroupView` keeps the certified epoch. That has no test.

@@ -29,7 +29,7 @@ final class MissingTerminals {
             .sorted()
             .toList();
     // Every backup has a terminal of the first cluster file, and none is ever removed.
-    if (unsignedNames.size() == 1 || hasTerminals(session, group, unsignedNames)) {
+    if (session.config.terminals().size() == 1 || hasTerminals(session, group, unsignedNames)) {
       return;
     }
     List<String> commands = new ArrayList<>();

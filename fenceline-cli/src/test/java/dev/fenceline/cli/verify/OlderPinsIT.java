@@ -181,6 +181,9 @@ class OlderPinsIT extends ScriptedReplicasFixture {
   private void assertVerdict(Certificate certificate, String expectedVerdict) throws IOException {
     CommandResult result = runOnCluster("certificate", "verify", writeCertificate(certificate));
     assertThat(result.output()).startsWith(expectedVerdict);
+    if (!expectedVerdict.equals("VALID")) {
+      assertThat(result.output()).contains("end with another receipt");
+    }
     assertThat(result.exitCode()).isEqualTo(expectedVerdict.equals("VALID") ? 0 : 1);
   }
 }
