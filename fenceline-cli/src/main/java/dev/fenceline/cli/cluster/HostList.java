@@ -81,6 +81,10 @@ record HostList(
         new HostList(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new HashMap<>());
     Map<String, Integer> hostLines = new HashMap<>();
     for (Line line : skipHeader(file, parseLines(file))) {
+      // A title above the header, or a concatenation of lists, puts a header on a later line.
+      if (line.fields().isEmpty() && HOST_COLUMN_TITLES.contains(line.host())) {
+        throw createHeaderError(file, line);
+      }
       try {
         Integer firstLine = hostLines.putIfAbsent(normalizeHost(line.host()), line.number());
         if (firstLine != null) {
@@ -178,13 +182,17 @@ record HostList(
                 .limit(Quorums.GROUP_SIZE - 1)
                 .allMatch(line -> ADDRESS.matcher(line.host()).matches());
     if (isOnlyWord || isOnlyName || AMBIGUOUS_TITLE.matcher(first.host()).matches()) {
-      throw new ConfigException(
-          file,
-          first.number(),
-          Names.quote(first.host())
-              + " may be a header; start the line with # if it is, or else add the host's role");
+      throw createHeaderError(file, first);
     }
     return lines;
+  }
+
+  private static ConfigException createHeaderError(Path file, Line line) {
+    return new ConfigException(
+        file,
+        line.number(),
+        Names.quote(line.host())
+            + " may be a header; start the line with # if it is, or else add the host's role");
   }
 
   private static List<String> readLines(Path file) throws IOException {

@@ -36,4 +36,18 @@ class HostListTest {
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining(expectedError);
   }
+
+  @ParameterizedTest
+  @CsvSource({"Inventory host, 2", "host 10.0.1.1 Host, 3"})
+  void refusesAHeaderAfterTheFirstLine(String firstLines, int lineNumber, @TempDir Path root)
+      throws IOException {
+    String hosts =
+        IntStream.range(1, 8).mapToObj(index -> " 10.0.0." + index).collect(Collectors.joining());
+    Path file =
+        Files.writeString(root.resolve("hosts.txt"), (firstLines + hosts).replace(' ', '\n'));
+
+    assertThatThrownBy(() -> HostList.readFile(file))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("line " + lineNumber + ": \"host\" may be a header");
+  }
 }
