@@ -2,7 +2,7 @@ package dev.fenceline.cli.ledger;
 
 import dev.fenceline.cli.Failures;
 import dev.fenceline.client.delivery.StateCopy;
-import dev.fenceline.client.stream.StateCopier;
+import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.ledger.LedgerDirectory;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.json.Json;
@@ -59,7 +59,7 @@ final class CopyStateCommand implements Callable<Integer> {
 
   private void copyGroup(ClusterDirectory directory, int group) throws IOException {
     StateCopy copy =
-        StateCopier.readState(
+        NettyClients.readState(
             directory.getRoot(), options.getShard(), group, REQUEST_TIMEOUT, TIME_QUERY);
     List<Outage> outages = new LedgerDirectory(directory, options.getShard()).installCopy(copy);
     spec.commandLine()

@@ -1,7 +1,7 @@
 package dev.fenceline.client.delivery;
 
 import dev.fenceline.client.ResourceState;
-import dev.fenceline.client.stream.StateCopier;
+import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.wire.GroupTimeQuery;
 import java.nio.file.Path;
@@ -37,7 +37,7 @@ public record StateCopy(
    */
   public static StateCopy readState(
       Path directory, Principal principal, int group, Duration timeout) {
-    return StateCopier.readState(
+    return NettyClients.readState(
         directory, principal, group, timeout, GroupTimeQuery.getDefaultInstance());
   }
 }

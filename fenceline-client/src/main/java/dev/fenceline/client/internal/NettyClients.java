@@ -2,19 +2,24 @@ package dev.fenceline.client.internal;
 
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.delivery.EffectConsumer;
+import dev.fenceline.client.delivery.StateCopy;
 import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.client.stream.ConsumerEndpoint;
+import dev.fenceline.client.stream.StateCopier;
 import dev.fenceline.client.stream.StreamConsumer;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.evidence.EvidenceFiles;
 import dev.fenceline.protocol.evidence.Fork;
+import dev.fenceline.protocol.wire.GroupTimeQuery;
 import dev.fenceline.transport.NettyNode;
 import io.netty.util.concurrent.DefaultEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -107,6 +112,21 @@ public final class NettyClients {
     } catch (RuntimeException exception) {
       closeThreads.run();
       throw exception;
+    }
+  }
+
+  /**
+   * Implements {@link StateCopy#readState}.
+   *
+   * @param timeQuery selects whether the copy's {@code maxRestoredTimestamp} may be provisional
+   */
+  public static StateCopy readState(
+      Path root, Principal principal, int group, Duration timeout, GroupTimeQuery timeQuery) {
+    try (FencelineClient client =
+            openClient(root, principal, ClientOptions.DEFAULTS.withTimeout(timeout));
+        EffectConsumer consumer = EffectConsumer.open(root, principal)) {
+      return new StateCopier(consumer, client.getOperations(), group, timeout, timeQuery)
+          .copyState();
     }
   }
 

@@ -1,8 +1,6 @@
 package dev.fenceline.client.stream;
 
-import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.ClusterOperations;
-import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.delivery.DeliveredBranch;
 import dev.fenceline.client.delivery.DeliveredEffect;
@@ -12,7 +10,6 @@ import dev.fenceline.client.delivery.EffectConsumer;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.StateCopy;
 import dev.fenceline.protocol.Limits;
-import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.GroupTimeAnswer;
@@ -22,7 +19,6 @@ import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceListQuery;
 import dev.fenceline.protocol.wire.ResourceQuery;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,7 +74,7 @@ public final class StateCopier {
   private final Map<String, CopiedResource> resources = new TreeMap<>();
   private final AtomicLong heapBytes = new AtomicLong();
 
-  private StateCopier(
+  public StateCopier(
       EffectConsumer consumer,
       ClusterOperations operations,
       int group,
@@ -91,23 +87,7 @@ public final class StateCopier {
     this.timeQuery = timeQuery;
   }
 
-  /**
-   * Implements {@link StateCopy#readState}.
-   *
-   * @param timeQuery selects whether the copy's {@code maxRestoredTimestamp} may be provisional
-   */
-  public static StateCopy readState(
-      Path directory, Principal principal, int group, Duration timeout, GroupTimeQuery timeQuery) {
-    try (FencelineClient client =
-            FencelineClient.open(
-                directory, principal, ClientOptions.DEFAULTS.withTimeout(timeout));
-        EffectConsumer consumer = EffectConsumer.open(directory, principal)) {
-      return new StateCopier(consumer, client.getOperations(), group, timeout, timeQuery)
-          .copyState();
-    }
-  }
-
-  private StateCopy copyState() {
+  public StateCopy copyState() {
     long restartEpoch = readTime().getRestartEpoch();
     Position start = consumer.readCertifiedHead(group, timeout).join();
     for (List<String> names = listResources("");
