@@ -1,15 +1,39 @@
-# ops/80: a running shard delivered nothing after a restore was given up
+# ops/80: running processes did not return to the original history after a restore was given up
 
 Found by a model-run tester of the operator's tools. The restored replicas had run, `accept-restore` had not, and the original directories were put back.
-The shard reported `RESTORE_PENDING` until it was restarted.
+The shard reported `RESTORE_PENDING`, and the gateway answered 504, until each was restarted. A model-run fixer then found that 1 or 2 replicas
+that still serve the restore's proof stall a consumer, and make `audit` report a suspension.
 
-**Cause.** A consumer keeps the head with the highest epoch, which was the suspended one.
+**Cause.** Each party kept the highest proven epoch. The proofs of an unsigned restore stay valid after the operator has given it up.
 
-**Fix.** It discards the head of an unsigned restore once 5 active replicas serve the earlier history, unless the membership log has ended that history.
+**Fix.**
 
-**Test.** `EffectConsumerTest.followsTheOriginalHistoryAfterAnAbandonedRestore`.
+- A client takes no epoch from a receipt that awaits acceptance. It follows the reports of 3 replicas there, which can decrease.
+- `GroupHead` keeps each unsigned restore apart, with the replicas' statuses since its first proof. It is the head if 3 replicas serve it, or the membership log
+  names it. It is abandoned while 5 serve another history. Otherwise a stream delivers nothing, so one proof still stops the lost history.
+- `audit` uses the same rule, and names the replicas that serve an abandoned restore.
 
-**Cost.** Until it learns of an acceptance, a running consumer follows 5 old directories, as a restarted one already did.
+**Tests.** `AbandonedRestoreIT.commitsAndDeliversWithoutARestartOfTheClientOrTheShard`, `AbandonedRestoreAuditIT`, and in `EffectConsumerTest`:
+`ignoresTwoReplicasThatServeAnAbandonedRestore`, `reportsNoAbandonedRestoreToANewConsumer`, `reportsTheRestoreThatFollowsAnAbandonedOne` and
+`deliversNothingUntilFiveReplicasContradictAProvenRestore`. A script on real processes got 504 from a running gateway before the fix, and commits after it.
+That was also so with 2 restored replicas that the gateway and the shard could reach, but the other 5 could not.
 
-**Open.** Replicas that keep serving the suspended proof bring that head back, and delivery stalls without an error: `ignoresTwoReplicasThatServeAnAbandonedRestore` is expected to fail.
-The tester also saw a running gateway answer 504 until its restart, probably because `GroupView` keeps the certified epoch. That has no test.
+**Cost.** Until it learns of an acceptance, a running consumer follows 5 old directories, as a restarted one already did. The first proof of an abandoned restore
+pauses a stream until the next poll of the heads. A tool reads a suspended group's new blocks only once 3 active replicas have answered.
+
+## Open: a restored replica that reaches its peers
+
+With 2 replicas left on their restored directories, and connected, the group did not commit again. They proved the restart epoch to the other 5, and showed them
+their own votes in it. `Recovery` then marks an original directory as rolled back. A faulty replica can send the same proofs.
+`AbandonedRestoreIT.commitsWhileTwoReplicasKeepTheRestoredDirectories` is expected to fail.
+
+The keys did cast those votes. An original directory has no record of the restore, so it cannot tell one that was given up from one that was accepted while it was away.
+
+| rejected on paper | why |
+| --- | --- |
+| Ignore the proofs of a much higher epoch unless 3 peers are in it. | 5 old directories would then continue a lost history beside 2 replicas that prove its end. |
+| Ignore them unless the membership log has that restart epoch. | A restore that a release before 0.2.0 accepted is not in the log, and a replica's log can be behind. |
+| A signed change that cancels the restart epoch. | It is sound, but is a new command, and needs an exception in every check of an epoch or a vote. |
+
+A second restore from the original directories starts above the abandoned epoch, so it needs no exception. On real processes, after the 5 had been marked,
+`backup --allow-lost-votes` and that restore kept every commit. docs/restore.md names it.

@@ -11,4 +11,4 @@ so all 5 can still prove a suspended head.
 
 **Test.** `EffectConsumerTest.awaitsTheProofOfABlockThatMayHaveResumedTheGroup`.
 
-**Cost.** While a suspended group executes blocks, the error can take further polls.
+**Cost.** While a suspended group executes blocks, the error can take one further poll: see review/300.

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.cli.verify.OlderPins;
 import dev.fenceline.client.ledger.LedgerClient;
+import dev.fenceline.client.stream.GroupHead;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
@@ -24,6 +25,7 @@ import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.ReplicaState;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.Verdict;
@@ -326,24 +328,26 @@ final class Auditor {
 
   /** Returns the proofs that are neither compared, nor explained by a fork or a restore. */
   private List<ChainComparison.Anchor> compareReplicas(ReplicaProbe probe, int group) {
-    Map<Principal, CompletableFuture<Optional<ReplicaStatus>>> statuses = new LinkedHashMap<>();
-    listReplicas(group).forEach(replica -> statuses.put(replica, probe.readStatus(replica)));
-    Map<Principal, ChainComparison.Anchor> replicaHeads = new LinkedHashMap<>();
-    statuses.forEach(
+    Map<Principal, CompletableFuture<Optional<ReplicaStatus>>> futures = new LinkedHashMap<>();
+    listReplicas(group).forEach(replica -> futures.put(replica, probe.readStatus(replica)));
+    Map<Principal, ReplicaStatus> statuses = new LinkedHashMap<>();
+    futures.forEach(
         (replica, future) ->
             future
                 .join()
                 .ifPresentOrElse(
-                    status ->
-                        addStatus(replica, status)
-                            .ifPresent(anchor -> replicaHeads.put(replica, anchor)),
+                    status -> statuses.put(replica, status),
                     () -> warnings.accept(replica + " does not answer")));
+    removeAbandonedHeads(group, statuses);
+    Map<Principal, ChainComparison.Anchor> replicaHeads = new LinkedHashMap<>();
+    statuses.forEach(
+        (replica, status) ->
+            addStatus(replica, status).ifPresent(anchor -> replicaHeads.put(replica, anchor)));
     Receipt head = heads.getOrDefault(group, Receipt.getDefaultInstance());
     Restore pending =
         head.getIsSuspended()
             ? Restores.getLastRestore(head)
-            : Restores.findPendingRestore(
-                statuses.values().stream().flatMap(status -> status.join().stream()).toList());
+            : Restores.findPendingRestore(List.copyOf(statuses.values()));
     if (pending != null) {
       pendingRestores.put(group, pending);
     }
@@ -353,6 +357,40 @@ final class Auditor {
     return pending != null || detector.isForked(group)
         ? List.of()
         : comparison.listUncomparedAnchors(head);
+  }
+
+  /** The proof of a restore that was given up stays valid, but says nothing about the group. */
+  private void removeAbandonedHeads(int group, Map<Principal, ReplicaStatus> statuses) {
+    var groupHead = new GroupHead(() -> membership.getConfig().log().getRestartEpoch(group));
+    Map<Principal, Receipt> receipts = new LinkedHashMap<>();
+    statuses.forEach(
+        (replica, status) -> {
+          try {
+            Receipt receipt = verifier.verifyProof(status.getHead());
+            if (receipt.getGroup() == group) {
+              groupHead.addReceipt(receipt);
+              receipts.put(replica, receipt);
+            }
+          } catch (InvalidCertificateException _) {
+            // addProof reports it.
+          }
+        });
+    statuses.forEach(
+        (replica, status) -> {
+          if (receipts.containsKey(replica) && status.getState() == ReplicaState.ACTIVE) {
+            groupHead.addStatus(replica.index(), status, receipts.get(replica));
+          }
+        });
+    receipts.forEach(
+        (replica, receipt) -> {
+          if (groupHead.isAbandoned(receipt)) {
+            warnings.accept(
+                "%s serves a restore that was given up, with restart_epoch=%d; start it on its original or an empty data directory"
+                    .formatted(replica, Restores.getRestartEpoch(receipt)));
+            statuses.computeIfPresent(
+                replica, (_, status) -> status.toBuilder().clearHead().build());
+          }
+        });
   }
 
   private ChainComparison getComparison(int group) {

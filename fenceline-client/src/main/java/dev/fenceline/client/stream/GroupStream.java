@@ -295,6 +295,10 @@ public final class GroupStream {
     return context.getHead(group);
   }
 
+  private boolean mustAwaitHeads() {
+    return positionCheck.isSuspended(getHead()) || context.getGroupHead(group).isUndecided();
+  }
+
   private boolean isLost(long epoch, long sequence) {
     return Restores.findLoss(getHead(), epoch, sequence) != null;
   }
@@ -330,7 +334,7 @@ public final class GroupStream {
         || requestTimer != null
         || confirmation != null
         || !positionCheck.isReady()
-        || positionCheck.isSuspended(getHead())) {
+        || mustAwaitHeads()) {
       return;
     }
     if (!source.getConnection().isConnected()) {
@@ -430,7 +434,7 @@ public final class GroupStream {
   private boolean checkHistory(Receipt last, Receipt signed) {
     boolean isProvisional = mode.isSubscription() && Restores.isProvisional(signed);
     context.observeReceipt(isProvisional ? signed : last);
-    if (positionCheck.isSuspended(getHead())
+    if (mustAwaitHeads()
         || getHead().getEpoch() < context.verifier().getConfig().log().getRestartEpoch(group)) {
       // Only a poll can tell whether the group has resumed since, and which blocks it has kept.
       pollHeads();
@@ -441,7 +445,8 @@ public final class GroupStream {
       changeSource("it sent blocks that a restore has discarded");
       return false;
     }
-    if (isProvisional && !Restores.mayShareCut(getHead(), signed)) {
+    if (context.getGroupHead(group).isAbandoned(signed)
+        || (isProvisional && !Restores.mayShareCut(getHead(), signed))) {
       changeSource("its proof is from a restore that was never accepted");
       return false;
     }

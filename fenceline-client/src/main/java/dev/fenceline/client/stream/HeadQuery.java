@@ -90,7 +90,8 @@ final class HeadQuery implements HeadTracker.Listener {
       return;
     }
     executedSequences.putIfAbsent(replicaIndex, status.getExecutedSequence());
-    if (head.isAfter(highestHead)) {
+    // Only a head of an abandoned restore has a later epoch than the group's.
+    if (head.isAfter(highestHead) || highestHead.getEpoch() > context.getHead(group).getEpoch()) {
       highestHead = head;
     }
     barriers

@@ -3,13 +3,12 @@ package dev.fenceline.client.stream;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
-import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ReplicaState;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.StatusRequest;
-import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +30,17 @@ final class HeadTracker {
     }
   }
 
+  private record Answer(ReplicaStatus status, Receipt receipt, Position head) {}
+
   private final StreamContext context;
   private final int group;
   private final Listener listener;
+
+  /** The lowest report of each replica, which the proven head of a busy group passes too. */
   private final Map<Integer, Long> executedSequences = new TreeMap<>();
-  private final BitSet earlierHistoryReplicas = new BitSet();
+
+  /** The answers that wait until {@link GroupHead} shows whether their history is current. */
+  private final Map<Integer, Answer> deferredAnswers = new TreeMap<>();
 
   private long requestId;
   private int nextReplicaIndex;
@@ -57,8 +62,8 @@ final class HeadTracker {
   }
 
   /**
-   * Returns whether 5 replicas have reported no executed block after {@code sequence}. Any 5
-   * include an honest signer of each certified block, who may not have its proof yet.
+   * Returns whether no block after {@code sequence} was certified before the first poll. Any 5
+   * replicas include an honest signer of each such block, who may not have its proof yet.
    */
   boolean isLastCertified(long sequence) {
     return executedSequences.values().stream().filter(executed -> executed <= sequence).count()
@@ -69,6 +74,7 @@ final class HeadTracker {
   void discardPendingAnswers() {
     requestId = context.createRequestId();
     awaitedReplicas = 0;
+    deferredAnswers.clear();
   }
 
   /** Asks 5 connected replicas in rotation, or all of them if the last poll is incomplete. */
@@ -100,44 +106,39 @@ final class HeadTracker {
       return;
     }
     awaitedReplicas &= ~bit;
-    Position head = observeStatus(status);
-    if (head != null && status.getState() == ReplicaState.ACTIVE) {
+    deferredAnswers.remove(replicaIndex);
+    Answer answer = observeStatus(status);
+    if (answer != null && status.getState() == ReplicaState.ACTIVE) {
+      context.getGroupHead(group).addStatus(replicaIndex, status, answer.receipt());
+      deferredAnswers.put(replicaIndex, answer);
+      dispatchAnswers();
+    }
+  }
+
+  /** Passes on the answers from the current history, and drops those of an abandoned restore. */
+  private void dispatchAnswers() {
+    GroupHead groupHead = context.getGroupHead(group);
+    for (int replicaIndex : List.copyOf(deferredAnswers.keySet())) {
+      if (groupHead.isUndecided() || groupHead.servesOtherHistory(replicaIndex)) {
+        executedSequences.remove(replicaIndex);
+        continue;
+      }
+      Answer answer = deferredAnswers.remove(replicaIndex);
+      if (answer == null || groupHead.isAbandoned(answer.receipt())) {
+        continue;
+      }
       boolean wasComplete = isPollComplete();
-      answeredReplicas |= bit;
-      executedSequences.put(replicaIndex, status.getExecutedSequence());
-      discardAbandonedRestore(replicaIndex, status, head);
-      listener.onActiveStatus(replicaIndex, status, head);
+      answeredReplicas |= 1 << replicaIndex;
+      executedSequences.merge(replicaIndex, answer.status().getExecutedSequence(), Math::min);
+      listener.onActiveStatus(replicaIndex, answer.status(), answer.head());
       if (!wasComplete && isPollComplete()) {
         listener.onPollCompleted();
       }
     }
   }
 
-  /**
-   * Discards the head of an unsigned restore once 5 replicas serve the earlier history again. From
-   * the start of an acceptance, the membership log excludes that history.
-   */
-  private void discardAbandonedRestore(int replicaIndex, ReplicaStatus status, Position head) {
-    Receipt newest = context.getHead(group);
-    boolean servesEarlierHistory =
-        Restores.awaitsAcceptance(newest)
-            && !status.hasPendingRestore()
-            && head.getEpoch() < Restores.getRestartEpoch(newest)
-            && head.getEpoch() >= context.verifier().getConfig().log().getRestartEpoch(group);
-    earlierHistoryReplicas.set(replicaIndex, servesEarlierHistory);
-    if (!servesEarlierHistory) {
-      return;
-    }
-    executedSequences.remove(replicaIndex);
-    if (earlierHistoryReplicas.cardinality() >= Quorums.QUORUM) {
-      earlierHistoryReplicas.clear();
-      context.heads().remove(group);
-      observeStatus(status);
-    }
-  }
-
   /** Returns the head that {@code status} proves, or null if the status is invalid in any way. */
-  private @Nullable Position observeStatus(ReplicaStatus status) {
+  private @Nullable Answer observeStatus(ReplicaStatus status) {
     Receipt receipt;
     try {
       if (status.getEvidenceCount() > 0) {
@@ -145,7 +146,7 @@ final class HeadTracker {
         context.forkDetector().observeEvidence(status.getEvidence(index));
       }
       if (!status.hasHead()) {
-        return Position.createStart(group);
+        return new Answer(status, Receipt.getDefaultInstance(), Position.createStart(group));
       }
       receipt = context.verifier().verifyProof(status.getHead());
     } catch (InvalidCertificateException | RuntimeException exception) {
@@ -156,7 +157,8 @@ final class HeadTracker {
     }
     context.observeReceipt(receipt);
     context.forkDetector().observeProof(status.getHead(), receipt);
-    return Position.parseReceipt(status.getHead().getReceipts(0).toByteArray());
+    return new Answer(
+        status, receipt, Position.parseReceipt(status.getHead().getReceipts(0).toByteArray()));
   }
 
   private boolean requestHead(int replicaIndex) {

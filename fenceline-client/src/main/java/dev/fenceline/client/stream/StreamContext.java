@@ -12,12 +12,10 @@ import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.Receipt;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** What the streams of one consumer share. */
@@ -25,20 +23,20 @@ record StreamContext(
     Environment environment,
     CertificateVerifier verifier,
     ForkDetector forkDetector,
-    Map<Integer, Receipt> heads,
+    Map<Integer, GroupHead> heads,
     AtomicLong unprovenByteCount) {
   /** Returns the newest proven receipt of {@code group}, or the default instance. */
   Receipt getHead(int group) {
-    return heads.getOrDefault(group, Receipt.getDefaultInstance());
+    return getGroupHead(group).getReceipt();
   }
 
-  /** Orders proven receipts by epoch first, since a restore lowers the sequence. */
+  GroupHead getGroupHead(int group) {
+    return heads.computeIfAbsent(
+        group, unused -> new GroupHead(() -> verifier.getConfig().log().getRestartEpoch(group)));
+  }
+
   void observeReceipt(Receipt receipt) {
-    heads.merge(
-        receipt.getGroup(),
-        receipt,
-        BinaryOperator.maxBy(
-            Comparator.comparingLong(Receipt::getEpoch).thenComparingLong(Receipt::getSequence)));
+    getGroupHead(receipt.getGroup()).addReceipt(receipt);
   }
 
   /** Passes proven blocks to fork detection. {@code previous} proves the block before them. */

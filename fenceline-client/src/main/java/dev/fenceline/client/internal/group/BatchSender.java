@@ -8,6 +8,7 @@ import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Certificate;
@@ -130,7 +131,10 @@ final class BatchSender {
       List<Result> results = authenticator.verifyResults(batch, receipt, reply);
       requests.removeRequest(reply.getBatchDigest());
       recordReply(replicaIndex, batch);
-      view.recordCertifiedEpoch(receipt.getEpoch());
+      if (!Restores.awaitsAcceptance(receipt)) {
+        // The operator can abandon an unsigned restore, which returns the group to a lower epoch.
+        view.recordCertifiedEpoch(receipt.getEpoch());
+      }
       deliverResults(batch, reply, results);
       return results;
     } catch (InvalidCertificateException exception) {
