@@ -149,7 +149,7 @@ final class AuthenticatorScenarioTest {
     commitLeases(5);
     assertThat(listBatchVerifiers()).containsOnly(1);
     // A follower verifies every proof until the subscription of group 1's new leader has ended.
-    cluster.runFor(Duration.ofSeconds(15));
+    cluster.runFor(Duration.ofMillis(cluster.getConfig().getSetting(Setting.ATTEMPT_LIFETIME_MS)));
     verifications.clear();
     assertOwnProofsUseMacs(Principal.ofReplica(0, 2));
   }
