@@ -1,22 +1,25 @@
-# A faulty follower slows its group with old proofs (open)
+# A faulty follower slowed its group with old proofs
 
 Found by a model-run tester of the core. A program with one follower's key forwarded 30 batches a second, each with 256 distinct old
 proofs of another group. The commit p50 rose from about 20 ms to over 1 s, or to 0.8 s if each batch's last proof was invalid.
 No commit failed, and no epoch changed.
 
-**Cause.** `SubmitService.admitBatch` verifies every proof on the event loop, and an invalid one costs its sender nothing.
-Valid ones are ordered, so each follower verifies up to 1,024 in a block.
+**Cause.** `SubmitService.admitBatch` verified every proof on the event loop, and an invalid one cost its sender nothing.
+Valid ones were ordered, so each follower verified up to 1,024 in a block. Watermark reports had the same flaw: execution verifies them outside the block's budget.
 
-**Attempt.** It had three parts, and changed no validation of blocks:
+**First attempt.** A block took at most 16 proofs from one member's queue. It was not merged, because an honest follower could forward and time more than that, and so depose an honest leader.
 
-- Admission refuses a batch with several proofs. An honest replica's batch has at most one.
-- A block takes at most 16 proofs from one member's queue. That queue fills, and then refuses before any verification.
-- A token bucket limits each source's invalid proofs to 64 a second, with a burst of 256. One for valid proofs looks unsound:
-  faulty members of other groups can make honest followers forward proofs, and a leader that dropped those would be deposed.
+**Fix.** An honest follower now stays below what the leader accepts, as it already did for bytes. The validation of blocks is unchanged.
 
-The four tests of `ProofReplayScenarioTest` passed with it. It was not merged, because time ran out before the simulator's seeds, the other
-scenario tests and a run on real processes. Its risk is that a deferred batch of an honest follower counts against an honest leader.
-It also does not limit the proofs that a faulty member of another group sends to the leader.
+- A follower forwards a proof only while fewer than 8 are uncommitted, from its sources in turn. It times only what it has forwarded.
+- A replica queues 16 proofs of a peer in one epoch, and refuses further ones before any verification.
+- It refuses a peer's batch with more than 2 proofs. The resolver's batch has at most the results and one watermark, even if a liar repeats the watermark.
+- A token bucket limits each peer's invalid proofs to 64 a second, with a burst of 256.
 
-**Test.** Three tests of `ProofReplayScenarioTest` are expected to fail: 256 proofs in a batch, single valid proofs and single invalid ones.
-They count proofs, and measure no latency. The fourth passes, and checks that replayed proofs which honest followers forward depose no leader.
+**Tests.** The three expected failures of `ProofReplayScenarioTest` pass unchanged. Each of these failed without its part of the fix: `verifiesNoWatermarkOfABatchThatHasSeveral`, `ordersAnHonestFollowersProofsWithoutAResend`,
+`RequestForwarderTest.forwardsALimitedNumberOfProofsFromTheSourcesInTurn` and `RetentionScenarioTest.ordersOneWatermarkOfAReplyThatRepeatsIt`. They count proofs, and measure no latency. The tester's program is lost, so it was not rerun.
+
+**Cost.** A follower forwards about 8 proofs in each round of agreement, so a burst that only followers receive is ordered later.
+
+**Still open.** A faulty member of another group can send its own group's old proofs to the leader, which orders them all: `limitsTheProofsOfAnotherGroupsMemberInABlock` is expected to fail.
+The same limit would drop an honest leader's verdicts after any short stall, because their sender gets no acknowledgement and so cannot stay below it.

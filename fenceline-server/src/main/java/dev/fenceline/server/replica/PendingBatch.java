@@ -23,6 +23,9 @@ final class PendingBatch {
 
   final long arrivalNanos;
 
+  /** The number of its requests whose proofs every replica verifies outside the block's budget. */
+  final int proofCount;
+
   /** The parts that arrived with the batch, by digest. */
   final Map<ByteString, byte[]> suppliedParts;
 
@@ -57,6 +60,18 @@ final class PendingBatch {
     this.source = source;
     this.arrivalNanos = arrivalNanos;
     this.suppliedParts = suppliedParts;
+    this.proofCount = countProofs(batch);
+  }
+
+  private static int countProofs(ParsedBatch batch) {
+    int count = 0;
+    for (ParsedBatch.ParsedRequest parsed : batch.requests()) {
+      if (parsed.getKind() == Request.KindCase.CERTIFIED_RESULTS
+          || parsed.getKind() == Request.KindCase.REPORT_WATERMARK) {
+        count++;
+      }
+    }
+    return count;
   }
 
   /**

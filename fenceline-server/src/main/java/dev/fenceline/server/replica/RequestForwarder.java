@@ -19,6 +19,9 @@ final class RequestForwarder {
   /** In bytes of memory. The leader counts a forwarded part twice if it has a copy. */
   static final int MAX_FORWARDED_BYTES = 2 << 20;
 
+  /** Below the leader's {@link ForwardedProofLimits}. The sources take turns within it. */
+  static final int MAX_FORWARDED_PROOFS = 8;
+
   private static final int MAX_SAMPLED_BYTES = 64 << 10;
   private static final int MAX_FORWARDED_REQUESTS = BlockSize.MAX_REQUEST_COUNT;
 
@@ -65,12 +68,14 @@ final class RequestForwarder {
     long byteCount = 0;
     long memoryByteCount = 0;
     int requestCount = 0;
+    int proofCount = 0;
     for (PendingBatch pending : oldest) {
       Forwarding forwarding = pending.forwarding;
       if (forwarding != null) {
         byteCount += pending.blockByteCount;
         memoryByteCount += pending.byteCount;
         requestCount += pending.batch.requests().size();
+        proofCount += pending.proofCount;
         if (wasPaused) {
           forwarding.firstNanos = now;
         }
@@ -80,7 +85,12 @@ final class RequestForwarder {
     for (PendingBatch pending : oldest) {
       if (pending.forwarding == null
           && memoryByteCount < MAX_FORWARDED_BYTES
-          && requestCount < MAX_FORWARDED_REQUESTS) {
+          && requestCount < MAX_FORWARDED_REQUESTS
+          && (pending.proofCount == 0 || proofCount < MAX_FORWARDED_PROOFS)) {
+        if (pending.proofCount > 0) {
+          proofCount += pending.proofCount;
+          pool.endTurn(pending);
+        }
         byteCount += pending.blockByteCount;
         memoryByteCount += pending.byteCount;
         requestCount += pending.batch.requests().size();

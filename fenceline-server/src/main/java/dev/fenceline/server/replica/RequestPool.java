@@ -226,6 +226,15 @@ final class RequestPool {
         restartEpoch);
   }
 
+  int countQueuedProofs(Principal source) {
+    return queues.countQueuedProofs(source);
+  }
+
+  /** Lists the source of a queued batch last in {@link #listOldestBatches}. */
+  void endTurn(PendingBatch pending) {
+    queues.endTurn(pending.queuedSources.getFirst());
+  }
+
   List<PendingBatch> listOldestBatches(int depth) {
     return queues.listOldestBatches(depth);
   }

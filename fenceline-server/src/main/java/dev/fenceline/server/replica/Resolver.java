@@ -292,7 +292,8 @@ final class Resolver {
         isResultWithheld |= !result.getVote().hasDeclined();
         results.addVotes(included);
         byteCount += included.getSerializedSize();
-      } else if (result.hasWatermark()) {
+      } else if (result.hasWatermark() && requests.isEmpty()) {
+        // One was requested. With a liar's further ones, the leader would refuse the batch.
         requests.add(
             Request.newBuilder()
                 .setReportWatermark(WatermarkReport.newBuilder().setWatermark(certificate))

@@ -9,7 +9,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -36,6 +35,7 @@ final class SourceQueues {
     final LinkedHashSet<PendingBatch> batches = new LinkedHashSet<>();
     long byteCount;
     int requestCount;
+    int proofCount;
   }
 
   private final int group;
@@ -65,9 +65,20 @@ final class SourceQueues {
 
   /** Removes the result of {@link #getNextBatch}, and ends its source's turn. */
   void removeNextBatch() {
-    Map.Entry<Principal, SourceQueue> first = queues.firstEntry();
-    queues.putLast(first.getKey(), first.getValue());
-    dequeueBatch(first.getValue().batches.getFirst());
+    PendingBatch next = getNextBatch();
+    endTurn(queues.firstEntry().getKey());
+    dequeueBatch(next);
+  }
+
+  /** Moves the non-empty queue of {@code source} behind all others. */
+  void endTurn(Principal source) {
+    queues.putLast(source, Objects.requireNonNull(queues.get(source)));
+  }
+
+  /** Counts those of the current epoch, because a follower selects others in each epoch. */
+  int countQueuedProofs(Principal source) {
+    SourceQueue queue = queues.get(source);
+    return queue == null ? 0 : queue.proofCount;
   }
 
   /** Returns whether a queued batch should start a block. */
@@ -112,6 +123,7 @@ final class SourceQueues {
     queue.batches.add(pending);
     addBytes(source, queue, pending.byteCount);
     queue.requestCount += pending.batch.requests().size();
+    queue.proofCount += pending.isFromEarlierEpoch ? 0 : pending.proofCount;
   }
 
   /**
@@ -132,6 +144,7 @@ final class SourceQueues {
       queue.batches.remove(pending);
       addBytes(source, queue, -pending.byteCount);
       queue.requestCount -= pending.batch.requests().size();
+      queue.proofCount -= pending.isFromEarlierEpoch ? 0 : pending.proofCount;
       if (queue.batches.isEmpty()) {
         queues.remove(source);
       }

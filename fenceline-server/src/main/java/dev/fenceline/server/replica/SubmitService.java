@@ -40,6 +40,7 @@ final class SubmitService {
   private final ExecutionChain chain;
   private final DiskReserve diskReserve;
   private final RequestForwarder forwarder;
+  private final ForwardedProofLimits proofLimits;
   private final OrderTimer orderTimer;
 
   private long refusalCount;
@@ -67,6 +68,7 @@ final class SubmitService {
     this.chain = chain;
     this.diskReserve = diskReserve;
     this.forwarder = new RequestForwarder(environment, consensus, pool, chain);
+    this.proofLimits = new ForwardedProofLimits(self, environment.scheduler(), pool);
   }
 
   void onSubmit(Connection connection, Submit submit) {
@@ -248,6 +250,7 @@ final class SubmitService {
           "fewer than 5 connected replicas have the history that the batch reads");
     }
     pool.checkCapacity(pending, consensus.isLeader());
+    proofLimits.checkBatch(pending);
     pool.attachParts(pending);
     // A follower whose file differs times the batch that it forwards, and would depose the leader.
     if (!isForwarded) {
@@ -258,6 +261,7 @@ final class SubmitService {
           ErrorCode.PERMISSION_DENIED, "the batch lacks a valid signature of " + batch.sender());
     }
     if (!foreignProofs.hasValidProofs(batch)) {
+      proofLimits.recordInvalidProof(pending);
       throw new RefusalException(
           ErrorCode.INVALID_ARGUMENT, "certified_results has an invalid proof");
     }

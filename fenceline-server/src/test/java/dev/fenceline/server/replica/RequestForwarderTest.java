@@ -15,6 +15,8 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.ManualScheduler;
 import dev.fenceline.protocol.wire.AbortRequest;
+import dev.fenceline.protocol.wire.CertifiedResults;
+import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.SignedBatch;
 import dev.fenceline.server.storage.MemoryStateStore;
@@ -38,6 +40,7 @@ class RequestForwarderTest {
   private final List<String> timeoutReasons = new ArrayList<>();
   private final List<Long> latencyNanos = new ArrayList<>();
   private RequestForwarder forwarder;
+  private RequestPool pool;
   private PendingBatch pending;
 
   @BeforeEach
@@ -62,7 +65,7 @@ class RequestForwarderTest {
             new MemoryStateStore(scheduler, random),
             new BackgroundExecution(scheduler, () -> {}),
             (_, view) -> view.close());
-    RequestPool pool = new RequestPool(config, 0, new ProvisionalStore(config, 0, 0));
+    pool = new RequestPool(config, 0, new ProvisionalStore(config, 0, 0));
     Principal sender = Principal.ofCoordinator(0);
     Request request = Request.newBuilder().setAbort(AbortRequest.getDefaultInstance()).build();
     SignedBatch batch = Batches.signBatch(new DigestKeyring(sender), 0, List.of(request)).batch();
@@ -90,6 +93,56 @@ class RequestForwarderTest {
     forwarder.onBatchCommitted(pending);
 
     assertThat(latencyNanos).containsExactly(2 * Replica.TICK_NANOS);
+  }
+
+  @Test
+  void forwardsALimitedNumberOfProofsFromTheSourcesInTurn() throws RefusalException {
+    int sourceCount = 2 * RequestForwarder.MAX_FORWARDED_PROOFS;
+    List<PendingBatch> batches = new ArrayList<>();
+    for (int index = 0; index < 4 * sourceCount; index++) {
+      batches.add(addProof(Principal.ofReplica(1 + index % sourceCount, 0), index));
+    }
+
+    List<Principal> forwardedSources = new ArrayList<>();
+    for (int round = 0; round < 2; round++) {
+      forwarder.forwardBatches();
+      List<PendingBatch> forwarded =
+          batches.stream().filter(entry -> entry.forwarding != null).toList();
+      assertThat(forwarded).hasSize(RequestForwarder.MAX_FORWARDED_PROOFS);
+      for (PendingBatch committed : forwarded) {
+        forwardedSources.add(committed.source);
+        batches.remove(committed);
+        pool.removeBatch(committed.batch.digest());
+      }
+    }
+
+    assertThat(forwardedSources).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void countsNoQueuedProofOfAnEarlierEpoch() throws RefusalException {
+    Principal peer = Principal.ofReplica(0, 2);
+    PendingBatch earlier = addProof(peer, 0);
+    pool.enterEpoch(1, (_, _) -> {});
+    addProof(peer, 1);
+    assertThat(pool.countQueuedProofs(peer)).isOne();
+
+    pool.removeBatch(earlier.batch.digest());
+
+    assertThat(pool.countQueuedProofs(peer)).isOne();
+  }
+
+  private PendingBatch addProof(Principal source, int nonce) throws RefusalException {
+    CertifiedResults.Builder results = CertifiedResults.newBuilder();
+    results
+        .getProofBuilder()
+        .addReceipts(Receipt.newBuilder().setSequence(nonce).build().toByteString());
+    SignedBatch batch = Batches.wrapResults(Principal.ofReplica(0, 1), List.of(results.build()));
+    PendingBatch added =
+        new PendingBatch(ParsedBatch.parseBatch(config, 0, batch), source, 0, Map.of());
+    pool.attachParts(added);
+    pool.addBatch(added);
+    return added;
   }
 
   private void runTicks(int tickCount) {

@@ -7,14 +7,19 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.batch.Batches;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.BlockPayload;
+import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CertifiedResults;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.IncludedResult;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.SignedBatch;
 import dev.fenceline.protocol.wire.Submit;
+import dev.fenceline.protocol.wire.WatermarkReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -61,9 +66,6 @@ final class ProofReplayScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A replica verifies every proof that a follower forwards",
-      withExceptions = AssertionError.class)
   void verifiesNoProofOfABatchThatHasSeveral() {
     forwardProofs(256, true);
     commitInFirstEpoch();
@@ -71,9 +73,25 @@ final class ProofReplayScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A replica verifies every proof that a follower forwards",
-      withExceptions = AssertionError.class)
+  void verifiesNoWatermarkOfABatchThatHasSeveral() {
+    ReplicaNode follower = cluster.getReplica(0, 6);
+    List<Request> requests = new ArrayList<>();
+    while (requests.size() < 64) {
+      Certificate certificate =
+          CertificateVerifier.createCertificate(
+              IncludedResult.getDefaultInstance(), createResults(1, true).getProof());
+      requests.add(
+          Request.newBuilder()
+              .setReportWatermark(WatermarkReport.newBuilder().setWatermark(certificate))
+              .build());
+    }
+    Keyring keyring = cluster.createKeyring(follower.getPrincipal());
+    forwardBatch(Batches.signBatch(keyring, 0, requests).batch());
+    commitInFirstEpoch();
+    assertThat(leaderVerifiedProofs.size()).isZero();
+  }
+
+  @Test
   void limitsAFollowersProofsInABlock() {
     forwardProofs(1, true);
     commitInFirstEpoch();
@@ -83,9 +101,6 @@ final class ProofReplayScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A replica verifies every proof that a follower forwards",
-      withExceptions = AssertionError.class)
   void limitsAFollowersInvalidProofs() {
     forwardProofs(1, false);
     commitInFirstEpoch();
@@ -97,12 +112,8 @@ final class ProofReplayScenarioTest {
     for (int round = 0; round < 300; round++) {
       for (int group = 1; group < 4; group++) {
         for (int index = 0; index < 8; index++) {
-          CertifiedResults.Builder results =
-              createResults(group, true).addVerdicts(IncludedResult.getDefaultInstance());
-          scenario.sendFrame(
-              cluster.getReplica(group, 5 + index % 2),
-              cluster.listReplicas(0).subList(1, 7),
-              Frame.newBuilder().setCertifiedResults(results).build());
+          sendResults(
+              cluster.getReplica(group, 5 + index % 2), cluster.listReplicas(0).subList(1, 7));
         }
       }
       cluster.runFor(Duration.ofMillis(20));
@@ -110,6 +121,47 @@ final class ProofReplayScenarioTest {
     commitInFirstEpoch();
     assertThat(blockBatchCounts.stream().mapToInt(Integer::intValue).sum())
         .isGreaterThanOrEqualTo(300 * 3 * 8);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A leader orders every proof that a member of another group sends it",
+      withExceptions = AssertionError.class)
+  void limitsTheProofsOfAnotherGroupsMemberInABlock() {
+    for (int count = 0; count < PROOF_COUNT; count++) {
+      sendResults(cluster.getReplica(1, 6), List.of(cluster.getLeader(0)));
+    }
+    commitInFirstEpoch();
+    assertThat(blockBatchCounts.stream().max(Integer::compare).orElseThrow()).isBetween(1, 40);
+  }
+
+  /** Without a limit at the follower, the leader would refuse 8 of its 24 first batches. */
+  @Test
+  void ordersAnHonestFollowersProofsWithoutAResend() {
+    List<ByteString> forwardedBodies = new ArrayList<>();
+    ReplicaNode follower = cluster.getReplica(0, 2);
+    scenario.dropFrames(
+        (sender, _, frame) -> {
+          if (sender.equals(follower.getPrincipal()) && frame.getSubmit().hasBatch()) {
+            forwardedBodies.add(frame.getSubmit().getBatch().getBody());
+          }
+          return false;
+        });
+    for (int count = 0; count < 64; count++) {
+      for (int group = 1; group < 4; group++) {
+        sendResults(cluster.getReplica(group, 5), List.of(follower));
+        sendResults(cluster.getReplica(group, 6), List.of(follower));
+      }
+    }
+    commitInFirstEpoch();
+    assertThat(forwardedBodies).hasSize(64 * 6).doesNotHaveDuplicates();
+  }
+
+  private void sendResults(ReplicaNode sender, List<ReplicaNode> receivers) {
+    CertifiedResults.Builder results =
+        createResults(sender.getPrincipal().group(), true)
+            .addVerdicts(IncludedResult.getDefaultInstance());
+    scenario.sendFrame(sender, receivers, Frame.newBuilder().setCertifiedResults(results).build());
   }
 
   private void commitInFirstEpoch() {
@@ -124,13 +176,15 @@ final class ProofReplayScenarioTest {
       while (results.size() < proofsPerBatch) {
         results.add(createResults(1, isValid).build());
       }
-      Submit.Builder submit =
-          Submit.newBuilder().setBatch(Batches.wrapResults(follower.getPrincipal(), results));
-      scenario.sendFrame(
-          follower,
-          cluster.listReplicas(0).subList(0, 6),
-          Frame.newBuilder().setSubmit(submit).build());
+      forwardBatch(Batches.wrapResults(follower.getPrincipal(), results));
     }
+  }
+
+  private void forwardBatch(SignedBatch batch) {
+    scenario.sendFrame(
+        cluster.getReplica(0, 6),
+        cluster.listReplicas(0).subList(0, 6),
+        Frame.newBuilder().setSubmit(Submit.newBuilder().setBatch(batch)).build());
   }
 
   /** Returns a new proof without results. Unless {@code isValid}, its last signature is wrong. */

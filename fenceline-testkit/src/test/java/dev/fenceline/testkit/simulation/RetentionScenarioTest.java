@@ -7,7 +7,12 @@ import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.testkit.simulation.world.SimulatedProcess;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +65,66 @@ final class RetentionScenarioTest {
       withExceptions = AssertionError.class)
   void findsAnImplicitDateWhileAllClocksStayOverASeventhOfTheRetentionAhead() {
     checkImplicitDate(40_000, true, 330);
+  }
+
+  /** The leader would refuse a batch with all the copies, and its follower would suspect it. */
+  @Test
+  void ordersOneWatermarkOfAReplyThatRepeatsIt() {
+    scenario =
+        new Scenario(
+            ClusterPlan.createDefault(2)
+                .withSetting(Setting.RETENTION_SECONDS, 20)
+                .withSetting(Setting.DATE_GRANULARITY_SECONDS, 1));
+    SimulatedCluster cluster = scenario.cluster;
+    List<Scenario.HeldFrame> replies = new ArrayList<>();
+    Runnable stopHolding =
+        scenario.holdFrames(
+            replies,
+            (sender, receiver, frame) ->
+                sender.isReplicaOf(1)
+                    && receiver.isReplicaOf(0)
+                    && frame.getSubmitReply().hasProof());
+    var id =
+        new DecisionId(ClusterPlan.getZone(0), SimulatedProcess.START_WALL_CLOCK_MS / 1000, "both");
+    scenario.awaitCommit(
+        cluster
+            .getCoordinator(0)
+            .launch(id, List.of(Scenario.createLease("vessel", 0, 1)))
+            .commit(Scenario.TIMEOUT));
+    for (int second = 0;
+        replies.stream().allMatch(held -> held.receiver().index() == 0);
+        second++) {
+      assertThat(second).isLessThan(120);
+      commitImplicitName("filler-" + second);
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+    stopHolding.run();
+    Scenario.HeldFrame reply =
+        replies.stream().filter(held -> held.receiver().index() != 0).findFirst().orElseThrow();
+    Frame.Builder frame = reply.frame().toBuilder();
+    frame
+        .getSubmitReplyBuilder()
+        .addAllResults(Collections.nCopies(7, frame.getSubmitReply().getResults(0)));
+    List<Scenario.HeldFrame> forwarded = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .addFilter(
+            (sender, receiver, sent) -> {
+              if (sender.equals(reply.receiver()) && receiver.isReplicaOf(0) && sent.hasSubmit()) {
+                forwarded.add(new Scenario.HeldFrame(sender, receiver, sent));
+              }
+              return true;
+            });
+
+    scenario.sendFrame(
+        cluster.getReplica(1, reply.sender().index()),
+        List.of(cluster.getReplica(0, reply.receiver().index())),
+        frame.build());
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(forwarded.stream().flatMap(held -> Scenario.listRequests(held.frame()).stream()))
+        .filteredOn(Request::hasReportWatermark)
+        .hasSize(1);
   }
 
   private void checkImplicitDate(long offsetMs, boolean isRestarted, int secondsBeforeCommit) {
