@@ -20,10 +20,27 @@ A pin requires 0.5 Mbit/s for its first 128 MiB.
 | changes, 1 Mbit/s, 4 peers | 4 restarts, and unfinished after 232 s | no restart; installed in 224 s in one run, and 90% after 232 s in another |
 | history, 1 Mbit/s, 4 peers | unfinished after 232 s | complete in 118 s |
 
-**Still slow.** In the third case the 4 peers have no quorum, and change epochs. In a build that logged each snapshot message, those were 11.3 of the 28.8 MB received, with 3 duplicate chunks.
-The other 17.5 MB were not identified. The likely cause is that agreement resends its messages every 2 ticks, whether or not the earlier copies have arrived.
+**Without a quorum.** In the third case the 4 peers have no quorum, and change epochs. In a build that logged each snapshot message, those were 11.3 of the 28.8 MB received, with 3 duplicate chunks.
+The other 17.5 MB were not identified then; see the remainders below.
 
 **Cost.** Two snapshot messages in wire version 3. A liar can delay a chunk by up to 30 s on a slow link, delay the restart of a stalled download to 60 s, and hold a pin for up to 34 minutes longer.
 From the code, a snapshot above about 290 MB still loses its pins at 1 Mbit/s while the group commits. Without that bound, a liar could make its peers keep their logs for many hours.
 
 **Regression.** A probe with an unknown `content` stopped its recipient. `ReplicaInputTest` and `GeneratedFrameTest` found that, and such a probe is now ignored.
+
+## Remainders
+
+A model-run fixer examined four. The script of the runs on processes is lost, so these figures are from simulated groups.
+
+**Agreement filled the link.** In a group without a quorum, a recovering replica received 28.5 kB/s with signatures of half the real size. Three quarters were epoch confirmations,
+which each peer repeats every 2 ticks, with a commit proof and an epoch proof. From the fifth repeat on they omit those, which each status still carries. No timer changed.
+`LimitedBandwidthTests.leavesTheLinkOfARecoveringReplicaFreeWhileTheGroupHasNoQuorum` requires less than 12.5 kB/s, and failed before. A peer that loses the first 5 messages may learn the epoch up to 1 s later.
+
+**A crashed source held a download for 60 s.** Its open request counted as a chunk in transit, since no probe reply closed it. A closed connection now counts as a loss, and a disconnected source gets no request.
+`SnapshotTransferTest.restartsPromptlyAfterOneSourceHasCrashedAndTwoHaveLostTheirPins` failed before.
+
+**Old probes caused a snapshot.** `BlockFetcher` counted a probe that was answered as discarded until that source was asked again, also in a later catch-up. It now counts only while the replica lacks blocks that the source had then.
+`FaultySourceTests.requestsNoSnapshotForTheDiscardedBlocksOfAnEarlierCatchUp` failed before.
+
+**Open: large snapshots.** `SlowLinkTest.keepsAPinFor256MiBAt1Mbit` passes, and `keepsAPinFor512MiBAt1Mbit` is expected to fail. A source cannot tell a slow link from a liar. At 0.5 Mbit/s throughout, a liar could pin
+a state of 170 GB for a month, and so fill its peers' disks up to `DISK_FULL` again and again. A sound fix bounds a pin by the bytes that it retains instead of by time, which neither the log nor the store reports for a pin.

@@ -37,6 +37,9 @@ final class BlockFetcher {
     /** The requested sequence that it claims to have discarded, or 0. */
     long discardedSequence;
 
+    /** The committed sequence that it claimed at its latest reply. */
+    long claimedSequenceAtReply;
+
     /** The time that its latest page took, if that came after its timeout; otherwise 0. */
     long lateReplyNanos;
 
@@ -127,7 +130,10 @@ final class BlockFetcher {
       if (source.discardedSequence > context.chain.getCommitted().getSequence()) {
         discardedCount++;
       }
-      if (source.isProbe && source.discardedSequence > 0) {
+      // Once this replica has every block that the source had, the answer is obsolete.
+      if (source.isProbe
+          && source.discardedSequence > 0
+          && source.claimedSequenceAtReply > context.chain.getCommitted().getSequence()) {
         discardedProbeCount++;
       }
     }
@@ -208,6 +214,8 @@ final class BlockFetcher {
     endRequest(source);
     source.unansweredSequence = 0;
     source.discardedSequence = page.getIsDiscarded() ? page.getFromSequence() : 0;
+    source.claimedSequenceAtReply =
+        peer.claimedProof == null ? 0 : peer.claimedProof.rank().sequence();
     // Of 4 honest peers, 2 that have discarded the block are too few for a snapshot.
     boolean isAwaitingSnapshot =
         page.getIsDiscarded()

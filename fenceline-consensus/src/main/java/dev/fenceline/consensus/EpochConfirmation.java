@@ -1,6 +1,7 @@
 package dev.fenceline.consensus;
 
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.wire.ConsensusMessage;
 import java.util.BitSet;
 
 /**
@@ -11,9 +12,13 @@ import java.util.BitSet;
 final class EpochConfirmation {
   private static final int RESEND_TICKS = 2;
 
+  /** Later repeats omit the certificates, which could fill a slow link. Each status has them. */
+  private static final int ENVELOPE_SEND_COUNT = 5;
+
   private final NodeContext context;
   private final BitSet confirmingIndexes = new BitSet();
   private int ticksUntilResend;
+  private long sendCount;
 
   EpochConfirmation(NodeContext context) {
     this.context = context;
@@ -35,7 +40,10 @@ final class EpochConfirmation {
     if (isNeeded && ticksUntilResend == 0 && context.mayConfirmEpoch()) {
       ticksUntilResend = RESEND_TICKS;
       addConfirmation(context.ownIndex);
-      context.broadcast(context.createEnvelope());
+      context.broadcast(
+          sendCount++ < ENVELOPE_SEND_COUNT
+              ? context.createEnvelope()
+              : ConsensusMessage.newBuilder().setEpoch(context.getEpoch()).setConfirmsEpoch(true));
     }
   }
 

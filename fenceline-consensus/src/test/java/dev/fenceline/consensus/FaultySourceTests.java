@@ -30,8 +30,9 @@ final class FaultySourceTests {
   private int liarPageCount;
   private long liarDelayNanos;
   private boolean repeatsServedBlocks;
+  private boolean servesWholePages;
   private boolean hasHonestPages;
-  private boolean areHonestBlocksDiscarded;
+  private Set<Integer> discardingIndexes = Set.of();
 
   @BeforeEach
   void missBlocks() {
@@ -82,9 +83,26 @@ final class FaultySourceTests {
   @Test
   void requestsASnapshotIfOnlyTheyHaveTheBlocks() {
     preferLiars(150 * MILLISECOND);
-    areHonestBlocksDiscarded = true;
+    discardingIndexes = Set.of(0, 3, 5, 6);
 
     group.waitUntil("it has a snapshot", () -> lagging.application.snapshotCount > 0, 5 * SECOND);
+  }
+
+  @Test
+  void requestsNoSnapshotForTheDiscardedBlocksOfAnEarlierCatchUp() {
+    preferLiars(100 * MILLISECOND);
+    servesWholePages = true;
+    discardingIndexes = Set.of(5, 6);
+    waitUntilCaughtUp(60 * SECOND);
+    group.healNetwork();
+    missBlocks();
+    group.replicas.subList(5, 7).forEach(TestReplica::kill);
+    discardingIndexes = Set.of(3);
+    group.filter = this::filterPage;
+
+    waitUntilCaughtUp(60 * SECOND);
+
+    assertThat(lagging.application.snapshotCount).isZero();
   }
 
   /** Empties the honest pages until the liars have served 5 blocks, so that they are preferred. */
@@ -114,18 +132,19 @@ final class FaultySourceTests {
       blocksBySequence.put(page.getFromSequence() + index, page.getBlocks(index));
     }
     if (LIAR_INDEXES.contains(senderIndex)) {
-      ConsensusMessage.Builder delayed = message.toBuilder().setPage(keepFirstBlock(page));
+      ConsensusMessage.Builder delayed =
+          message.toBuilder().setPage(servesWholePages ? page : keepFirstBlock(page));
       group.events.schedule(liarDelayNanos, () -> lagging.injectMessage(senderIndex, delayed));
       return null;
     }
-    if (hasHonestPages && !areHonestBlocksDiscarded) {
+    if (hasHonestPages && discardingIndexes.isEmpty()) {
       return message;
     }
     return message.toBuilder()
         .setPage(
             BlockPage.newBuilder()
                 .setFromSequence(page.getFromSequence())
-                .setIsDiscarded(areHonestBlocksDiscarded))
+                .setIsDiscarded(discardingIndexes.contains(senderIndex)))
         .build();
   }
 

@@ -136,6 +136,25 @@ final class LimitedBandwidthTests {
     assertThat(measureFetchAfterRequestToReplica1Nanos()).isLessThan(150 * MILLISECOND);
   }
 
+  /** The limit is a tenth of 1 Mbit/s. The test's signatures have half the real size. */
+  @Test
+  void leavesTheLinkOfARecoveringReplicaFreeWhileTheGroupHasNoQuorum() {
+    TestReplica lagging = createLaggingReplica(8);
+    group.replicas.subList(5, 7).forEach(TestReplica::kill);
+    group.filter = (_, _, message) -> message.hasPage() ? null : message;
+    lagging.start();
+    group.submitRequest(1);
+    group.runFor(30 * SECOND);
+    long epoch = group.getHighestEpoch();
+    lagging.receivedByteCount = 0;
+
+    group.runFor(100 * SECOND);
+
+    assertThat(lagging.isActive()).isFalse();
+    assertThat(group.getHighestEpoch()).isGreaterThan(epoch);
+    assertThat(lagging.receivedByteCount).isLessThan(100 * 12_500);
+  }
+
   /** Makes replica 4 miss a block and ask replica 1 first, and returns its wait from then on. */
   private long measureFetchAfterRequestToReplica1Nanos() {
     AtomicInteger requestCount = new AtomicInteger();

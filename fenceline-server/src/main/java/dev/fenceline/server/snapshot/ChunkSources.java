@@ -14,7 +14,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Selects the peer to ask for a chunk. A slow peer is suspended, and a lying one is excluded. A
- * request stays open until its reply arrives, or the reply to a later probe shows that it is lost.
+ * request stays open until its reply arrives, or a disconnection or the reply to a later probe
+ * shows that it is lost.
  */
 final class ChunkSources {
   static final int NONE = -1;
@@ -36,6 +37,7 @@ final class ChunkSources {
   private final Map<Integer, Long> lastLatencyNanos = new TreeMap<>();
   private final Map<Integer, Long> suspensionStartNanos = new TreeMap<>();
   private final BitSet excluded = new BitSet();
+  private BitSet disconnected = new BitSet();
   private long timeoutNanos = MIN_TIMEOUT_NANOS;
 
   ChunkSources(Scheduler scheduler) {
@@ -54,6 +56,7 @@ final class ChunkSources {
     }
     BitSet unavailable = findLateSources(timeoutNanos);
     unavailable.or(excluded);
+    unavailable.or(disconnected);
     long requiredCount = page.getRequiredProofCount(chunkIndex);
     int source =
         page.listSources().stream()
@@ -86,6 +89,16 @@ final class ChunkSources {
       suspendSource(source);
     }
     return isLost;
+  }
+
+  /** Closes the requests of the disconnected sources, and returns those that had one. */
+  BitSet updateDisconnected(BitSet disconnectedSources) {
+    disconnected = disconnectedSources;
+    BitSet sourcesWithLoss = new BitSet();
+    openRequests.forEach(request -> sourcesWithLoss.set(request.source));
+    sourcesWithLoss.and(disconnected);
+    openRequests.removeIf(request -> disconnected.get(request.source));
+    return sourcesWithLoss;
   }
 
   /** Returns the sources with an open request that is old enough for a probe. */

@@ -130,6 +130,7 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
 
   /** Sends the requests that are due, including those that have timed out. */
   void resendRequests() {
+    sourcesWithLoss.or(sources.updateDisconnected(peers.findDisconnected()));
     // Copies of a manifest page would queue behind the chunks of a late source.
     BitSet lateSources = sources.findLateSources();
     for (int index : peers.listIndexes()) {

@@ -8,6 +8,7 @@ import dev.fenceline.protocol.runtime.Network;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.SnapshotMessage;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** The other replicas of this replica's group. */
@@ -28,6 +29,12 @@ final class SnapshotPeers {
 
   List<Integer> listIndexes() {
     return indexes;
+  }
+
+  BitSet findDisconnected() {
+    BitSet disconnected = new BitSet();
+    indexes.forEach(index -> disconnected.set(index, !getConnection(index).isConnected()));
+    return disconnected;
   }
 
   boolean isWritable(int index) {

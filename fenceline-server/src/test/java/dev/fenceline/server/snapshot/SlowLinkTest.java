@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.StoredHistory;
+import dev.fenceline.protocol.wire.SnapshotChunk;
 import dev.fenceline.protocol.wire.SnapshotMessage;
 import dev.fenceline.server.storage.StateStore;
 import java.util.ArrayDeque;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Transfers over a limited inbound link, which the sources' ordered connections share equally. */
 class SlowLinkTest {
@@ -80,6 +82,39 @@ class SlowLinkTest {
 
     assertCompletes(1, () -> !group.installedSequences.isEmpty());
     assertThat(group.installedSequences).containsExactly(expectedSequence);
+  }
+
+  @Test
+  void keepsAPinFor256MiBAt1Mbit() {
+    assertThat(isPinExpiredAt1Mbit(256 << 20)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After 128 MiB a pin requires 1 MB/s, which bounds how long a liar holds the log",
+      withExceptions = AssertionError.class)
+  void keepsAPinFor512MiBAt1Mbit() {
+    assertThat(isPinExpiredAt1Mbit(512 << 20)).isFalse();
+  }
+
+  private static boolean isPinExpiredAt1Mbit(int byteCount) {
+    Pin pin =
+        new Pin(SnapshotScope.fromMessage(SnapshotMessage.newBuilder().setSequence(1).build()), 0);
+    SnapshotChunk.Builder chunk =
+        SnapshotChunk.newBuilder().setRows(ByteString.copyFrom(new byte[CHUNK_BYTES]));
+    ByteString fromKey = ChunkCodec.FIRST_KEY;
+    for (int index = 1; index <= byteCount / CHUNK_BYTES; index++) {
+      ByteString nextKey = ByteString.copyFromUtf8("key-%05d".formatted(index));
+      pin.addToManifest(
+          new ChunkCodec.EncodedChunk(chunk.setFromKey(fromKey).build(), nextKey), nextKey);
+      fromKey = nextKey;
+      long nowNanos = computeTransferNanos(1, (long) index * CHUNK_BYTES);
+      pin.recordRequest(nowNanos);
+      if (pin.isExpired(nowNanos)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void assertInstallsSnapshot(int rateMbit) {

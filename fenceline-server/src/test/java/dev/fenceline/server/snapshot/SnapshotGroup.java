@@ -20,6 +20,7 @@ import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.SnapshotMessage;
 import dev.fenceline.server.storage.MemoryStateStore;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -41,6 +42,7 @@ final class SnapshotGroup {
   final List<MemoryStateStore> stores = new ArrayList<>();
   final List<SnapshotTransfer> transfers = new ArrayList<>();
   final List<Long> installedSequences = new ArrayList<>();
+  final BitSet crashedIndexes = new BitSet();
   final Random random;
   Filter filter = (_, _, message) -> message;
   boolean isWritable = true;
@@ -154,12 +156,17 @@ final class SnapshotGroup {
     public boolean send(Frame frame) {
       SnapshotMessage message =
           filter.filterMessage(sender, getPeer().index(), frame.getSnapshot());
-      if (message != null) {
+      if (message != null && isConnected()) {
         scheduler.schedule(
             random.nextLong(2_000_000),
             () -> transfers.get(getPeer().index()).onMessage(sender, message));
       }
-      return true;
+      return isConnected();
+    }
+
+    @Override
+    public boolean isConnected() {
+      return !crashedIndexes.get(sender) && !crashedIndexes.get(getPeer().index());
     }
 
     @Override

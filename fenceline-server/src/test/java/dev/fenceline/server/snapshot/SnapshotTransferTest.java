@@ -238,6 +238,23 @@ class SnapshotTransferTest {
   }
 
   @Test
+  void restartsPromptlyAfterOneSourceHasCrashedAndTwoHaveLostTheirPins() {
+    long staleSequence = group.sequence;
+    group.filter =
+        (sender, _, message) ->
+            message.getSequence() == staleSequence
+                    && (message.hasChunk() || (sender > 3 && message.hasManifest()))
+                ? null
+                : message;
+    group.transfers.getFirst().requestSnapshot(0);
+    group.runSeconds(1);
+    group.crashedIndexes.set(1);
+    group.storeCheckpoint(1);
+
+    assertInstallsLatestState(15);
+  }
+
+  @Test
   void releasesThePinOfARequesterThatMakesNoProgress() {
     SnapshotMessage request =
         SnapshotMessage.newBuilder()
