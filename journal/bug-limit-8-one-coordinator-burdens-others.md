@@ -36,6 +36,8 @@ reserved until it was resolved. A sender's own verdicts now count against it. Th
 8,192 entries new ones last 1 s instead of 30, and only the verdicts of one second can add up. Test: `TombstoneLimitTest`. Cost: under
 such load, an attempt that arrives over 1 s after its verdict is reserved, and then resolved as before. A burst of 131,072 forwarded verdicts within a second
 still reaches the limit: `SharedCostTest.declinesALateAttemptAfterABurstOfAnotherCoordinatorsForwardedVerdicts` is expected to fail.
+Halving the lifetime each time that the count doubles, from 1 s to 125 ms, was tried, and that test still failed: its burst takes a few blocks, so nothing expires during it.
+Evicting the oldest tombstone was not built. A checkpoint's records share one row, so a restart would bring an evicted one back, and the replicas would diverge.
 
 **The disk's reserve.** A nearly full group still ordered every `Resolve` and `Finalize`, and the client resolves each refused
 commit. So plain retries stored results until the writes would fail and the replicas exit. Coordinators now have shares
