@@ -24,6 +24,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RocksStateStoreTest {
   private static final long NO_TIMED_FLUSH = Long.MAX_VALUE;
@@ -274,6 +276,43 @@ class RocksStateStoreTest {
       assertThat(store.isNearlyFull()).isTrue();
       assertThat(store.getAvailableDiskBytes()).isNegative();
       assertThat(store.getFreeDiskBytes()).isPositive();
+    }
+  }
+
+  /** A compaction deletes its input only when its output is complete. */
+  @Test
+  @ExpectedToFail(
+      value = "A compaction copies the oldest quarter of the blob files, whatever the free space",
+      withExceptions = AssertionError.class)
+  void compactsWithinTheMinimumFreeSpace() throws IOException {
+    long minFreeBytes = 4 << 20;
+    var options = new RocksStateStore.Options(1 << 20, NO_TIMED_FLUSH, minFreeBytes, 1, 0, 1 << 30);
+    try (RocksStateStore store =
+        RocksStateStore.open(data, options, fixture, fixture.failures::add)) {
+      for (int sequence = 1; sequence <= 11; sequence++) {
+        Checkpoint checkpoint = new Checkpoint(sequence);
+        for (int index = 0; index < 1024; index++) {
+          byte[] key = StateReader.createSequenceKey((byte) 1, 16L * index + sequence);
+          checkpoint.addChange(writer -> writer.put(key, new byte[4096]));
+        }
+        store.storeCheckpoint(checkpoint, StateStore.View::close);
+        store.flushCheckpoints();
+      }
+      List<Path> inputTables = findFiles(path, ".sst");
+      List<Path> inputBlobs = findFiles(path, ".blob");
+
+      // The twelfth table starts a compaction.
+      store.storeCheckpoint(new Checkpoint(12), StateStore.View::close);
+      store.flushCheckpoints();
+      fixture.runUntil(() -> inputTables.stream().noneMatch(Files::exists));
+
+      long outputBytes = 0;
+      for (String name :
+          Objects.requireNonNull(inputBlobs.getFirst().getParent().toFile().list())) {
+        Path file = inputBlobs.getFirst().resolveSibling(name);
+        outputBytes += name.endsWith(".blob") && !inputBlobs.contains(file) ? Files.size(file) : 0;
+      }
+      assertThat(outputBytes).isLessThanOrEqualTo(minFreeBytes);
     }
   }
 
