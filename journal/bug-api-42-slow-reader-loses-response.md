@@ -17,4 +17,8 @@ A response loses its connection only after 50 s without data, and only if anothe
 Another client got the page after 52 s, one unread response was cancelled, and the 6 were complete. The tester's case truncated none.
 
 **Cost.** While the budget is full, a client that pauses for 50 s can lose its response. Until then a pause looks like an abandoned response, so
-other large bodies get the retryable 429. Slow readers can still hold the budget for 2 minutes.
+other large bodies get the retryable 429. Slow readers hold their shares until they finish.
+
+**What stays open.** Clients that stop reading make others get 429 for 50 s. TCP shows no difference between them and a slow reader whose window
+is closed, and the shorter timeout above cut off such readers. Moving a waiting response to a temporary file would free the budget, but the gateway
+has no data directory or disk limit, and that was not built. `HttpServerTest.servesALargeResponseBesideOnesThatAreUnreadForHalfAMinute` is expected to fail.

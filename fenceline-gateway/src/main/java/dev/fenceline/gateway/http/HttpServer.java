@@ -9,9 +9,9 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpResponseEncoder;
-import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
@@ -20,10 +20,11 @@ import java.util.function.LongSupplier;
 public final class HttpServer implements AutoCloseable {
   public static final int MAX_BODY_BYTES = 4 << 20;
   private static final int MAX_CONNECTIONS = 4_096;
-  private static final int IDLE_TIMEOUT_SECONDS = 120;
+  static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
   private final BufferBudget budget;
   private final IntSupplier maxCursorBytes;
+  private final Duration idleTimeout;
   private final Channel listener;
   private int connectionCount;
 
@@ -35,7 +36,7 @@ public final class HttpServer implements AutoCloseable {
   public HttpServer(
       EventLoop eventLoop, InetSocketAddress address, Router router, IntSupplier maxCursorBytes)
       throws IOException {
-    this(eventLoop, address, router, maxCursorBytes, System::nanoTime);
+    this(eventLoop, address, router, maxCursorBytes, System::nanoTime, IDLE_TIMEOUT);
   }
 
   HttpServer(
@@ -43,10 +44,12 @@ public final class HttpServer implements AutoCloseable {
       InetSocketAddress address,
       Router router,
       IntSupplier maxCursorBytes,
-      LongSupplier monotonicNanos)
+      LongSupplier monotonicNanos,
+      Duration idleTimeout)
       throws IOException {
     this.budget = new BufferBudget(monotonicNanos);
     this.maxCursorBytes = maxCursorBytes;
+    this.idleTimeout = idleTimeout;
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoop)
@@ -89,7 +92,7 @@ public final class HttpServer implements AutoCloseable {
     channel
         .pipeline()
         .addLast(
-            new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
+            new IdleDetector(idleTimeout),
             decoder,
             new HttpResponseEncoder(),
             new HttpConnection(channel, decoder, router, budget));

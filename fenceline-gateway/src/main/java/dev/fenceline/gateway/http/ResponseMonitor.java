@@ -2,6 +2,7 @@ package dev.fenceline.gateway.http;
 
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +19,15 @@ final class ResponseMonitor {
 
   private ResponseMonitor() {}
 
+  /**
+   * Returns for how long the client has taken no data. A client that does not read gets none, and
+   * an unreachable one gets retransmissions but acknowledges nothing.
+   */
+  static long getStallMs(EpollSocketChannel channel) {
+    EpollTcpInfo info = channel.tcpInfo();
+    return Math.max(info.lastDataSent(), info.lastAckRecv());
+  }
+
   /** {@code cancelResponse} runs if {@code write} has stalled and another body needs its share. */
   static void monitorWrite(
       ChannelFuture write, BufferBudget.Reservation reservation, Runnable cancelResponse) {
@@ -30,7 +40,7 @@ final class ResponseMonitor {
             .eventLoop()
             .scheduleAtFixedRate(
                 () -> {
-                  if (channel.tcpInfo().lastDataSent() <= 2 * intervalMs) {
+                  if (getStallMs(channel) <= 2 * intervalMs) {
                     reservation.reportProgress(STALL_TIMEOUT, cancelResponse);
                   }
                 },

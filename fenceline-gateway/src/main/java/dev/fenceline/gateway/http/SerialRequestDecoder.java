@@ -32,7 +32,8 @@ final class SerialRequestDecoder extends HttpRequestDecoder {
         .execute(
             () -> {
               isPaused = false;
-              channel.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER);
+              // The idle timeout does not run until a read is complete.
+              channel.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER).fireChannelReadComplete();
               channel.config().setAutoRead(!isPaused || actualReadableBytes() == 0);
             });
   }

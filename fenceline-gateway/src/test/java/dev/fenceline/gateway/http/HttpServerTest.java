@@ -4,9 +4,18 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -21,12 +30,16 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** HTTP framing and memory limits, over raw loopback sockets. */
 class HttpServerTest {
   private static final String POST = "POST /echo HTTP/1.1\r\nAuthorization: Bearer token\r\n";
   private static final String LARGEST_UPLOAD =
       POST + "Expect: 100-continue\r\nContent-Length: " + HttpServer.MAX_BODY_BYTES + "\r\n\r\n";
+  private static final Duration SHORT_IDLE_TIMEOUT = Duration.ofSeconds(6);
+  private static final ChannelOption<Integer> IP_MINTTL =
+      new IntegerUnixChannelOption("IP_MINTTL", 0, 21);
   private static final String UPLOAD_END = "{\"value\":1}";
   private static final String LAST_REQUEST = "GET /livez HTTP/1.1\r\nConnection: close\r\n\r\n";
 
@@ -34,13 +47,19 @@ class HttpServerTest {
       new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
   private final List<Socket> sockets = new ArrayList<>();
   private final AtomicLong nanos = new AtomicLong();
+  private final CompletableFuture<Response> pendingResponse = new CompletableFuture<>();
   private HttpServer server;
 
   @BeforeEach
   void startServer() throws IOException {
+    startServer(HttpServer.IDLE_TIMEOUT);
+  }
+
+  private void startServer(Duration idleTimeout) throws IOException {
     var router = new Router("token", new PrometheusRegistry());
     router.addPublicRoute("/livez", _ -> createResponse("alive".getBytes(US_ASCII)));
     router.addPublicRoute("/large", _ -> createResponse(new byte[BufferBudget.MAX_BYTES * 2 / 5]));
+    router.addPublicRoute("/pending", _ -> pendingResponse);
     router.addRoute(
         "POST",
         "/echo",
@@ -53,7 +72,8 @@ class HttpServerTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             router,
             () -> 0,
-            nanos::get);
+            nanos::get,
+            idleTimeout);
   }
 
   @AfterEach
@@ -167,6 +187,59 @@ class HttpServerTest {
     assertThat(readToEnd(idleReader).length()).isLessThan(bodyBytes);
   }
 
+  /** The kernel retransmits about 6 s after the first loss, between the two waits. */
+  @Test
+  void countsNoRetransmissionToAnUnreachableReaderAsProgress() throws IOException {
+    startUnreachableReader();
+    startUnreachableReader();
+    waitForTimers(ResponseMonitor.SAMPLE_INTERVAL.multipliedBy(4));
+    nanos.addAndGet(ResponseMonitor.STALL_TIMEOUT.toNanos());
+    waitForTimers(ResponseMonitor.SAMPLE_INTERVAL.multipliedBy(5));
+
+    assertThat(readHead(sendText("GET /large HTTP/1.1\r\n\r\n"))).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "For 50 s, an unread response looks like one with a slow reader, and keeps its share",
+      withExceptions = AssertionError.class)
+  void servesALargeResponseBesideOnesThatAreUnreadForHalfAMinute() throws IOException {
+    String request = "GET /large HTTP/1.1\r\n\r\n";
+    readHead(sendText(request));
+    readHead(sendText(request));
+    nanos.addAndGet(TimeUnit.SECONDS.toNanos(30));
+
+    assertThat(readHead(sendText(request))).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void closesIdleConnectionsButNotASlowReaderOrARunningRequest() throws IOException {
+    server.close();
+    startServer(SHORT_IDLE_TIMEOUT);
+    String request = "GET /large HTTP/1.1\r\nConnection: close\r\n\r\n";
+    int bodyBytes = BufferBudget.MAX_BYTES * 2 / 5;
+    Socket silent = sendText("");
+    Socket answered = sendText("GET /livez HTTP/1.1\r\n\r\n");
+    Socket running = sendText(LAST_REQUEST.replace("livez", "pending"));
+    Socket idleReader = sendText(request);
+    readHead(idleReader);
+    Socket slowReader = sendText(request);
+    readHead(slowReader);
+
+    int byteCount = 0;
+    for (int count = 0; count < 40; count++) {
+      byteCount += slowReader.getInputStream().readNBytes(256 << 10).length;
+      waitForTimers(SHORT_IDLE_TIMEOUT.dividedBy(24));
+    }
+
+    assertThat(byteCount + readToEnd(slowReader).length()).isEqualTo(bodyBytes);
+    assertThat(readToEnd(idleReader).length()).isLessThan(bodyBytes);
+    assertThat(readToEnd(silent)).isEmpty();
+    assertThat(readToEnd(answered)).endsWith("alive");
+    pendingResponse.complete(Response.ofBytes(200, "text/plain", new byte[0]));
+    assertThat(readToEnd(running)).startsWith("HTTP/1.1 200");
+  }
+
   @Test
   void answersAPipelinedOversizedRequestInOrder() throws IOException {
     int length = HttpServer.MAX_BODY_BYTES + 1;
@@ -266,6 +339,30 @@ class HttpServerTest {
     socket.setSoTimeout(20_000);
     socket.getOutputStream().write(text.getBytes(US_ASCII));
     return socket;
+  }
+
+  /** Requests a large response, and from its first bytes on drops each packet of the server. */
+  private void startUnreachableReader() {
+    CompletableFuture<Void> firstRead = new CompletableFuture<>();
+    Channel channel =
+        new Bootstrap()
+            .group(eventLoops)
+            .channel(EpollSocketChannel.class)
+            .handler(
+                new SimpleChannelInboundHandler<ByteBuf>() {
+                  @Override
+                  protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+                    context.channel().config().setOption(IP_MINTTL, 255);
+                    firstRead.complete(null);
+                  }
+                })
+            .connect(server.getAddress())
+            .syncUninterruptibly()
+            .channel();
+    channel
+        .writeAndFlush(Unpooled.copiedBuffer("GET /large HTTP/1.1\r\n\r\n", US_ASCII))
+        .syncUninterruptibly();
+    await().until(firstRead::isDone);
   }
 
   /** Returns once the server has run each timer that is due within {@code delay}. */
