@@ -13,7 +13,6 @@ import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.runtime.Scheduler;
 import java.security.MessageDigest;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -41,7 +40,8 @@ final class LaunchRegistry {
   /** The client reruns a launch's branches until it is closed, so a forgotten one must expire. */
   static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
-  static final int MAX_LAUNCHES_PER_DECISION = 8;
+  /** A request for a decision keeps this many of its launches that it does not select. */
+  static final int MAX_IDLE_LAUNCHES_PER_DECISION = 8;
 
   /** Replaces an implicit date in a key, so that a request after midnight finds the launch. */
   private static final long IMPLICIT_DATE = -1;
@@ -52,7 +52,9 @@ final class LaunchRegistry {
   private static final int WITHDRAWN_ID_BYTES = 128;
 
   private static final class Entry {
-    final ArrayDeque<Decision> launches = new ArrayDeque<>(1);
+    /** Newest first. */
+    final LinkedHashSet<Decision> launches = new LinkedHashSet<>(2);
+
     long lastUseNanos;
   }
 
@@ -83,6 +85,9 @@ final class LaunchRegistry {
   /** The launches whose commit has ended without an outcome, oldest first. */
   private final LinkedHashSet<Decision> evictableLaunches = new LinkedHashSet<>();
 
+  /** When a request last selected each launch that is not idle, least recent first. */
+  private final LinkedHashMap<Decision, Long> selectionNanos = new LinkedHashMap<>();
+
   private long usedBytes;
 
   LaunchRegistry(Scheduler scheduler, long maxBytes) {
@@ -111,10 +116,7 @@ final class LaunchRegistry {
     Entry entry = entries.computeIfAbsent(getKey(launch), id -> new Entry());
     markUsed(getKey(launch), entry);
     entry.launches.addFirst(launch);
-    if (entry.launches.size() > MAX_LAUNCHES_PER_DECISION) {
-      closeLaunch(entry.launches.getLast());
-    }
-    return launch;
+    return markSelected(launch);
   }
 
   /** Throws {@link Problem} if the budget has no room for the branch. */
@@ -176,8 +178,8 @@ final class LaunchRegistry {
     return listLaunches(id).stream()
         .filter(launch -> launch.getBranchIds().containsAll(branchIds))
         .filter(launch -> Collections.disjoint(getUsage(launch).ambiguousIds(), branchIds))
-        .min(
-            Comparator.comparing(launch -> launch.getId().isDateImplicit() != id.isDateImplicit()));
+        .min(Comparator.comparing(launch -> launch.getId().isDateImplicit() != id.isDateImplicit()))
+        .map(this::markSelected);
   }
 
   String getLaunchId(Decision launch) {
@@ -187,7 +189,8 @@ final class LaunchRegistry {
   Optional<Decision> findNamedLaunch(DecisionId id, String launchId) {
     return listLaunches(id).stream()
         .filter(launch -> getLaunchId(launch).equals(launchId))
-        .findAny();
+        .findAny()
+        .map(this::markSelected);
   }
 
   /**
@@ -222,7 +225,7 @@ final class LaunchRegistry {
           "NOT_LAUNCHED",
           "the decision was launched more than once with different branches; pass the launch_id of your launch");
     }
-    return launches.stream().findFirst();
+    return launches.stream().findFirst().map(this::markSelected);
   }
 
   /** Returns the branches of all launches of {@code id}, without delaying their expiry. */
@@ -237,6 +240,7 @@ final class LaunchRegistry {
   void closeLaunch(Decision launch) {
     launch.close();
     evictableLaunches.remove(launch);
+    selectionNanos.remove(launch);
     Usage usage = usages.remove(launch);
     if (usage != null) {
       usedBytes -= usage.launchBytes() + (long) usage.withdrawnIds().size() * WITHDRAWN_ID_BYTES;
@@ -305,12 +309,25 @@ final class LaunchRegistry {
     entries.putLast(id, entry);
   }
 
+  private Decision markSelected(Decision launch) {
+    selectionNanos.putLast(launch, scheduler.getMonotonicNanos());
+    return launch;
+  }
+
   private void expireIdleLaunches() {
     scheduler.schedule(TimeUnit.SECONDS.toNanos(1), this::expireIdleLaunches);
     long oldestUseNanos = scheduler.getMonotonicNanos() - IDLE_TIMEOUT.toNanos();
     while (!entries.isEmpty()
         && entries.firstEntry().getValue().lastUseNanos - oldestUseNanos < 0) {
       entries.pollFirstEntry().getValue().launches.forEach(this::closeLaunch);
+    }
+    while (!selectionNanos.isEmpty()
+        && selectionNanos.firstEntry().getValue() - oldestUseNanos < 0) {
+      Decision launch = selectionNanos.pollFirstEntry().getKey();
+      Entry entry = Objects.requireNonNull(entries.get(getKey(launch)));
+      if (entry.launches.size() > MAX_IDLE_LAUNCHES_PER_DECISION) {
+        closeLaunch(launch);
+      }
     }
   }
 }

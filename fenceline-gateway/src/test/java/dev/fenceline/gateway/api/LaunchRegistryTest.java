@@ -19,6 +19,7 @@ import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.ManualScheduler;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -73,6 +74,26 @@ class LaunchRegistryTest {
 
     assertThat(List.of(addLaunch("second"), addLaunch("third")))
         .allMatch(each -> registry.findLaunch(each.getId(), List.of()).isPresent());
+  }
+
+  @Test
+  void keepsEachOfManyLaunchesOfOneDecisionUntilItIsIdle() {
+    var id = new DecisionId("T01/quay", 0, "shared");
+    List<Decision> launches = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      List<Branch> branches = List.of(createBranch("planner-" + index));
+      launches.add(registry.addLaunch(100, () -> client.launch(id, branches)));
+    }
+    long idleMs = LaunchRegistry.IDLE_TIMEOUT.toMillis();
+
+    scheduler.advance(idleMs - 2_000);
+    assertThat(registry.listLaunches(id)).containsExactlyElementsOf(launches.reversed());
+    registry.findLaunch(id, launches.get(0).getBranchIds());
+    registry.findNamedLaunch(id, registry.getLaunchId(launches.get(1)));
+    registry.findUnambiguousLaunch(id, launches.get(2).getBranchIds());
+    scheduler.advance(idleMs - 2_000);
+
+    assertThat(registry.listLaunches(id)).hasSize(8).containsAll(launches.subList(0, 3));
   }
 
   private Decision addLaunch(String name) {

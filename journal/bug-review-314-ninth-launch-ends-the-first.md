@@ -1,0 +1,11 @@
+# The ninth launch of a decision ended the first
+
+Found by a model in a review of the gateway. The first planner's commit got 409 `NOT_LAUNCHED` within the 2 minutes that a launch lives.
+
+**Cause.** The gateway kept 8 launches for each decision. Each request for the decision renews them all, so some limit is needed.
+
+**Fix.** A launch beyond 8 ends only once no request has selected it for 2 minutes.
+
+**Test.** `LaunchRegistryTest.keepsEachOfManyLaunchesOfOneDecisionUntilItIsIdle`.
+
+**Cost.** Repeated launches of one decision count against the gateway's limits like those of distinct decisions, and a request for it visits each.
