@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Compares verified proofs and outcome certificates with recent ones, and remembers which groups
@@ -41,8 +40,7 @@ public final class ForkDetector {
   private final int receiptWindow;
   private final int outcomeWindow;
 
-  /** For each group, the links indexed by sequence modulo {@code receiptWindow}. */
-  private final Map<Integer, @Nullable ReceiptLink[]> linksByGroup = new HashMap<>();
+  private final Map<Integer, ReceiptWindow> linksByGroup = new HashMap<>();
 
   /** Serialized certificates by serialized decision key: few objects for the collector to copy. */
   private final LinkedHashMap<ByteString, byte[]> outcomes = new LinkedHashMap<>();
@@ -71,8 +69,8 @@ public final class ForkDetector {
 
   /** Observes a verified proof; {@code first} is what {@code verifyProof} returned for it. */
   public void observeProof(CommitProof proof, Receipt first) {
-    @Nullable ReceiptLink[] links =
-        linksByGroup.computeIfAbsent(first.getGroup(), group -> new ReceiptLink[receiptWindow]);
+    ReceiptWindow links =
+        linksByGroup.computeIfAbsent(first.getGroup(), group -> new ReceiptWindow(receiptWindow));
     List<ReceiptLink> observed = ReceiptLink.listLinks(proof, first);
     // A provisional proof excuses conflicts, so it must not take the slot of one that does not.
     boolean isRetained =
@@ -81,8 +79,7 @@ public final class ForkDetector {
     // The signed receipt goes first: a conflict there can identify the double signers.
     for (int index = observed.size() - 1; index >= 0; index--) {
       ReceiptLink link = observed.get(index);
-      int slot = Math.floorMod(link.sequence(), receiptWindow);
-      ReceiptLink known = links[slot];
+      ReceiptLink known = links.findLink(link.sequence());
       boolean replacesKnown;
       if (known == null || known.sequence() != link.sequence()) {
         replacesKnown = true;
@@ -95,7 +92,7 @@ public final class ForkDetector {
         replacesKnown = isInLaterHistory(link.witness(), known.witness());
       }
       if (replacesKnown && isRetained) {
-        links[slot] = link;
+        links.putLink(link);
       }
     }
   }
@@ -128,8 +125,9 @@ public final class ForkDetector {
                     ConflictingOutcomes.newBuilder().setFirst(first).setSecond(certificate))
                 .build());
       }
-      if (isInLaterHistory(
-          certificate.getProof().getReceipts(0), first.getProof().getReceipts(0))) {
+      if (certificate.getSerializedSize() <= MAX_RETAINED_CERTIFICATE_BYTES
+          && isInLaterHistory(
+              certificate.getProof().getReceipts(0), first.getProof().getReceipts(0))) {
         outcomes.put(verdict.getDecision().toByteString(), certificate.toByteArray());
       }
     } catch (InvalidProtocolBufferException exception) {
