@@ -19,7 +19,15 @@ public final class Batches {
 
   private Batches() {}
 
-  /** Returns whether a replica on a nearly full disk refuses each batch with {@code request}. */
+  /**
+   * Returns whether a replica on a nearly full disk refuses each batch with {@code request}. A
+   * Commit with votes writes the home's part, and Resolve can end its reservations instead.
+   */
+  public static boolean needsDiskSpace(Request request) {
+    return isNewWork(request) || request.hasCommit();
+  }
+
+  /** Returns whether {@code request} starts work, unlike one that ends an attempt or prunes. */
   public static boolean isNewWork(Request request) {
     return request.hasReserve()
         || request.hasRead()

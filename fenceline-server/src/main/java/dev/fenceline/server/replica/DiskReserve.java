@@ -3,6 +3,7 @@ package dev.fenceline.server.replica;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.SharedCapacity;
+import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.server.storage.StateStore;
@@ -40,7 +41,8 @@ final class DiskReserve {
     if (!(isForwarded ? store.isNearlyFull() : space.isNearlyFull())) {
       return;
     }
-    if (pending.hasNewWork()) {
+    if (pending.batch.requests().stream()
+        .anyMatch(parsed -> Batches.needsDiskSpace(parsed.request()))) {
       throw new RefusalException(ErrorCode.DISK_FULL, describeShortage());
     }
     Principal sender = pending.batch.sender();

@@ -227,6 +227,20 @@ final class DiskReserveScenarioTest {
   }
 
   @Test
+  void refusesACrossGroupCommitWhoseHomeIsNearlyFullAndReleasesItsReservation() {
+    scenario = createScenario(2);
+    setFreeDiskBytes(RESERVE_BYTES - 1);
+
+    var call = scenario.startCommit(0, "booking", Scenario.createLease("vessel", 0, 1));
+
+    scenario.cluster.runUntil(Scenario.TIMEOUT, "the call completes", call::isDone);
+    assertThat(call).isCompletedExceptionally();
+    assertDiskFull(call);
+    scenario.awaitSettlement();
+    scenario.awaitCommit(runLeaseCommit(0));
+  }
+
+  @Test
   void commitsALaunchFromBeforeTheDiskHadRoom() {
     exhaustShare();
     MonitoredDecision decision =

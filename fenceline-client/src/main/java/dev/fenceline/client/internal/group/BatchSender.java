@@ -194,7 +194,7 @@ final class BatchSender {
       requests.removeRequest(batch.signed.digest());
       FencelineException failure = RefusalTally.createFailure(group, refusal);
       List<Submission> newWork =
-          batch.submissions.stream().filter(each -> Batches.isNewWork(each.request)).toList();
+          batch.submissions.stream().filter(each -> Batches.needsDiskSpace(each.request)).toList();
       if (refusal.getCode() == ErrorCode.DISK_FULL && !newWork.isEmpty()) {
         newWork.forEach(submission -> submission.fail(failure, false));
         resubmitter.accept(batch.submissions);
