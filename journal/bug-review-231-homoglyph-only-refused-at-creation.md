@@ -18,5 +18,4 @@ names, because a stored resource with it must accept every effect.
 
 **Cost.** A failed branch with a release on such a stored resource takes one more read and attempt.
 
-**Not changed.** Holders and decision names may mix scripts. `expect_version` above 0 on a missing resource is infeasible, as for other ambiguous names,
-so it can still lead to a lower rank or a rejection.
+**Not changed.** Holders and decision names may mix scripts. `expect_version` above 0 has [its own entry](bug-review-316-expected-version-of-missing-look-alike.md).

@@ -63,6 +63,13 @@ public final class InputRules {
             || AmbiguousNames.describeNewResource(effect.resource()).isPresent());
   }
 
+  /** Returns whether {@code effect} expects a version above 0 of a name that cannot be created. */
+  public static boolean isAmbiguousExpectation(Effect effect) {
+    return effect instanceof Effect.ExpectVersion expectation
+        && expectation.version() > 0
+        && describeMissingResource(effect.resource()).isPresent();
+  }
+
   /** Describes the error in {@code query} if it is the likely cause of an empty answer. */
   public static Optional<String> describeEmptyAnswer(ResourceQuery query, ResourceAnswer answer) {
     if (answer.getLeasesCount() > 0 || answer.getHasMoreLeases()) {

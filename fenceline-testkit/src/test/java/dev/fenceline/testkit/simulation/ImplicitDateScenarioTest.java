@@ -15,9 +15,11 @@ import dev.fenceline.protocol.effect.Effect;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The date changes every second. Two coordinators create an id for one name on different dates. */
@@ -80,7 +82,7 @@ final class ImplicitDateScenarioTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 0, VERDICT", "1, 1, VERDICT", "1, 0, VOTES", "1, 1, VOTES"})
+  @CsvSource({"0, 0, VERDICT", "1, 0, VERDICT", "1, 1, VERDICT", "1, 0, VOTES", "1, 1, VOTES"})
   void returnsTheFirstDecisionWhileDisksAreNearlyFull(
       int feeGroup, int fullGroup, CertificateFormat format) {
     List<Branch> branches = List.of(createFee(feeGroup, 5));
@@ -91,10 +93,55 @@ final class ImplicitDateScenarioTest {
         .isEqualTo(earlier);
 
     DecisionId undecided = standby.createDecisionId(ClusterPlan.getZone(0), "undecided");
-    var call = startCommit(undecided, branches, format);
-    scenario.cluster.runUntil(Scenario.TIMEOUT, "the call completes", call::isDone);
-    assertThat(((FencelineException) call.exceptionNow()).getCode())
+    assertThat(awaitFailureCode(scenario, startCommit(undecided, branches, format)))
         .isEqualTo(FencelineException.Code.DISK_FULL);
+  }
+
+  /** Group 1 never learns a verdict, so the first commit's reservation fills the quota there. */
+  @ParameterizedTest
+  @EnumSource(CertificateFormat.class)
+  void returnsTheFirstDecisionWhileAParticipantsQuotaIsExceeded(CertificateFormat format) {
+    Scenario limited =
+        new Scenario(
+            ClusterPlan.createDefault(2)
+                .withSetting(Setting.DATE_GRANULARITY_SECONDS, 1)
+                .withSetting(Setting.RESERVATION_QUOTA_BYTES, 1 << 10));
+    FencelineClient client = limited.cluster.getCoordinator(0).getClient();
+    limited.dropFrames((sender, receiver, _) -> receiver.isReplicaOf(1) && sender.isReplicaOf(0));
+    List<Branch> branches =
+        List.of(Branch.of(new Effect.PostLedgerLine(Scenario.getBerth(1), 5, 0, "x".repeat(800))));
+    Function<String, CompletableFuture<Outcome>> commit =
+        name -> {
+          limited.cluster.runFor(Duration.ofSeconds(1));
+          Decision launch =
+              client.launch(client.createDecisionId(ClusterPlan.getZone(0), name), branches);
+          return launch.commit(launch.getBranchIds(), Duration.ofSeconds(2), format);
+        };
+    DecisionId expected = limited.awaitCommit(commit.apply("fee")).decision();
+
+    assertThat(limited.awaitCommit(commit.apply("fee")).decision()).isEqualTo(expected);
+    assertThat(awaitFailureCode(limited, commit.apply("undecided")))
+        .isEqualTo(FencelineException.Code.RESOURCE_EXHAUSTED);
+  }
+
+  @Test
+  void explainsALaunchAndAReservationOfAnEarlierDate() {
+    scenario.dropFrames(
+        (_, _, frame) ->
+            Scenario.listRequests(frame).stream()
+                .anyMatch(request -> request.hasCommit() || request.hasResolve()));
+    var call = primary.commit(earlier, List.of(createFee(1, 5)));
+    scenario.cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(scenario.awaitResult(primary.explainDecision(later)).reasons())
+        .anyMatch(reason -> reason.startsWith("This client's commit is waiting"));
+    assertThat(scenario.awaitResult(standby.explainDecision(later)).reasons())
+        .startsWith("The decision has no outcome yet.")
+        .anyMatch(reason -> reason.contains("this decision has reserved"));
+    assertThat(
+            scenario.awaitResult(primary.explainDecision(later.withDate(later.date()))).reasons())
+        .anyMatch(reason -> reason.startsWith("Nothing is recorded"));
+    assertThat(call).isNotDone();
   }
 
   @Test
@@ -126,6 +173,13 @@ final class ImplicitDateScenarioTest {
       DecisionId id, List<Branch> branches, CertificateFormat format) {
     Decision launch = standby.launch(id, branches);
     return launch.commit(launch.getBranchIds(), Duration.ofSeconds(10), format);
+  }
+
+  private static FencelineException.Code awaitFailureCode(
+      Scenario scenario, CompletableFuture<Outcome> call) {
+    scenario.cluster.runUntil(Scenario.TIMEOUT, "the call completes", call::isDone);
+    assertThat(call).isCompletedExceptionally();
+    return ((FencelineException) call.exceptionNow()).getCode();
   }
 
   private DecisionId createIdOnNextDate(FencelineClient client) {

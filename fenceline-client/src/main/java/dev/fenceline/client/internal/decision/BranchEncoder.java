@@ -85,11 +85,12 @@ public final class BranchEncoder {
     splitter.clear();
     byte[] partIndexes = new byte[branch.effects().size()];
     int effectIndex = 0;
-    boolean hasAmbiguousRelease = false;
+    boolean hasAmbiguousCondition = false;
     for (Effect effect : branch.effects()) {
       if (isNewInput) {
         InputRules.checkEffect(effect, branch.effects());
-        hasAmbiguousRelease |= InputRules.isAmbiguousRelease(effect);
+        hasAmbiguousCondition |=
+            InputRules.isAmbiguousRelease(effect) || InputRules.isAmbiguousExpectation(effect);
       }
       byte[] resource = effect.resource().getBytes(StandardCharsets.UTF_8);
       int zoneLength = PartWriter.findZoneLength(resource);
@@ -101,7 +102,7 @@ public final class BranchEncoder {
       partIndexes[effectIndex++] = (byte) writerIndex;
     }
     var encoded = new EncodedBranch(decision, splitter.createParts(partIndexes), partIndexes);
-    encoded.hasAmbiguousRelease = hasAmbiguousRelease;
+    encoded.hasAmbiguousCondition = hasAmbiguousCondition;
     if (encoded.parts.size() == Limits.MAX_GROUPS_PER_ATTEMPT
         && encoded.findPart(homeGroup) == null) {
       throw createSpanException(homeGroup, branch);

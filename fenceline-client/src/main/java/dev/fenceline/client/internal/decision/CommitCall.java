@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Makes attempts, one at a time, until the decision has an outcome or the call times out. */
@@ -36,6 +37,11 @@ final class CommitCall extends PendingCall<Outcome>
    * the blocked candidate infeasible, or know an outcome.
    */
   private static final int HOME_VISIT_INTERVAL = 6;
+
+  /** A retry could not read the outcome either, so {@code Unknown} would never be resolved. */
+  private static final Set<FencelineException.Code> FINAL_READ_REFUSALS =
+      Set.of(
+          FencelineException.Code.DATE_OUT_OF_RETENTION, FencelineException.Code.PERMISSION_DENIED);
 
   private final Attempts attempts;
   private final Verdicts verdicts;
@@ -86,7 +92,7 @@ final class CommitCall extends PendingCall<Outcome>
    */
   private boolean isDiskProbed;
 
-  /** Set once a full disk has ruled out any further attempt. */
+  /** Set once a refusal has ruled out any further attempt. */
   private boolean isReadingOutcome;
 
   CommitCall(
@@ -145,7 +151,7 @@ final class CommitCall extends PendingCall<Outcome>
   @Override
   protected String describeWait() {
     if (isReadingLeases) {
-      return "the leases of the releases with an ambiguous name or time";
+      return "the resources of the effects with an ambiguous name or time";
     }
     if (isReadingOutcome) {
       return "any earlier outcome, since a group refuses new attempts";
@@ -275,7 +281,7 @@ final class CommitCall extends PendingCall<Outcome>
             Timing.MAX_BACKOFF_NANOS
                 + Math.max(Timing.MIN_TIMEOUT_NANOS, 2 * ended.getElapsedNanos());
         if (getDeadlineNanos() - attempts.getNowNanos() < retryNanos) {
-          fail(
+          reportRefusal(
               new FencelineException(
                   FencelineException.Code.RESOURCE_EXHAUSTED,
                   "every attempt was released, and the last exceeded a quota: "
@@ -295,7 +301,7 @@ final class CommitCall extends PendingCall<Outcome>
             && !spansMembershipChange(release)
             && !attempts.hasExpiredTimestampProof(ended.plan)
             && ++invalidAttemptCount == MAX_INVALID_ATTEMPTS) {
-          fail(
+          reportRefusal(
               new FencelineException(
                   FencelineException.Code.INVALID_ARGUMENT,
                   "the attempt is invalid: " + Names.quote(release.getMessage())));
@@ -322,7 +328,11 @@ final class CommitCall extends PendingCall<Outcome>
   @Override
   public void onRefused(FencelineException refusal) {
     attempt = null;
-    // The release that Resolve gets does not show an outcome on another date.
+    reportRefusal(refusal);
+  }
+
+  /** A release can precede the home's search for an outcome on another date, or omit it. */
+  private void reportRefusal(FencelineException refusal) {
     if (decision.id.isDateImplicit()) {
       failUnlessDecided(refusal);
     } else {
@@ -371,7 +381,11 @@ final class CommitCall extends PendingCall<Outcome>
         .readOutcome(decision.id)
         .whenComplete(
             (answer, failure) -> {
-              if (failure != null) {
+              if (failure != null
+                  && failure.getCause() instanceof FencelineException cause
+                  && FINAL_READ_REFUSALS.contains(cause.getCode())) {
+                fail(cause);
+              } else if (failure != null) {
                 String reason =
                     refusal.getMessage()
                         + ", and the outcome is unreadable: "
@@ -411,11 +425,12 @@ final class CommitCall extends PendingCall<Outcome>
   }
 
   /**
-   * An ambiguous release that finds no lease is invalid input. It must lead to neither a lower rank
-   * nor a rejection, so its branch is the last candidate of an attempt that cannot reject.
+   * An ambiguous release that finds no lease is invalid input, as is an expected version of a
+   * missing resource with an ambiguous name. It must lead to neither a lower rank nor a rejection,
+   * so its branch is the last candidate of an attempt that cannot reject.
    */
   private boolean needsReleaseCheck(int index) {
-    return ranking.get(index).hasAmbiguousRelease && !areReleasesChecked;
+    return ranking.get(index).hasAmbiguousCondition && !areReleasesChecked;
   }
 
   /** Delays the next attempt until the releases of {@code failed} are known to have leases. */

@@ -135,9 +135,20 @@ public final class Coordinator {
   /** Only the client's thread may call this. */
   public List<Progress> listProgress(DecisionId id) {
     return launchers.listDecisions().stream()
-        .filter(decision -> decision.id.equals(id))
+        .filter(decision -> isSameDecision(id, decision.id.toKey()))
         .map(Coordinator::describeProgress)
         .toList();
+  }
+
+  /**
+   * Returns whether {@code other} is the key of {@code id}, on any date if that of {@code id} is
+   * implicit.
+   */
+  public static boolean isSameDecision(DecisionId id, DecisionKey other) {
+    return other.getName().equals(id.name())
+        && other.getHome().equals(id.home())
+        && other.getIsCompensation() == id.isCompensation()
+        && (id.isDateImplicit() || other.getDate() == id.date());
   }
 
   /** Withdraws every live decision. Only the client's thread may call this. */

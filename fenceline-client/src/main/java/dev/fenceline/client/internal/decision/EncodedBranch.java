@@ -97,8 +97,8 @@ final class EncodedBranch {
   /** For each effect of the branch, the index of its part. */
   private final byte[] partIndexes;
 
-  /** Whether a release has a name or time that only an older lease can have. */
-  boolean hasAmbiguousRelease;
+  /** Whether a release or an expected version has a name or time that only older state can have. */
+  boolean hasAmbiguousCondition;
 
   EncodedBranch(DecisionKey decision, List<Part> parts, byte[] partIndexes) {
     this.partIndexes = partIndexes;

@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
-/** Reads the leases of a branch's ambiguous releases, whose failure another effect's can hide. */
+/**
+ * Reads the state that a branch's ambiguous releases and expected versions need. Another effect's
+ * failure can hide theirs.
+ */
 final class ReleaseCheck {
   private final BiFunction<String, TimeWindow, CompletableFuture<ResourceState>> resourceReader;
 
@@ -19,7 +22,10 @@ final class ReleaseCheck {
     this.resourceReader = resourceReader;
   }
 
-  /** Fails with {@code INVALID_ARGUMENT} if an ambiguous release of {@code branch} has no lease. */
+  /**
+   * Fails with {@code INVALID_ARGUMENT} if an ambiguous release of {@code branch} has no lease, or
+   * an ambiguous expected version has no resource.
+   */
   CompletableFuture<Void> checkReleases(EncodedBranch branch) {
     CompletableFuture<Void> check = CompletableFuture.completedFuture(null);
     List<Effect> effects = branch.getEffects();
@@ -28,9 +34,17 @@ final class ReleaseCheck {
           && InputRules.isAmbiguousRelease(release)) {
         var failure = new Infeasibility(branch.id, index, release, FailureReason.LEASE_NOT_HELD);
         check = check.thenCompose(ignored -> checkLease(release, failure));
+      } else if (InputRules.isAmbiguousExpectation(effects.get(index))) {
+        String resource = effects.get(index).resource();
+        check = check.thenCompose(ignored -> checkStored(resource));
       }
     }
     return check;
+  }
+
+  /** The read of an ambiguous name fails unless its resource is stored. */
+  private CompletableFuture<Void> checkStored(String resource) {
+    return resourceReader.apply(resource, new TimeWindow(0, 1)).thenAccept(state -> {});
   }
 
   private CompletableFuture<Void> checkLease(Effect.ReleaseLease release, Infeasibility failure) {

@@ -248,14 +248,13 @@ public final class Explainer {
       for (WaitingReservation reservation : status.getWaitingReservationsList()) {
         DecisionKey key = reservation.getDecision();
         if (reported.add(key) && reportCounts.merge(key, 1, Integer::sum) == Quorums.WEAK_QUORUM) {
-          isInProgress |= key.equals(id.toKey());
+          boolean isSameDecision = Coordinator.isSameDecision(id, key);
+          isInProgress |= isSameDecision;
           reasons.add(
               "In group %d, %s has reserved %s for %d ms and waits for the %s of group %d."
                   .formatted(
                       group,
-                      key.equals(id.toKey())
-                          ? "this decision"
-                          : "decision " + Names.quote(key.getName()),
+                      isSameDecision ? "this decision" : "decision " + Names.quote(key.getName()),
                       reservation.getResourcesList().stream().map(Names::quote).toList(),
                       reservation.getAgeMs(),
                       reservation.getHomeGroup() == group ? "vote" : "verdict",

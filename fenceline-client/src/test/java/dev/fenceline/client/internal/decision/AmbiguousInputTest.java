@@ -198,6 +198,30 @@ final class AmbiguousInputTest extends ScriptedTestBase {
     assertThat(outcome).isNotDone();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {HOMOGLYPH_BERTH, AMBIGUOUS_BERTH})
+  void neitherRejectsNorFallsBackIfAnExpectedVersionHasAMissingAmbiguousResource(String resource) {
+    var outcome =
+        startCommit(Branch.of(new Effect.ExpectVersion(resource, 3)), createBranch("berth", 0));
+
+    Attempt attempt = failCandidate(FailureReason.VERSION_MISMATCH);
+    assertThat(attempt.getCandidatesCount()).isOne();
+    assertThat(attempt.getIsLast()).isFalse();
+    assertEmptyAnswerFails(outcome, "U+");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {HOMOGLYPH_BERTH, AMBIGUOUS_BERTH})
+  void continuesAfterAVersionMismatchOfAStoredAmbiguousResource(String resource) {
+    var outcome = startCommit(Branch.of(new Effect.ExpectVersion(resource, 3)));
+
+    failCandidate(FailureReason.VERSION_MISMATCH);
+    answerLeaseRead("holder");
+
+    assertThat(getAttempt(home.takeBatch()).attempt().getIsLast()).isTrue();
+    assertThat(outcome).isNotDone();
+  }
+
   private void answerLeaseRead(String holder) {
     Answer.Builder answer = Answer.newBuilder();
     answer.getResourceBuilder().setVersion(1).addLeasesBuilder().setEnd(10).setHolder(holder);

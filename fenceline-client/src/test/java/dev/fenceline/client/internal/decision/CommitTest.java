@@ -20,6 +20,7 @@ import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.certificate.VoteCertificates;
+import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DecisionOutcome;
@@ -33,6 +34,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 final class CommitTest extends ScriptedTestBase {
   @Test
@@ -249,6 +252,43 @@ final class CommitTest extends ScriptedTestBase {
     assertThat(getFailureCode(outcome)).isEqualTo(FencelineException.Code.RESOURCE_EXHAUSTED);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"QUOTA_EXCEEDED", "INVALID_ATTEMPT"})
+  void readsTheOutcomeOfAnImplicitDateBeforeAReleaseEndsTheCall(ReleaseReason reason) {
+    var id = new DecisionId(ID.home(), 86_400, ID.name(), false, true);
+    var outcome = client.commit(id, List.of(createBranch("a", 0)), Duration.ofSeconds(1));
+    while (!outcome.isDone() && home.replicas.get(0).frames.stream().noneMatch(Frame::hasRead)) {
+      home.acknowledge(QUORUM);
+      home.answerBatch(attempt -> createReleased(attempt, reason));
+      cluster.scheduler.advance(60);
+    }
+    assertThat(outcome).isNotDone();
+
+    Answer.Builder answer = Answer.newBuilder();
+    answer.getOutcomeBuilder().getOutcomeBuilder().setKind(OutcomeKind.COMMITTED);
+    home.answerReads(answer, 0, 1, 2, 3, 4, 5, 6);
+    home.answerBatch(lookup -> createCommitted(lookup, 0));
+
+    assertThat(getResult(outcome)).isInstanceOf(Outcome.Certified.class);
+    assertThat(getResult(outcome).decision()).isEqualTo(ID);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DATE_OUT_OF_RETENTION", "PERMISSION_DENIED"})
+  void keepsAFinalRefusalOfAnImplicitDateThatAlsoRefusesTheRead(ErrorCode code) {
+    var id = new DecisionId(ID.home(), ID.date(), ID.name(), false, true);
+    var outcome = startCommit(id, createBranch("a", 0));
+    refuseBatch(home, code);
+    home.answerBatch(attempt -> createReleased(attempt, ReleaseReason.CANCELLED));
+
+    Answer.Builder answer = Answer.newBuilder();
+    answer.getRefusalBuilder().setCode(code);
+    home.answerReads(answer, 0, 1, 2, 3, 4, 5, 6);
+
+    assertThat(outcome).isCompletedExceptionally();
+    assertThat(getFailureCode(outcome).name()).isEqualTo(code.name());
+  }
+
   @Test
   void movesToTheNewLeaderWithoutATimeout() {
     var outcome = startCommit(createBranch("a", 0));
@@ -307,6 +347,31 @@ final class CommitTest extends ScriptedTestBase {
             listKinds(
                 home.answerBatch(attempt -> createReleased(attempt, ReleaseReason.CANCELLED))))
         .containsExactly(RESOLVE);
+    assertThat(getFailureCode(outcome)).isEqualTo(FencelineException.Code.DISK_FULL);
+  }
+
+  @Test
+  void resubmitsAResolveThatAFullDiskRefusedBesideACommitWithVotes() {
+    var outcome = startCommit(createBranch("a", 1));
+    remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.RESERVED));
+    ParsedBatch commit = home.takeBatch();
+    assertThat(startCommit(new DecisionId("T01/g0", 0, "neighbor"), createBranch("b", 1)))
+        .isNotDone();
+    ParsedBatch reserve = remote.takeBatch();
+    Result vote = createVote(getAttempt(reserve), CandidateStatus.RESERVED);
+    Frame reply = Frame.newBuilder().setSubmitReply(remote.certify(reserve, vote)).build();
+    refuseAdmission(commit, () -> client.onFrame(remote.replicas.get(0), reply));
+    ParsedBatch mixed = home.takeBatch();
+    assertThat(listKinds(mixed)).containsExactlyInAnyOrder(COMMIT, RESOLVE);
+
+    refuseAdmission(mixed, () -> {});
+
+    List<ParsedBatch> batches = home.takeBatches(0);
+    assertThat(batches).flatMap(ScriptedTestBase::listKinds).containsExactly(RESOLVE, RESOLVE);
+    for (ParsedBatch batch : batches) {
+      home.reply(
+          0, home.certify(batch, createReleased(getAttempt(batch), ReleaseReason.CANCELLED)));
+    }
     assertThat(getFailureCode(outcome)).isEqualTo(FencelineException.Code.DISK_FULL);
   }
 
