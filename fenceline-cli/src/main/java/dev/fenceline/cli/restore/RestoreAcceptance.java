@@ -42,10 +42,23 @@ final class RestoreAcceptance {
       return false;
     }
     report.lostReceipts.addRestore(restored.getRestore().getRestartEpoch());
+    publishSurveyedCuts(otherHeads.values());
     signAndAnnounce(otherHeads.keySet());
     progress.println("Importing the lost decisions...");
     new LossImport(session, restored, report, otherHeads).runImport(lost);
     return true;
+  }
+
+  /**
+   * The import omits what another suspended group has lost. A later restore of that group must not
+   * bring those blocks back, since this group would lack their outcomes and parts unreported.
+   */
+  private void publishSurveyedCuts(Collection<Receipt> otherHeads) throws IOException {
+    for (Receipt head : otherHeads) {
+      if (Restores.awaitsAcceptance(head)) {
+        session.access.publishRestore(head.getGroup(), Restores.getLastRestore(head));
+      }
+    }
   }
 
   /**

@@ -213,6 +213,26 @@ class RestoreAcceptanceTest {
     assertKeepsWinner(run);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void refusesBlocksThatAnotherGroupsAcceptanceHasNotRead(int homeGroup) throws IOException {
+    cluster.appendBlock(0);
+    cluster.appendBlock(1);
+    planner.commitEffects(homeGroup, false, Planner.createLine(0), Planner.createLine(1));
+    EngineGroup original = cluster.groups.get(1);
+    restoreGroup(0, 1);
+    restoreGroup(1, 1);
+    acceptRestore(0, List.of());
+
+    cluster.restoreGroup(original, original.blocks.size());
+
+    EngineCluster.Acceptance refused = cluster.acceptRestore(1, directory, List.of());
+    assertThat(refused.hasResumed()).isFalse();
+    assertThat(refused.summary()).contains("one that ends at or below sequence=1");
+    cluster.restoreGroup(original, 1);
+    acceptRestore(1, List.of());
+  }
+
   @Test
   void refusesARestartEpochBelowThatOfAnEarlierRestore() throws IOException {
     planner.commitEffects(0, false, Planner.createLine(0));
