@@ -14,3 +14,4 @@ for the file's unsigned terminals, and names the `terminal add` for each that it
 Grants and consumers that 0.1.0 added after the backup are not compared; `member edit` signs them again.
 
 A later model-run tester noted that the check was skipped if only one terminal was unsigned, even beside a signed one. It is now skipped only in a cluster with one terminal.
+No test failed without that change. `ReleasedBackupTest.namesTheOnlyUnsignedTerminalIfTheBackupLacksIt` now does.

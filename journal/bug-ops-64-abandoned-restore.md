@@ -17,6 +17,7 @@ can be interrupted or skipped too.
 
 **Tests.** `RestoreAcceptanceTest`: `endsTheEarlierHistoryOfEachSuspendedGroupBeforeAnyGroupVoidsIt`, `ignoresNoGroupBecauseTheMembershipLogIsLocked` and
 `countsAVoteThatOnlyARestoreWithoutAcceptanceHasDropped`. Also `RandomRestoreTest.keepsEveryKnownOutcomeAfterRefusedAcceptances`, `RestoreIT` and `VoidedHistoriesTest`.
+Those passed when the replicas reported no void and `audit` ignored the reports. `VoidedHistoryIT` runs both on real processes, and fails without either.
 The tester's script starts the original directories, which is now refused. An adapted copy expects that, follows the remedy, and checks the same balances.
 
 **Cost.** With several groups, an acceptance adds two membership changes instead of one, and giving up after it has run takes another restore.

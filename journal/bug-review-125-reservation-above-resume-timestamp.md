@@ -27,7 +27,7 @@ would keep a shard down during another group's outage, so `copy-state` sets `all
 Exposing the receipt's field was rejected: each application would have to save and raise the bound itself.
 
 **Test.** `RestoredTimestampTest.coversAReconstructedCommitBeforeItApplies` and `hasAFinalBoundBesideAReservationFromAfterTheResumption`.
-`RestoredStateCopyIT` runs `StateCopy.readState` and `copy-state` against scripted replicas.
+`RestoredStateCopyIT` runs `StateCopy.readState` and `copy-state` against scripted replicas. Each of its tests fails if its caller's `allows_provisional_bound` is inverted.
 
 **Cost.** A field in the query. After a restore, an application cannot copy the state while the home of such a reservation is down.
 

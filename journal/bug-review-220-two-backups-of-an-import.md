@@ -12,5 +12,6 @@ first import completed, whose origin is an earlier history.
 Comparing with the first import's history instead would let a new result of that history follow a later completion.
 
 **Test.** `RandomRestoreTest.resumesAfterTwoSuccessiveBackupsOfAnUnfinishedImport`. Both random tests also passed 400 seeds with the additional block.
+A rerun on `52ef1385`, after the fix's last change, passed 400 seeds of each with and without that block (`-Dfenceline.restoreSeedCount=400`).
 
 **Cost.** Such a result is resolved twice.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.doubles.DigestKeyring;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
@@ -59,6 +60,25 @@ class ReleasedBackupTest {
     cluster.appendBlock(0);
     cluster.restoreGroup(cluster.groups.get(0), 1);
     cluster.setClusterFile(addTerminal(cluster.config));
+
+    assertThatThrownBy(() -> cluster.acceptRestore(0, directory, List.of()))
+        .hasMessageContaining("Run `fenceline terminal add T02 --groups 0 --zone quay=0`, and");
+    assertThat(cluster.acceptedRestores).isEmpty();
+  }
+
+  @Test
+  void namesTheOnlyUnsignedTerminalIfTheBackupLacksIt() {
+    cluster.appendBlock(0);
+    cluster.restoreGroup(cluster.groups.get(0), 1);
+    ClusterConfig file = addTerminal(cluster.config);
+    MembershipChange.Builder change = MembershipChange.newBuilder();
+    change.getTerminalBuilder().setName("T01").addAllGroups(List.of(0, 1, 2));
+    for (int group = 0; group < EngineCluster.GROUP_COUNT; group++) {
+      change.getTerminalBuilder().addZoneOverridesBuilder().setZone("z" + group).setGroup(group);
+    }
+    SignedChange addition =
+        MembershipChanges.signChange(file, new DigestKeyring(Principal.OPERATOR), change);
+    cluster.setClusterFile(MembershipChanges.applyChanges(file, List.of(addition)));
 
     assertThatThrownBy(() -> cluster.acceptRestore(0, directory, List.of()))
         .hasMessageContaining("Run `fenceline terminal add T02 --groups 0 --zone quay=0`, and");
