@@ -8,7 +8,11 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The statuses of one group's replicas, by index. */
@@ -33,6 +37,34 @@ public final class GroupStatuses {
                             .thenAccept(status -> statuses.put(index, status)))
                 .toArray(CompletableFuture<?>[]::new))
         .handle((_, _) -> statuses);
+  }
+
+  /**
+   * Polls until 5 replicas have applied {@code generation}. Returns false after {@code timeout}
+   * without progress, since a restored group can lack any number of changes.
+   */
+  public static boolean waitUntilApplied(
+      Supplier<Map<Integer, ReplicaStatus>> statusReader,
+      IntSupplier generation,
+      Duration timeout,
+      LongSupplier nanoClock) {
+    long deadlineNanos = nanoClock.getAsLong() + timeout.toNanos();
+    int appliedGeneration = 0;
+    while (true) {
+      Map<Integer, ReplicaStatus> statuses = statusReader.get();
+      int targetGeneration = generation.getAsInt();
+      if (countApplied(statuses, targetGeneration) >= Quorums.QUORUM) {
+        return true;
+      }
+      while (countApplied(statuses, appliedGeneration + 1) >= Quorums.QUORUM) {
+        appliedGeneration++;
+        deadlineNanos = nanoClock.getAsLong() + timeout.toNanos();
+      }
+      if (nanoClock.getAsLong() - deadlineNanos > 0) {
+        return false;
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
   }
 
   public static long countApplied(Map<Integer, ReplicaStatus> statuses, int generation) {

@@ -17,7 +17,6 @@ import dev.fenceline.client.stream.StreamListener;
 import dev.fenceline.client.stream.StreamPosition;
 import dev.fenceline.ledger.GroupAssignments;
 import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -39,7 +38,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -98,17 +96,14 @@ final class NetworkHolderAccess implements HolderAccess, AutoCloseable {
 
   @Override
   public void awaitMembership(int group) throws IOException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (GroupStatuses.countApplied(
-            GroupStatuses.readStatuses(client, group, _ -> true).join(),
-            client.getConfig().getGeneration())
-        < Quorums.QUORUM) {
-      if (System.nanoTime() - deadlineNanos > 0) {
-        throw new IOException(
-            "group=%d has not applied generation=%d of the membership yet; run this command again"
-                .formatted(group, client.getConfig().getGeneration()));
-      }
-      LockSupport.parkNanos(GroupStatuses.POLL_INTERVAL.toNanos());
+    if (!GroupStatuses.waitUntilApplied(
+        () -> GroupStatuses.readStatuses(client, group, _ -> true).join(),
+        () -> client.getConfig().getGeneration(),
+        timeout,
+        System::nanoTime)) {
+      throw new IOException(
+          "group=%d has not applied generation=%d of the membership yet; run this command again"
+              .formatted(group, client.getConfig().getGeneration()));
     }
   }
 
