@@ -13,10 +13,14 @@ shard, or left it out of this one.
 
 **Cost.** If such a change precedes the upgrade, a current journal is refused once too, until `external recover --commands execute`.
 
-**Open.** An earlier release's journal also names no shard. If the operator copies it to the group's next shard and omits the
-[documented recovery](../docs/external-service.md#moving-a-group), that shard starts, as it did in that release. An outdated copy can then run commands again.
-`GroupAssignmentsTest.needsARecoveryOfAnotherShardsJournalOfAnEarlierRelease` is expected to fail.
+## A journal that is copied to the next shard
 
-**Rejected on paper.** Deriving the first shard from the membership log: it omits the first cluster file, and a change has only the member's new groups.
-So "consumer-0 has none, consumer-1 has 0 and 1" does not tell which of the two groups has moved. Refusing both would close the gap, but would
-also stop a shard whose group never moved after any change of its entry, such as a key rotation.
+An earlier release's journal also names no shard, so the group's next shard started on an outdated copy without the [recovery](../docs/external-service.md#moving-a-group).
+The membership log cannot name the first shard: it omits the first cluster file, and a change has only the member's new groups.
+
+**Fix.** A move takes a change of another consumer that lacks the group, and then the first change of this shard. After such a pair, the start refuses a used journal without an assignment.
+Key replacements do not count.
+
+**Tests.** `GroupAssignmentsTest.needsARecoveryOfAnotherShardsJournalOfAnEarlierRelease` and `opensAJournalOfAnEarlierReleaseAfterKeyReplacements`.
+
+**Cost.** After such a pair, that shard's other journals need `external recover --commands execute` once too, unless this release has already written to them.

@@ -51,7 +51,8 @@ public final class GroupAssignments {
 
   /**
    * Returns whether {@code consumer}, which has consumed {@code group}, may be a shard that an
-   * unsigned edit of the cluster file has taken from it.
+   * unsigned edit of the cluster file has taken from it. If the file has no shard, the edit may
+   * have removed only a port, so only a signed change shows that a consumer is an application.
    */
   public static boolean mayBeWithdrawnShard(ClusterConfig config, int group, Principal consumer) {
     boolean mayBeShard = true;
@@ -61,7 +62,9 @@ public final class GroupAssignments {
         mayBeShard = isShardOf(change.getMember().getEntry(), group);
       }
     }
-    return mayBeShard && !GroupConfigs.listConsumers(config, group).contains(consumer.index());
+    return mayBeShard
+        && (config.listLedgerShards().isEmpty()
+            || !GroupConfigs.listConsumers(config, group).contains(consumer.index()));
   }
 
   private static boolean isShardOf(MemberEntry entry, int group) {
@@ -78,6 +81,36 @@ public final class GroupAssignments {
       }
     }
     return assignment.build();
+  }
+
+  /**
+   * Returns whether {@code state} names no shard, as those of an earlier release do not, although
+   * {@code group} may have moved to {@code shard}. The log omits the first cluster file, so any
+   * change of another consumer that lacks the group may have taken it away.
+   */
+  static boolean mayBeFromAnotherShard(
+      ClusterConfig config, Principal shard, int group, GroupState state) {
+    boolean isUnused =
+        state.getPosition(group).getSequence() == 0 && state.getStatus().getRecoveriesCount() == 0;
+    if (isUnused || state.findAssignment() != null) {
+      return false;
+    }
+    boolean mayBeUnassigned = false;
+    for (SignedChange signed : config.log().listChangesAfter(0)) {
+      MembershipChange change = MembershipLog.parseChange(signed);
+      MemberChange member = change.getMember();
+      boolean isKeyReplacement = member.hasEntry() && !member.getRetiredPublicKey().isEmpty();
+      if (!change.hasMember()
+          || isKeyReplacement
+          || Principal.decode(member.getPrincipal()).role() != Principal.Role.CONSUMER) {
+        continue;
+      }
+      if (member.getPrincipal() == shard.encode()) {
+        return mayBeUnassigned;
+      }
+      mayBeUnassigned |= !isShardOf(member.getEntry(), group);
+    }
+    return false;
   }
 
   /** Returns why {@code shard} must not continue from {@code state}, or null. */

@@ -91,6 +91,26 @@ public final class LedgerDirectory {
     createRoot();
     Path directory = getGroupDirectory(group);
     Path replacement = createSiblingPath(directory, "new");
+    long keptSequence;
+    try {
+      keptSequence = writeRecovery(group, replacement, recovery, keepsIntactPrefix, isHeadLowered);
+    } catch (IOException exception) {
+      deleteGroupDirectory(replacement);
+      throw exception;
+    }
+    replaceDirectory(directory, replacement);
+    return keptSequence;
+  }
+
+  /** Creates the recovered journal in {@code replacement}, and returns its last block. */
+  private long writeRecovery(
+      int group,
+      Path replacement,
+      LedgerRecovery recovery,
+      boolean keepsIntactPrefix,
+      boolean isHeadLowered)
+      throws IOException {
+    Path directory = getGroupDirectory(group);
     boolean isCopyComplete = false;
     if (keepsIntactPrefix) {
       isCopyComplete = Journal.copyIntactPrefix(directory, replacement);
@@ -111,12 +131,10 @@ public final class LedgerDirectory {
       keptSequence = ledger.getDurableState().getPosition(group).getSequence();
     }
     if (overriddenSkipSequence > 0) {
-      deleteGroupDirectory(replacement);
       throw new IOException(
           "%s has an unfinished `--commands skip` through sequence=%d, so it lacks commands that may have run, and is unchanged. Use `--commands skip` again, without `--through-sequence`. If that skip was a mistake, first put back the directory that it renamed to %s.replaced-TIME, or add `--rebuild` if there is none"
               .formatted(directory, overriddenSkipSequence, directory.getFileName()));
     }
-    replaceDirectory(directory, replacement);
     return keptSequence;
   }
 
@@ -133,8 +151,13 @@ public final class LedgerDirectory {
         GroupState.fromCopy(copy, GroupAssignments.getAssignment(config, principal, group));
     List<Outage> outages = readOutages(group);
     outages.forEach(outage -> state.applyEntry(LedgerEntry.newBuilder().setOutage(outage).build()));
-    Journal.formatAfter(replacement, state);
-    new SnapshotFile(replacement).writeState(state, List.of());
+    try {
+      Journal.formatAfter(replacement, state);
+      new SnapshotFile(replacement).writeState(state, List.of());
+    } catch (IOException exception) {
+      deleteGroupDirectory(replacement);
+      throw exception;
+    }
     replaceDirectory(directory, replacement);
     return outages;
   }
@@ -162,6 +185,9 @@ public final class LedgerDirectory {
   }
 
   private static void deleteGroupDirectory(Path directory) throws IOException {
+    if (Files.notExists(directory)) {
+      return;
+    }
     try (var files = Files.newDirectoryStream(directory)) {
       for (Path file : files) {
         Files.delete(file);
@@ -189,6 +215,13 @@ public final class LedgerDirectory {
     var ledger = new GroupLedger(getGroupDirectory(group), group, options, snapshotExecutor);
     String conflict =
         GroupAssignments.describeConflict(config, principal, group, ledger.getDurableState());
+    if (conflict == null
+        && GroupAssignments.mayBeFromAnotherShard(
+            config, principal, group, ledger.getDurableState())) {
+      conflict =
+          "the journal of group=%d names no shard, and the group may have moved to %s, so it may be an outdated copy from another shard"
+              .formatted(group, principal);
+    }
     if (conflict != null) {
       ledger.close();
       throw new IOException(conflict);

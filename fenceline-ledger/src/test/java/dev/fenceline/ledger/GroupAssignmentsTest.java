@@ -3,6 +3,7 @@ package dev.fenceline.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
@@ -18,11 +19,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each of two shards starts with the group of its own index. */
 final class GroupAssignmentsTest {
@@ -75,13 +76,39 @@ final class GroupAssignmentsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Neither that journal nor the membership log names the group's first shard",
-      withExceptions = AssertionError.class)
   void needsARecoveryOfAnotherShardsJournalOfAnEarlierRelease() throws IOException {
     writeEntryWithoutAssignment();
     moveGroupWithJournal();
-    assertThatThrownBy(() -> openGroup(SECOND)).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> openGroup(SECOND)).hasMessageContaining("names no shard");
+    recoverGroup(SECOND);
+    openGroup(SECOND);
+  }
+
+  @Test
+  void opensAJournalOfAnEarlierReleaseAfterKeyReplacements() throws IOException {
+    writeEntryWithoutAssignment();
+    replaceKey(SECOND);
+    replaceKey(FIRST);
+    openGroup(FIRST);
+  }
+
+  @Test
+  void leavesNoCopyAfterAFailedRecovery() throws IOException {
+    Path root = directory.getDataDirectory(FIRST);
+    recoverGroup(FIRST);
+    List<Path> expectedFiles = listFiles(root);
+    // Reading this segment fails after the copy has begun.
+    Path segment =
+        listFiles(root.resolve("group-0")).stream()
+            .filter(file -> file.toString().endsWith(".journal"))
+            .findFirst()
+            .orElseThrow();
+    Files.delete(segment);
+    Files.createDirectories(segment.resolve("child"));
+
+    assertThatThrownBy(() -> recoverGroup(FIRST)).isInstanceOf(IOException.class);
+
+    assertThat(listFiles(root)).isEqualTo(expectedFiles);
   }
 
   @Test
@@ -151,6 +178,25 @@ final class GroupAssignmentsTest {
     Files.move(
         directory.getDataDirectory(FIRST).resolve("group-0"),
         directory.getDataDirectory(SECOND).resolve("group-0"));
+  }
+
+  private static List<Path> listFiles(Path parent) throws IOException {
+    try (Stream<Path> files = Files.list(parent)) {
+      return files.sorted().toList();
+    }
+  }
+
+  private void replaceKey(Principal shard) {
+    ClusterConfig.Member member = directory.getConfig().getMember(shard);
+    setMember(
+        shard,
+        new ClusterConfig.Member(
+            ByteString.copyFromUtf8("%032d".formatted(shard.index())),
+            member.host(),
+            member.port(),
+            member.metricsPort(),
+            Set.of(),
+            member.consumedGroups()));
   }
 
   private void setGroups(Principal shard, Integer... groups) {
