@@ -21,19 +21,4 @@ That was also so with 2 restored replicas that the gateway and the shard could r
 **Cost.** Until it learns of an acceptance, a running consumer follows 5 old directories, as a restarted one already did. The first proof of an abandoned restore
 pauses a stream until the next poll of the heads. A tool reads a suspended group's new blocks only once 3 active replicas have answered.
 
-## Open: a restored replica that reaches its peers
-
-With 2 replicas left on their restored directories, and connected, the group did not commit again. They proved the restart epoch to the other 5, and showed them
-their own votes in it. `Recovery` then marks an original directory as rolled back. A faulty replica can send the same proofs.
-`AbandonedRestoreIT.commitsWhileTwoReplicasKeepTheRestoredDirectories` is expected to fail.
-
-The keys did cast those votes. An original directory has no record of the restore, so it cannot tell one that was given up from one that was accepted while it was away.
-
-| rejected on paper | why |
-| --- | --- |
-| Ignore the proofs of a much higher epoch unless 3 peers are in it. | 5 old directories would then continue a lost history beside 2 replicas that prove its end. |
-| Ignore them unless the membership log has that restart epoch. | A restore that a release before 0.2.0 accepted is not in the log, and a replica's log can be behind. |
-| A signed change that cancels the restart epoch. | It is sound, but is a new command, and needs an exception in every check of an epoch or a vote. |
-
-A second restore from the original directories starts above the abandoned epoch, so it needs no exception. On real processes, after the 5 had been marked,
-`backup --allow-lost-votes` and that restore kept every commit. docs/restore.md names it.
+A restored replica that reaches its peers is ops/91, whose fix withdraws this way of giving up.

@@ -15,3 +15,4 @@ A later backup above that cut is then refused.
 
 **Cost.** A better backup that turns up after another group's acceptance is refused, even if no decision in it spans the two groups.
 Each other suspended group adds one membership change to the first acceptance, and none to its own.
+If that group is then restored again, the key replacement that expires its keys asks for the first restore's lost certificates, or `--accept-receipt-gap`.

@@ -16,6 +16,7 @@ no configuration; for it the command takes the consumers' keys in `D/keys`.
 
 **Cost.** The log omits the members of the first cluster file. So a group that never had a shard needs `--ignore-unreachable` if another group
 has or had one, or if an application of the first file was revoked. The same holds after an application is removed by hand. `RestoreAnswer` has one more field under rules version 3.
-A shard whose port is removed by hand is named as `NOT ASKED`, like an application. After a backup without blocks, a shard whose entry and key are both
-deleted leaves the same files and state as a cluster that never had one.
-Both stay open, with tests in `WithdrawnShardTest` that are expected to fail. The replicated state has no ports, so a backup cannot tell a shard from an application.
+
+**A cluster file without any shard.** A shard whose port is removed by hand looks like an application. After a backup without blocks, one whose entry and key are both
+deleted leaves no trace. The command now refuses in both doubts, and `WithdrawnShardTest` checks them. So a cluster that never had a shard needs one `member edit` for each application of its
+first file, and `--ignore-unreachable` after a backup without blocks. The replicated state has no ports, so a backup cannot tell a shard from an application.

@@ -185,13 +185,19 @@ public final class LossSurvey {
       session.access.listConsumersWithKeys().stream()
           .filter(consumer -> !session.config.members().containsKey(consumer))
           .forEach(consumers::add);
+      if (session.config.listLedgerShards().isEmpty()) {
+        report.addUnreachable(
+            LEDGER,
+            "the cluster file has no shard, and the backup of group=%d has no block that shows whether it had one. Undo any edit of the file, or add --ignore-unreachable if the group never had a shard"
+                .formatted(suspended.getGroup()));
+      }
     }
     for (Principal consumer : consumers) {
       if (GroupAssignments.mayBeWithdrawnShard(session.config, suspended.getGroup(), consumer)) {
         report.addUnreachable(
             consumer.toString(),
-            "it may be a shard that has delivered lost blocks of group=%d, but an unsigned edit of the cluster file has withdrawn it. Undo the edit, or add --ignore-unreachable if it was no shard"
-                .formatted(suspended.getGroup()));
+            "it may be a shard that has delivered lost blocks of group=%d, and whose entry, group or port an unsigned edit of the cluster file has removed. Undo the edit. If it was no shard, add --ignore-unreachable, or sign its entry with `fenceline member edit %s`"
+                .formatted(suspended.getGroup(), consumer));
       }
     }
   }

@@ -3,8 +3,11 @@ package dev.fenceline.cli.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.doubles.DigestKeyring;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.protocol.wire.SignedChange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -14,7 +17,6 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The only shard has recorded a commit, and an unsigned edit removes it from the cluster file. */
 class WithdrawnShardTest {
@@ -74,9 +76,6 @@ class WithdrawnShardTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No file and no state names the shard",
-      withExceptions = AssertionError.class)
   void findsAShardWithoutEntryAndKeyAfterABackupWithoutBlocks() throws IOException {
     cluster.consumersWithKeys = List.of();
     cluster.restoreGroup(new EngineGroup(editedFile, 0), 0);
@@ -85,9 +84,6 @@ class WithdrawnShardTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A shard without a port counts as an application",
-      withExceptions = AssertionError.class)
   void reportsAShardWhosePortAnEditHasRemoved() throws IOException {
     var members = new HashMap<>(cluster.config.members());
     members.put(
@@ -97,6 +93,22 @@ class WithdrawnShardTest {
     cluster.restoreGroup(cluster.groups.get(0), 1);
 
     assertStaysSuspended("group=0");
+  }
+
+  @Test
+  void resumesAGroupWhoseOnlyConsumerIsASignedApplication() throws IOException {
+    Principal consumer = Principal.ofConsumer(0);
+    var application =
+        new ClusterConfig.Member(ByteString.EMPTY, "", 0, 0, Set.of(), List.of(0, 1, 2));
+    SignedChange change =
+        MembershipChanges.signChange(
+            editedFile,
+            new DigestKeyring(Principal.OPERATOR),
+            MembershipChanges.createMemberChange(editedFile, consumer, application));
+    cluster.setClusterFile(MembershipChanges.applyChanges(editedFile, List.of(change)));
+    cluster.restoreGroup(cluster.groups.get(0), 1);
+
+    assertThat(cluster.acceptRestore(0, directory, List.of()).hasResumed()).isTrue();
   }
 
   private ClusterConfig createClusterFile(Map<Principal, ClusterConfig.Member> members) {

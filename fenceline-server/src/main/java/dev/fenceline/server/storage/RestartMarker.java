@@ -53,7 +53,7 @@ public final class RestartMarker {
     long claimedEpoch = readClaimedEpoch(claimPath);
     if (precedesEpoch(data, claimedEpoch)) {
       throw new IOException(
-          "%s. If accept-restore has not run since that restore, deleting %s is enough"
+          "%s. Keep %s: without a new restore, one proof of the restored replicas stops the group"
               .formatted(describeSuperseded(data, claimedEpoch), claimPath));
     }
   }

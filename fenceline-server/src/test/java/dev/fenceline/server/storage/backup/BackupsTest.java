@@ -121,7 +121,8 @@ class BackupsTest {
       RestartMarker.checkNotSuperseded(source, claim);
       Files.writeString(claim, "1000");
       assertThatThrownBy(() -> RestartMarker.checkNotSuperseded(source, claim))
-          .hasMessageContaining("is from before the group's restore with restart_epoch=1000");
+          .hasMessageContaining("is from before the group's restore with restart_epoch=1000")
+          .hasMessageContaining("restore the group from that backup. Keep " + claim);
       Backups.restoreBackup(backup, manifest, target, OptionalLong.of(1000), true);
       RestartMarker.checkNotSuperseded(target, claim);
       // A replica that has rejoined on an empty directory has the epoch only in its log.
