@@ -8,6 +8,7 @@ import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.RulesVersion;
+import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -229,6 +230,14 @@ public final class Engine implements StateMachine {
   public boolean isClockStalled(long wallClockMs) {
     return getReservationCount() > 0
         && state.clock.isBackwardJump(GroupClock.clampTimeMs(wallClockMs));
+  }
+
+  @Override
+  public boolean isResolvePremature(ParsedAttempt attempt) {
+    return state.restores.isSuspended()
+        || (attempt.homeGroup() == state.group
+            && state.reservations.findAttempt(DecisionIndex.createDecisionId(attempt), attempt.id())
+                != null);
   }
 
   @Override

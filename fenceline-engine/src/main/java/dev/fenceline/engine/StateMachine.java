@@ -176,6 +176,12 @@ public interface StateMachine {
   /** Returns whether the group has a reservation, and a backward step has stopped its clock. */
   boolean isClockStalled(long wallClockMs);
 
+  /**
+   * Returns whether a replica's Resolve of {@code attempt} would change and answer nothing: this
+   * group is suspended, or is its home and awaits a vote.
+   */
+  boolean isResolvePremature(ParsedAttempt attempt);
+
   /** Returns up to {@code limit} reservations of at least {@code minimumAgeMs}, oldest first. */
   List<Reservation> listReservations(long wallClockMs, long minimumAgeMs, int limit);
 

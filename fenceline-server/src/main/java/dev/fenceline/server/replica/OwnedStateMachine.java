@@ -4,6 +4,7 @@ import dev.fenceline.engine.StateMachine;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.RulesVersion;
+import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Answer;
@@ -201,6 +202,11 @@ final class OwnedStateMachine implements StateMachine {
   @Override
   public boolean isClockStalled(long wallClockMs) {
     return getDelegate().isClockStalled(wallClockMs);
+  }
+
+  @Override
+  public boolean isResolvePremature(ParsedAttempt attempt) {
+    return getDelegate().isResolvePremature(attempt);
   }
 
   @Override

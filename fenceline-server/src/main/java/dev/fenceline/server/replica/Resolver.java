@@ -33,6 +33,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -127,6 +128,10 @@ final class Resolver {
       submitService.submitOwnRequests(List.of(ADVANCE_CLOCK));
     }
 
+    // Other groups would store a block for each request, and this one cannot order their answers.
+    if (submitService.hasPendingBatches() && !consensus.getStallCause().isEmpty()) {
+      return;
+    }
     // The minimum age of the first honest follower bounds how long a leader can ignore a verdict.
     long minimumAgeMs = LEADER_AGE_MS + FOLLOWER_DELAY_MS * getLeaderDistance();
     collectRequests(minimumAgeMs).forEach((group, requests) -> sendRequests(group, requests, 0));
@@ -240,17 +245,33 @@ final class Resolver {
     }
     selection.usedRoundCount++;
     Connection connection = links.getConnection(selection.replica);
-    if (connection.isConnected()) {
-      Batches.Signed signed =
-          Batches.signBatch(
-              environment.keyring(), group, sampleBatch(requests), environment.random().nextLong());
-      Remote remote = remotes.computeIfAbsent(selection.replica, _ -> new Remote());
-      remote.isAfterLeaderChange = subscriptionMs != 0;
-      remote.awaitedReplyCount = Math.min(remote.awaitedReplyCount + 1, MAX_AWAITED_REPLIES);
-      Submit.Builder submit =
-          Submit.newBuilder().setBatch(signed.batch()).setVerdictSubscriptionMs(subscriptionMs);
-      connection.send(Frame.newBuilder().setSubmit(submit).build());
+    if (!connection.isConnected()) {
+      return;
     }
+    // Beside a watermark request, premature Resolve requests would be ordered too.
+    for (List<Request> batch :
+        requests.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    Request::hasResolve, Collectors.toCollection(ArrayList::new)))
+            .values()) {
+      if (!batch.isEmpty()) {
+        sendBatch(connection, sampleBatch(batch), subscriptionMs);
+      }
+    }
+  }
+
+  private void sendBatch(Connection connection, List<Request> requests, int subscriptionMs) {
+    Principal replica = connection.getPeer();
+    Batches.Signed signed =
+        Batches.signBatch(
+            environment.keyring(), replica.group(), requests, environment.random().nextLong());
+    Remote remote = remotes.computeIfAbsent(replica, _ -> new Remote());
+    remote.isAfterLeaderChange = subscriptionMs != 0;
+    remote.awaitedReplyCount = Math.min(remote.awaitedReplyCount + 1, MAX_AWAITED_REPLIES);
+    Submit.Builder submit =
+        Submit.newBuilder().setBatch(signed.batch()).setVerdictSubscriptionMs(subscriptionMs);
+    connection.send(Frame.newBuilder().setSubmit(submit).build());
   }
 
   /**

@@ -23,6 +23,7 @@ import dev.fenceline.protocol.wire.SubmitReply;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -215,6 +216,10 @@ final class SubmitService {
     }
   }
 
+  boolean hasPendingBatches() {
+    return !pool.isEmpty();
+  }
+
   long getRefusalCount() {
     return refusalCount;
   }
@@ -239,6 +244,11 @@ final class SubmitService {
         new PendingBatch(
             batch, source, environment.scheduler().getMonotonicNanos(), indexParts(submit));
     diskReserve.checkBatch(pending, isForwarded);
+    // Its sender repeats it for as long as an outage lasts, and each block is stored.
+    if (!isForwarded && hasOnlyPrematureResolves(batch)) {
+      throw new RefusalException(
+          ErrorCode.UNAVAILABLE, "group=" + self.group() + " can resolve none of the attempts yet");
+    }
     if (!chain.canExecute(batch)) {
       throw new RefusalException(
           ErrorCode.UNAVAILABLE, self + " is still fetching the history that the batch reads");
@@ -274,6 +284,18 @@ final class SubmitService {
     pool.addBatch(pending);
     scheduleDispatch();
     return pending;
+  }
+
+  private boolean hasOnlyPrematureResolves(ParsedBatch batch) {
+    return batch.sender().role() == Principal.Role.REPLICA
+        && batch.requests().stream()
+            .allMatch(
+                parsed ->
+                    parsed.request().hasResolve()
+                        && parsed.request().getResolve().getVotesCount() == 0
+                        && chain
+                            .getEngine()
+                            .isResolvePremature(Objects.requireNonNull(parsed.attempt())));
   }
 
   private static Map<ByteString, byte[]> indexParts(Submit submit) {

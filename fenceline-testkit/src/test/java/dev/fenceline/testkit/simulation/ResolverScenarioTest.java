@@ -70,6 +70,29 @@ final class ResolverScenarioTest {
     waitUntilReservationCountIs(doubtCount);
   }
 
+  @Test
+  void ordersNoResolveInAHomeThatAwaitsAVote() {
+    createAttemptsInDoubt();
+    IntStream.range(0, COORDINATOR_COUNT).forEach(index -> cluster.getCoordinator(index).kill());
+
+    assertThat(countHomeBlocksInTenSeconds()).isLessThan(10);
+
+    cluster.listReplicas(2).forEach(node -> node.getProcess().resume());
+    waitUntilReservationCountIs(0);
+  }
+
+  @Test
+  void ordersNoResolveOfAParticipantWithoutAQuorum() {
+    strandReservation();
+    List<ReplicaNode> stopped = cluster.listReplicas(1).subList(4, 7);
+    stopped.forEach(Node::kill);
+
+    assertThat(countHomeBlocksInTenSeconds()).isLessThan(10);
+
+    stopped.forEach(Node::start);
+    waitUntilReservationCountIs(0);
+  }
+
   @ParameterizedTest
   @EnumSource(CertificateFormat.class)
   void stopsTheClaimsOfAWaitingDecisionInAllItsGroups(CertificateFormat format) {
@@ -189,6 +212,14 @@ final class ResolverScenarioTest {
         .getCoordinator(coordinator)
         .launch(id, List.of(branch))
         .commit(Duration.ofMinutes(5), format);
+  }
+
+  /** Counts from when every attempt has expired. */
+  private long countHomeBlocksInTenSeconds() {
+    cluster.runFor(Duration.ofSeconds(35));
+    long sequence = cluster.getLeader(0).getStatus().getCommittedSequence();
+    cluster.runFor(Duration.ofSeconds(10));
+    return cluster.getLeader(0).getStatus().getCommittedSequence() - sequence;
   }
 
   private void sendRead(long requestId) {
