@@ -104,6 +104,11 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
     return scope;
   }
 
+  /** Returns whether 3 peers have sent the same first page of the manifest. */
+  boolean hasAcceptedManifest() {
+    return previousPage != null || page.getAccepted() != null;
+  }
+
   long getReceivedByteCount() {
     return receivedByteCount;
   }

@@ -13,6 +13,7 @@ import dev.fenceline.protocol.wire.SnapshotOfferRequest;
 import dev.fenceline.server.storage.StateStore;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -119,7 +120,9 @@ public final class SnapshotTransfer {
       case MANIFEST, CHUNK, PROBE_REPLY -> {
         if (download == null) {
           backfill.onReply(senderIndex, message);
-        } else if (message.hasChunk() && store.getFreeDiskBytes() < reserveBytes) {
+        } else if (message.hasChunk()
+            && download.hasAcceptedManifest()
+            && store.getFreeDiskBytes() < reserveBytes) {
           postponeDownload();
         } else {
           download.onReply(senderIndex, message);
@@ -207,12 +210,23 @@ public final class SnapshotTransfer {
     }
   }
 
-  /** Frees the incomplete generation, since a write to a full disk would stop the replica. */
+  /**
+   * Frees the incomplete generation and a damaged state, since a write to a full disk would stop
+   * the replica.
+   */
   private void postponeDownload() {
     LOGGER.warn(
         "postponing the snapshot download: the free disk space is below {} bytes", reserveBytes);
     earliestDownloadNanos = scheduler.getMonotonicNanos() + DISK_FULL_RETRY_NANOS;
     abortDownload();
+    AtomicBoolean isReclaimed = new AtomicBoolean();
+    store.runInBackground(
+        () -> isReclaimed.set(store.reclaimDamagedState()),
+        () -> {
+          if (isReclaimed.get()) {
+            earliestDownloadNanos = scheduler.getMonotonicNanos();
+          }
+        });
   }
 
   private void startDownload() {

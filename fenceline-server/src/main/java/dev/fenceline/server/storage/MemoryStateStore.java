@@ -38,6 +38,7 @@ public final class MemoryStateStore implements StateStore {
   private boolean isNearlyFull;
   private long freeDiskBytes = Long.MAX_VALUE;
   private long pendingWriteBytes;
+  private long damagedStateBytes;
 
   /** Creates an empty store whose delays come from a fixed seed. */
   public MemoryStateStore(Scheduler scheduler) {
@@ -77,6 +78,19 @@ public final class MemoryStateStore implements StateStore {
 
   public void setFreeDiskBytes(long value) {
     freeDiskBytes = value;
+  }
+
+  /** Sets the space that {@link #reclaimDamagedState} frees. */
+  public void setDamagedStateBytes(long value) {
+    damagedStateBytes = value;
+  }
+
+  @Override
+  public boolean reclaimDamagedState() {
+    boolean isReclaimed = damagedStateBytes > 0;
+    freeDiskBytes += damagedStateBytes;
+    damagedStateBytes = 0;
+    return isReclaimed;
   }
 
   @Override

@@ -71,6 +71,12 @@ public interface StateStore extends StateReader {
   /** Measures the free space of the store's volume, less the pending writes. It may be negative. */
   long getAvailableDiskBytes();
 
+  /**
+   * Deletes a state that was set aside as damaged, if a rebuild needs its space. Returns whether it
+   * did. Call it in the background, once 3 peers have vouched for a replacement.
+   */
+  boolean reclaimDamagedState();
+
   /** Runs slow work off the scheduler thread, in call order, and then {@code onDone} on it. */
   void runInBackground(Runnable work, Runnable onDone);
 }

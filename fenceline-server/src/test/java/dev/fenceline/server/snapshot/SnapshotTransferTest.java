@@ -88,6 +88,23 @@ class SnapshotTransferTest {
   }
 
   @Test
+  void reclaimsTheDamagedStateOnAFullDiskOnce3PeersHaveVouched() {
+    group.stores.getFirst().setFreeDiskBytes(40 << 20);
+    group.stores.getFirst().setDamagedStateBytes(200 << 20);
+    SnapshotMessage unrequestedChunk =
+        SnapshotMessage.newBuilder().setChunk(SnapshotChunk.getDefaultInstance()).build();
+    group.filter =
+        (sender, _, message) -> sender > 2 && message.hasManifest() ? unrequestedChunk : message;
+    group.transfers.getFirst().requestSnapshot(0);
+    group.runSeconds(2);
+    assertThat(group.stores.getFirst().getFreeDiskBytes()).isEqualTo(40 << 20);
+
+    group.filter = (_, _, message) -> message;
+
+    assertInstallsLatestState(10);
+  }
+
+  @Test
   void transfersRowsLargerThanAFrameInFragments() {
     for (int resultBytes : new int[] {Limits.MAX_FRAME_BYTES + 1, Limits.MAX_FRAGMENT_BYTES}) {
       byte[] result = new byte[resultBytes];

@@ -317,9 +317,10 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     rocksOptions.close();
   }
 
-  private void reclaimDamagedState() {
+  @Override
+  public boolean reclaimDamagedState() {
     try {
-      directory.reclaimDamagedState(getFreeDiskBytes() - options.minFreeDiskBytes);
+      return directory.reclaimDamagedState(getFreeDiskBytes() - options.minFreeDiskBytes);
     } catch (IOException exception) {
       throw new StorageException("delete the damaged copy of " + directory.getPath(), exception);
     }

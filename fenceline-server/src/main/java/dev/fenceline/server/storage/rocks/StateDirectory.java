@@ -72,12 +72,12 @@ final class StateDirectory {
 
   /**
    * Deletes the state that was set aside, unless {@code spareBytes} suffice for a second one of its
-   * size. Call it only once 3 peers have vouched for a replacement.
+   * size. Call it only once 3 peers have vouched for a replacement. Returns whether it deleted one.
    */
-  void reclaimDamagedState(long spareBytes) throws IOException {
+  boolean reclaimDamagedState(long spareBytes) throws IOException {
     Path damaged = DurableFiles.getDamagedPath(path);
     if (!DurableFiles.isPresent(damaged)) {
-      return;
+      return false;
     }
     long byteCount;
     try (Stream<Path> files = Files.walk(damaged)) {
@@ -87,6 +87,7 @@ final class StateDirectory {
       LOGGER.warn("deleting {}, because the rebuild needs its {} bytes", damaged, byteCount);
       DurableFiles.deleteRecursively(damaged);
     }
+    return byteCount > spareBytes;
   }
 
   synchronized Database createDatabase() throws RocksDBException {

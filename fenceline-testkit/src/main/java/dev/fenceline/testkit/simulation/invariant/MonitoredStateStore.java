@@ -103,6 +103,11 @@ public final class MonitoredStateStore implements StateStore {
   }
 
   @Override
+  public boolean reclaimDamagedState() {
+    return store.reclaimDamagedState();
+  }
+
+  @Override
   public void runInBackground(Runnable work, Runnable onDone) {
     store.runInBackground(work, onDone);
   }
