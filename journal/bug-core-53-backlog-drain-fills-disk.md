@@ -12,8 +12,8 @@ the commits that wait can be neither delivered nor pruned.
 **Tests.** `DiskReserveScenarioTest.refusesCommitsWhileTheBacklogNeedsTheFreeSpace`, `CommitBacklogTest.boundsTheBytesOfADrainByTheNumberOfSettlements`
 and `RocksStateStoreTest.countsPendingWritesAgainstTheFreeSpace`. On real processes with small disks, replicas exited without the fix, and none with it.
 
-**Cost.** During an outage, commits are refused earlier: behind one reservation, a backlog reserves up to 6 times its size. No row has the backlog's total,
-so a restarted replica counts each commit 3 times for every waiting resource, until the backlog is applied.
+**Cost.** During an outage, commits are refused earlier: behind one reservation, a backlog reserves up to 6 times its size. At first no row had the backlog's total,
+which was [a bug](bug-core-91-restart-inflates-drain-estimate.md).
 
 **Limit.** The space is only accounted for. If another program takes it, or an earlier release admitted the backlog, the drain can still fill the disk.
 The replica then exits without acknowledging the write, as documented.

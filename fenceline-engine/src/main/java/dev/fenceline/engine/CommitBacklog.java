@@ -7,6 +7,7 @@ import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.engine.state.WriteBuffer;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.wire.QueuedCommitRow;
 import dev.fenceline.protocol.wire.ResourceBacklogRow;
 import java.nio.ByteBuffer;
@@ -38,6 +39,7 @@ final class CommitBacklog {
   private final WriteBuffer rows;
   private final ResourceTable resources;
   private final Authorizer authorizer;
+  private final ExecutionRules rules;
   private final ResidentRows resourceRows = new ResidentRows(KeySpace.BACKLOG_RESOURCE);
   private final NavigableMap<Long, ResourceBacklog> backlogsById = new TreeMap<>();
 
@@ -45,13 +47,20 @@ final class CommitBacklog {
   private final NavigableMap<Long, List<RowKey>> unstoredKeys = new TreeMap<>();
 
   /**
-   * At least the sum of {@link #computeByteCount} over the commits. No row stores it, so it differs
-   * between replicas and must not affect execution.
+   * The bytes that {@link #sumResourceByteCounts} counts more than once. It is lower while commits
+   * that were added before rules version 3 remain.
    */
-  private long maxCommitByteCount;
+  private long duplicateByteCount;
 
   CommitBacklog(
-      StateReader reader, WriteBuffer rows, ResourceTable resources, Authorizer authorizer) {
+      StateReader reader,
+      WriteBuffer rows,
+      ResourceTable resources,
+      Authorizer authorizer,
+      ExecutionRules rules,
+      long duplicateByteCount) {
+    this.rules = rules;
+    this.duplicateByteCount = duplicateByteCount;
     this.reader = reader;
     this.rows = rows;
     this.resources = resources;
@@ -70,7 +79,10 @@ final class CommitBacklog {
 
   void restoreBacklogs() {
     resourceRows.loadRows(reader, ResourceBacklogRow.parser()).forEach(this::attachBacklog);
-    maxCommitByteCount = sumResourceByteCounts();
+  }
+
+  long getDuplicateByteCount() {
+    return duplicateByteCount;
   }
 
   /**
@@ -92,8 +104,9 @@ final class CommitBacklog {
       }
       stepCount++;
     }
+    long byteCount = sumResourceByteCounts();
     return COPIES_PER_APPLICATION
-        * Math.min(sumResourceByteCounts(), stepCount * maxCommitByteCount);
+        * Math.min(byteCount, stepCount * (byteCount - duplicateByteCount));
   }
 
   /** Returns a view of the resources' backlogs, none of which is empty. */
@@ -160,7 +173,9 @@ final class CommitBacklog {
     }
     RowKey key = createCommitKey(findHomeGroup(commit), commit.timestamp);
     commit.backlogKey = key;
-    maxCommitByteCount += computeByteCount(commit);
+    if (rules.isAtLeast(RulesVersion.V3)) {
+      duplicateByteCount += (chains.size() - 1) * computeByteCount(commit);
+    }
     unstoredKeys.computeIfAbsent(sequence, _ -> new ArrayList<>()).add(key);
     rows.putRow(createDecisionKey(commit.decisionId), key.getBytes());
     updateCommit(commit);
@@ -175,10 +190,15 @@ final class CommitBacklog {
     return true;
   }
 
-  /** Removes the first commit of {@code backlog}, whose effects on it are {@code chain}. */
+  /**
+   * Removes the first commit of {@code backlog}, whose effects on it are the queued {@code chain}.
+   */
   void removeChain(ResourceBacklog backlog, Commit commit, ResolvedEffect chain) {
     long id = backlog.getSums().getId();
     backlog.removeFirst(commit, chain);
+    if (commit.queuedChains.cardinality() > 1) {
+      duplicateByteCount = Math.max(0, duplicateByteCount - computeByteCount(commit));
+    }
     if (backlog.getCommitCount() > 0) {
       resourceRows.putRow(id, backlog);
     } else {
@@ -192,7 +212,6 @@ final class CommitBacklog {
   void updateCommit(Commit commit) {
     RowKey key = Objects.requireNonNull(commit.backlogKey);
     if (commit.queuedChains.isEmpty()) {
-      maxCommitByteCount -= computeByteCount(commit);
       rows.deleteRow(key);
       rows.deleteRow(createDecisionKey(commit.decisionId));
     } else {
@@ -201,7 +220,6 @@ final class CommitBacklog {
   }
 
   void captureChanges(Checkpoint checkpoint) {
-    maxCommitByteCount = Math.min(maxCommitByteCount, sumResourceByteCounts());
     rows.captureChanges(checkpoint);
     resourceRows.captureChanges(checkpoint);
   }

@@ -122,7 +122,14 @@ final class GroupState {
     reservations = new Reservations(group, quotas);
     claims = new Claims(config, rules, authorizer, clock, quotas);
     admission = new Admission(config, group, rules, clock, reservations, claims, budget);
-    backlog = new CommitBacklog(reader, new WriteBuffer(reader, hashSeed), resources, authorizer);
+    backlog =
+        new CommitBacklog(
+            reader,
+            new WriteBuffer(reader, hashSeed),
+            resources,
+            authorizer,
+            rules,
+            row.getBacklogDuplicateByteCount());
     commitOrder = new CommitOrder(resources, decisions, quotas, claims, redoLog, backlog);
     outbox = new Outbox(reader, lastReceipt.getSequence());
     recentRecords = new ExpiringRecords(reader, clock.getNowMs());
@@ -295,6 +302,7 @@ final class GroupState {
             .setClock(clock.captureState())
             .setRetention(retention.captureState(rules))
             .setFirstIndexedDate(decisions.names.captureFirstIndexedDate())
+            .setBacklogDuplicateByteCount(backlog.getDuplicateByteCount())
             .build();
     checkpoint.addChange(writer -> writer.put(KeySpace.ENGINE.createKey(0), row.toByteArray()));
     if (rules.isAtLeast(RulesVersion.V2)) {

@@ -167,7 +167,7 @@ public interface StateMachine {
   /** Returns whether the next block would apply commits of the backlog, even without requests. */
   boolean isBacklogDue();
 
-  /** Estimates the bytes that applying the backlog will store. It may differ between replicas. */
+  /** Estimates the bytes that applying the backlog will store. */
   long estimateDrainBytes();
 
   /** Returns whether a block made now would let launches pass a reservation that is in doubt. */

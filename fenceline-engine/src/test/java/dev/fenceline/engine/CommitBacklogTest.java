@@ -9,6 +9,7 @@ import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Answer;
@@ -95,7 +96,10 @@ class CommitBacklogTest {
     assertThat(group.engine.estimateDrainBytes()).isEqualTo(3L * (blockerCount + 1) * commitBytes);
 
     for (Attempt blocker : blockers) {
+      cluster.timeMs += 1_100;
+      group.executeBlock(List.of());
       long estimatedBytes = group.engine.estimateDrainBytes();
+      assertThat(group.createRestartedEngine().estimateDrainBytes()).isEqualTo(estimatedBytes);
       group.appliedResults.clear();
       cluster.cancelAttempt(blocker);
       while (group.engine.isBacklogDue()) {
@@ -108,6 +112,31 @@ class CommitBacklogTest {
     }
 
     assertThat(group.engine.estimateDrainBytes()).isZero();
+  }
+
+  /** A commit of rules version 2 has no recorded duplicates, so it counts for each resource. */
+  @Test
+  void boundsTheDrainOfABacklogThatBeganUnderVersion2() {
+    group.rules = RulesVersion.V2;
+    cluster.getGroup(0).rules = RulesVersion.V2;
+    Effect[] lines =
+        IntStream.range(0, 64)
+            .mapToObj(index -> postLine(ACCOUNT + index, 1))
+            .toArray(Effect[]::new);
+    long commitBytes = (long) lines.length * Quotas.LIMIT_BYTES_PER_EFFECT;
+    Attempt blocker = reserveEffects(lines);
+    commitLocally(lines);
+    assertThat(GroupState.loadEngineRow(group.store).getBacklogDuplicateByteCount()).isZero();
+    group.rules = RulesVersion.V3;
+    commitLocally(lines);
+    assertThat(group.engine.estimateDrainBytes())
+        .isBetween(3 * 2 * 2 * commitBytes, 3 * 2 * 64 * commitBytes);
+
+    cluster.cancelAttempt(blocker);
+    commitLocally(postLine(ACCOUNT, 1));
+
+    assertThat(group.engine.estimateDrainBytes()).isZero();
+    assertThat(GroupState.loadEngineRow(group.store).getBacklogDuplicateByteCount()).isZero();
   }
 
   @Test

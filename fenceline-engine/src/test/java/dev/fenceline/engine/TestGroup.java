@@ -167,6 +167,11 @@ final class TestGroup {
     return createBatch(Principal.ofReplica(group, replicaIndex), request.build());
   }
 
+  /** Returns an engine that starts from the last stored checkpoint. */
+  Engine createRestartedEngine() {
+    return createEngine(cluster.config, store);
+  }
+
   /** Returns the group as restarted from a backup of its first {@code keptSequence} blocks. */
   TestGroup createRestored(long keptSequence) {
     TestGroup restored = new TestGroup(cluster, group, random.split());

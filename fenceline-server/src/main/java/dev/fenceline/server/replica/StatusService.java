@@ -142,7 +142,7 @@ final class StatusService {
                     .formatted(missingBlockCount)
                 : "",
             isDiskNearlyFull
-                ? "it refuses new commits, because its free space is below min_free_disk_bytes"
+                ? "it refuses new commits, because its free space, less what a backlog needs, is below min_free_disk_bytes"
                 : "")
         .filter(cause -> !cause.isEmpty())
         .collect(Collectors.joining("; "));
