@@ -1,6 +1,7 @@
 package dev.fenceline.server.snapshot;
 
 import dev.fenceline.engine.StoredHistory;
+import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
@@ -22,10 +23,17 @@ final class RetainedCheckpoints {
   private final Deque<Long> recentSequences = new ArrayDeque<>();
   private final Map<Long, StateStore.View> views = new TreeMap<>();
   private final Map<Integer, Pin> pins = new TreeMap<>();
+
+  /** For each requester, the free space below which a nearly full disk ends its latest pin. */
+  private final long[] minFreeBytesByRequester = new long[Quorums.GROUP_SIZE];
+
+  private final long reserveBytes;
   private long firstStoredSequence;
   private boolean hasLatestViewHistory;
 
-  RetainedCheckpoints(Environment environment, StateStore store) {
+  /** No pin is kept with less than {@code reserveBytes} of free space. */
+  RetainedCheckpoints(Environment environment, StateStore store, long reserveBytes) {
+    this.reserveBytes = reserveBytes;
     scheduler = environment.scheduler();
     this.store = store;
     recentLimit = environment.config().getSetting(Setting.SNAPSHOT_RETAINED_CHECKPOINTS);
@@ -86,6 +94,8 @@ final class RetainedCheckpoints {
       }
       pin = new Pin(scope, scheduler.getMonotonicNanos());
       pins.put(requesterIndex, pin);
+      minFreeBytesByRequester[requesterIndex] =
+          Math.max(reserveBytes, store.getFreeDiskBytes() / 2);
     }
     pin.recordRequest(scheduler.getMonotonicNanos());
     return pin;
@@ -95,14 +105,20 @@ final class RetainedCheckpoints {
     return Objects.requireNonNull(views.get(pin.getSequence()));
   }
 
+  /** A nearly full group writes little, and may need the requester in order to settle and prune. */
+  private boolean lacksSpaceForPin(int requesterIndex) {
+    return store.isNearlyFull()
+        && store.getFreeDiskBytes() < minFreeBytesByRequester[requesterIndex];
+  }
+
   /** A pin costs disk space only as checkpoints accumulate, so it needs no timer. */
   private void releaseUnused() {
     long nowNanos = scheduler.getMonotonicNanos();
-    pins.values()
+    pins.entrySet()
         .removeIf(
-            pin ->
-                pin.getRetainedSequence() < recentSequences.getFirst()
-                    && (pin.isExpired(nowNanos) || store.isNearlyFull()));
+            entry ->
+                entry.getValue().getRetainedSequence() < recentSequences.getFirst()
+                    && (entry.getValue().isExpired(nowNanos) || lacksSpaceForPin(entry.getKey())));
     for (long sequence : List.copyOf(views.keySet())) {
       if (!recentSequences.contains(sequence)
           && pins.values().stream()

@@ -33,6 +33,9 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotDownload.class);
   private static final int MAX_WRITING_CHUNKS = 8;
 
+  /** At 0.5 Mbit/s, 6 sources take up to 226 s for a chunk of the maximum size each. */
+  private static final long SHARED_LINK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(240);
+
   /** No chunk is requested or kept while this much waits for its check and its write. */
   static final int MAX_WRITING_BYTES = 8 << 20;
 
@@ -120,15 +123,18 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
 
   /**
    * The more work a restart would lose, the longer it waits, up to the peers' idle timeout. It also
-   * waits that long for a chunk that may be in transit, unless 3 sources have lost requests.
+   * waits that long for a chunk that may be in transit, unless 3 sources have lost requests, and
+   * longer if 3 are late, since one of them is honest.
    */
   boolean isStalled(long minimumTimeoutNanos) {
     boolean isChunkInTransit =
         sourcesWithLoss.cardinality() < Quorums.WEAK_QUORUM
             && pendingChunks.keySet().stream().anyMatch(key -> sources.hasOpenRequest(scope, key));
+    boolean isLinkSlow = sources.findLateSources().cardinality() >= Quorums.WEAK_QUORUM;
+    long transitTimeoutNanos = isLinkSlow ? SHARED_LINK_TIMEOUT_NANOS : Pin.IDLE_TIMEOUT_NANOS;
     long timeoutNanos =
         isChunkInTransit
-            ? Pin.IDLE_TIMEOUT_NANOS
+            ? transitTimeoutNanos
             : Math.min(Math.max(minimumTimeoutNanos, getProgressNanos()), Pin.IDLE_TIMEOUT_NANOS);
     return writingCount == 0 && scheduler.getMonotonicNanos() - lastProgressNanos > timeoutNanos;
   }
@@ -271,9 +277,15 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
     if (writingCount >= MAX_WRITING_CHUNKS || writingByteCount >= MAX_WRITING_BYTES) {
       return;
     }
+    // On a slow link, a chunk that has timed out is probably still in transit, so it goes last.
+    requestChunks(false);
+    requestChunks(true);
+  }
+
+  private void requestChunks(boolean hasOpenRequest) {
     for (Map.Entry<ByteString, PendingChunk> entry : pendingChunks.entrySet()) {
       PendingChunk chunk = entry.getValue();
-      if (!chunk.isWriting) {
+      if (!chunk.isWriting && sources.hasOpenRequest(scope, entry.getKey()) == hasOpenRequest) {
         int source = sources.acquireSource(scope, entry.getKey(), chunk.page, chunk.index);
         if (source != ChunkSources.NONE) {
           chunk.requestedSources.set(source);

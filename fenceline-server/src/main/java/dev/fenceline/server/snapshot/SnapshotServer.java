@@ -79,6 +79,10 @@ final class SnapshotServer {
   }
 
   void onProbeRequest(int requesterIndex, SnapshotScope scope, long requestNanos) {
+    Pin pin = checkpoints.getPin(requesterIndex);
+    if (pin != null && pin.getScope().equals(scope)) {
+      pin.recordRequest(scheduler.getMonotonicNanos());
+    }
     sendIfWritable(requesterIndex, scope.createMessage().setProbeReply(requestNanos));
   }
 

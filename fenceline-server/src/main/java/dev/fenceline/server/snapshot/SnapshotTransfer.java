@@ -79,7 +79,7 @@ public final class SnapshotTransfer {
     reserveBytes = Math.min(minFreeBytes / RESERVE_DIVISOR, MAX_RESERVE_BYTES);
     earliestDownloadNanos = scheduler.getMonotonicNanos();
     peers = new SnapshotPeers(environment);
-    checkpoints = new RetainedCheckpoints(environment, store);
+    checkpoints = new RetainedCheckpoints(environment, store, reserveBytes);
     server = new SnapshotServer(environment, store, peers, checkpoints);
     backfill = new HistoryBackfill(environment, store, peers, checkpoints);
     retainDurableCheckpoint();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.StoredHistory;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.wire.SnapshotChunk;
 import dev.fenceline.protocol.wire.SnapshotMessage;
 import dev.fenceline.server.storage.StateStore;
@@ -29,6 +30,8 @@ class SlowLinkTest {
   private final SnapshotGroup group = new SnapshotGroup(0);
   private final Map<Integer, Deque<Packet>> packetsBySender = new TreeMap<>();
   private BiPredicate<Integer, SnapshotMessage> isDropped = (_, _) -> false;
+  private int chunkBytes = CHUNK_BYTES;
+  private int chunkCount = CHUNK_COUNT;
 
   private record Packet(int byteCount, Runnable onDelivered) {}
 
@@ -73,15 +76,17 @@ class SlowLinkTest {
 
   @Test
   void keepsItsPinWhileCheckpointsAdvance() {
-    storeBlocks();
-    long expectedSequence = group.sequence;
-    for (int second = 1; second < 200; second++) {
-      group.scheduler.schedule(second * SECOND_NANOS, () -> group.storeCheckpoint(0));
-    }
-    group.transfers.getFirst().requestSnapshot(0);
+    assertKeepsPin(200);
+  }
 
-    assertCompletes(1, () -> !group.installedSequences.isEmpty());
-    assertThat(group.installedSequences).containsExactly(expectedSequence);
+  /** The first 6 chunks share the link for 100 s. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 6})
+  void downloadsTheLargestChunksWhileCheckpointsAdvance(int sourceCount) {
+    chunkBytes = Limits.MAX_FRAGMENT_BYTES - 1024;
+    chunkCount = 24;
+    isDropped = (sender, _) -> sender > sourceCount;
+    assertKeepsPin(600);
   }
 
   @Test
@@ -117,6 +122,18 @@ class SlowLinkTest {
     return false;
   }
 
+  private void assertKeepsPin(int advancingSeconds) {
+    storeBlocks();
+    long expectedSequence = group.sequence;
+    for (int second = 1; second < advancingSeconds; second++) {
+      group.scheduler.schedule(second * SECOND_NANOS, () -> group.storeCheckpoint(0));
+    }
+    group.transfers.getFirst().requestSnapshot(0);
+
+    assertCompletes(1, () -> !group.installedSequences.isEmpty());
+    assertThat(group.installedSequences).containsExactly(expectedSequence);
+  }
+
   private void assertInstallsSnapshot(int rateMbit) {
     storeBlocks();
     group.transfers.getFirst().requestSnapshot(0);
@@ -126,8 +143,8 @@ class SlowLinkTest {
   }
 
   private void storeBlocks() {
-    for (int count = 0; count < CHUNK_COUNT; count++) {
-      group.storeCheckpoint(0, ByteString.copyFrom(new byte[CHUNK_BYTES]));
+    for (int count = 0; count < chunkCount; count++) {
+      group.storeCheckpoint(0, ByteString.copyFrom(new byte[chunkBytes]));
     }
     group.runSeconds(3);
   }
@@ -142,7 +159,7 @@ class SlowLinkTest {
           return recipient == 0 ? null : message;
         };
     transmitPackets(rateMbit);
-    long timeoutNanos = computeTransferNanos(rateMbit, CHUNK_COUNT * CHUNK_BYTES) * 13 / 10;
+    long timeoutNanos = computeTransferNanos(rateMbit, (long) chunkCount * chunkBytes) * 13 / 10;
 
     group.runUntil(isComplete, timeoutNanos);
 

@@ -24,6 +24,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -271,6 +272,30 @@ class SnapshotTransferTest {
     assertInstallsLatestState(15);
   }
 
+  @ParameterizedTest
+  @CsvSource({"900, 451, true", "900, 449, false", "200, 129, true", "200, 127, false"})
+  void keepsAPinOnANearlyFullDiskUntilItsFreeSpaceHasHalved(
+      long initialFreeMib, long laterFreeMib, boolean isKept) {
+    long pinnedSequence = group.sequence;
+    group.stores.get(1).setNearlyFull(true);
+    group.stores.get(1).setFreeDiskBytes(initialFreeMib << 20);
+    group
+        .transfers
+        .get(1)
+        .onMessage(
+            5,
+            SnapshotMessage.newBuilder()
+                .setSequence(pinnedSequence)
+                .setManifestRequest(ChunkCodec.FIRST_KEY)
+                .build());
+    group.stores.get(1).setFreeDiskBytes(laterFreeMib << 20);
+
+    advanceCheckpoints(20);
+
+    assertThat(group.transfers.get(1).getOldestRetainedSequence())
+        .isEqualTo(isKept ? pinnedSequence : group.sequence - 7);
+  }
+
   @Test
   void releasesThePinOfARequesterThatMakesNoProgress() {
     SnapshotMessage request =
@@ -281,6 +306,7 @@ class SnapshotTransferTest {
     for (int second = 0; second < 70; second++) {
       group.transfers.get(1).onMessage(5, request);
       group.transfers.get(1).onMessage(6, request);
+      group.transfers.get(1).onMessage(6, request.toBuilder().setProbeRequest(1).build());
       advanceCheckpoints(1);
     }
     assertThat(group.transfers.get(1).getOldestRetainedSequence()).isEqualTo(group.sequence - 7);
