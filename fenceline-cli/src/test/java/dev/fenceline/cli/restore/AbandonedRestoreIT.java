@@ -1,6 +1,7 @@
 package dev.fenceline.cli.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.fenceline.cli.CommandResult;
@@ -10,25 +11,28 @@ import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.server.storage.DurableFiles;
+import dev.fenceline.server.storage.RestartMarker;
 import dev.fenceline.server.storage.backup.BackupManifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Gives up a restore whose suspended group a running client and a running shard have reached. */
 class AbandonedRestoreIT {
@@ -63,8 +67,7 @@ class AbandonedRestoreIT {
     for (Principal replica : replicas) {
       Files.move(cluster.getDirectory().getDataDirectory(replica), getOriginalDirectory(replica));
     }
-    long sequence =
-        BackupManifest.readManifest(backup, client.getConfig().clusterId()).certifiedSequence();
+    long sequence = readManifest(backup).certifiedSequence();
     runCommand(
             "restore",
             "--group=0",
@@ -90,10 +93,53 @@ class AbandonedRestoreIT {
     }
   }
 
+  /** Hosts that took no part in the restore have no restart-epoch file, and so start. */
   @Test
   void commitsAndDeliversWithoutARestartOfTheClientOrTheShard() throws Exception {
-    startOriginalDirectories(replicas);
+    revertDirectories(replicas);
+    for (Principal replica : replicas) {
+      Files.delete(RestartMarker.getClaimPath(cluster.getDirectory().getDataRoot(), replica));
+    }
+    cluster.start(replicas);
 
+    assertCommitsAndDelivers();
+  }
+
+  @Test
+  void resumesAfterASecondRestoreWhileTwoReplicasKeepTheFirst() throws Exception {
+    List<Principal> reverted = replicas.subList(2, 7);
+    revertDirectories(reverted);
+    assertThatThrownBy(() -> cluster.start(List.of(reverted.getFirst())))
+        .hasMessageContaining("To give up a restore");
+    Path backup = createHighestBackup(reverted);
+    long restartEpoch = System.currentTimeMillis();
+    for (Principal replica : reverted) {
+      DurableFiles.deleteRecursively(cluster.getDirectory().getDataDirectory(replica));
+      runCommand(
+              "restore",
+              "--group=0",
+              "--index=" + replica.index(),
+              "--input=" + backup,
+              "--restart-group",
+              "--epoch=" + restartEpoch,
+              "--keep-prepared-blocks",
+              "--accept-loss-after=" + readManifest(backup).certifiedSequence())
+          .getOutput();
+    }
+    cluster.startMember(replicas.get(0));
+    cluster.startMember(replicas.get(1));
+    cluster.start(reverted);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> runCommand("cluster", "status").output().contains("has dropped"));
+
+    runCommand("group", "accept-restore", "--group=0", "--timeout-ms=" + TIMEOUT.toMillis())
+        .getOutput();
+
+    assertCommitsAndDelivers();
+  }
+
+  private void assertCommitsAndDelivers() {
     assertThat(commitLine("new").join()).isInstanceOf(Outcome.Committed.class);
     await()
         .atMost(TIMEOUT)
@@ -103,34 +149,34 @@ class AbandonedRestoreIT {
     assertThat(runCommand("audit").getOutput()).contains("No conflict");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The 2 replicas prove votes that the original directories lack, as after a rollback",
-      withExceptions = AssertionError.class)
-  void commitsWhileTwoReplicasKeepTheRestoredDirectories() throws Exception {
-    startOriginalDirectories(replicas.subList(2, 7));
-
-    CompletableFuture<Outcome> outcome = commitLine("new");
-    await().atMost(TIMEOUT.multipliedBy(2)).until(() -> outcome.isDone() || lacksQuorum());
-
-    assertThat(outcome.getNow(null)).isInstanceOf(Outcome.Committed.class);
-    Assumptions.abort("the commit may have preceded the first answer of the 2 replicas");
-  }
-
-  private boolean lacksQuorum() {
-    return runCommand("cluster", "status").output().contains("so the group has no quorum");
-  }
-
-  private void startOriginalDirectories(List<Principal> reverted)
-      throws IOException, InterruptedException {
-    cluster.kill(reverted);
+  /** Stops the whole group. */
+  private void revertDirectories(List<Principal> reverted) throws Exception {
+    cluster.kill(replicas);
     for (Principal replica : reverted) {
       Path data = cluster.getDirectory().getDataDirectory(replica);
       DurableFiles.deleteRecursively(data);
       Files.move(getOriginalDirectory(replica), data);
-      Files.delete(data.resolveSibling(replica + ".restart-epoch"));
-      cluster.startMember(replica);
     }
+  }
+
+  private Path createHighestBackup(List<Principal> sources) throws IOException {
+    Map<Path, BackupManifest> manifests = new HashMap<>();
+    for (Principal replica : sources.subList(0, Quorums.WEAK_QUORUM)) {
+      Path backup = root.resolve("backup-" + replica);
+      runCommand("backup", "--group=0", "--index=" + replica.index(), "--output", backup)
+          .getOutput();
+      manifests.put(backup, readManifest(backup));
+    }
+    return Collections.max(
+            manifests.entrySet(),
+            Map.Entry.comparingByValue(
+                Comparator.comparingLong(BackupManifest::certifiedEpoch)
+                    .thenComparingLong(BackupManifest::certifiedSequence)))
+        .getKey();
+  }
+
+  private BackupManifest readManifest(Path backup) throws IOException {
+    return BackupManifest.readManifest(backup, client.getConfig().clusterId());
   }
 
   private CompletableFuture<Outcome> commitLine(String name) {

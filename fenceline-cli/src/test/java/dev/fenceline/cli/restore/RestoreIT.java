@@ -63,7 +63,7 @@ class RestoreIT {
   private EffectConsumer consumer;
   private Subscription subscription;
 
-  /** The subscription's position before the last restore. No later lost block has effects. */
+  /** The subscription's final position, or an earlier one if it has passed the running shard. */
   private Position resumePosition;
 
   private List<String> zones;
@@ -314,7 +314,9 @@ class RestoreIT {
     await().atMost(TIMEOUT).until(() -> subscription.getPosition().getSequence() >= headSequence);
     resumePosition = subscription.getPosition();
     if (isLedgerRunning) {
-      awaitLedgerSequence(group, resumePosition.getSequence());
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> readLedgerSequence(group) >= resumePosition.getSequence());
     }
     cluster.kill(replicas);
     for (Principal replica : replicas) {
@@ -335,14 +337,16 @@ class RestoreIT {
         .getOutput();
     cluster.start(replicas);
     assertSubscriptionFails("RESTORE_PENDING");
+    Position finalPosition = subscription.getPosition();
+    if (!isLedgerRunning || readLedgerSequence(group) >= finalPosition.getSequence()) {
+      resumePosition = finalPosition;
+    }
   }
 
   /** An import covers no consumer position beyond the shard's record. */
-  private void awaitLedgerSequence(int group, long sequence) {
+  private long readLedgerSequence(int group) {
     try (var ledger = new LedgerClient(cluster.getDirectory(), Principal.OPERATOR, TIMEOUT)) {
-      await()
-          .atMost(TIMEOUT)
-          .until(() -> ledger.readStatus(group).join().getSequence() >= sequence);
+      return ledger.readStatus(group).join().getSequence();
     }
   }
 
