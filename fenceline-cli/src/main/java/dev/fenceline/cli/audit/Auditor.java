@@ -385,7 +385,7 @@ final class Auditor {
         (replica, receipt) -> {
           if (groupHead.isAbandoned(receipt)) {
             warnings.accept(
-                "%s serves a restore that was given up, with restart_epoch=%d; start it on its original or an empty data directory"
+                "%s serves a restore that was given up, with restart_epoch=%d; start it on an empty data directory"
                     .formatted(replica, Restores.getRestartEpoch(receipt)));
             statuses.computeIfPresent(
                 replica, (_, status) -> status.toBuilder().clearHead().build());
