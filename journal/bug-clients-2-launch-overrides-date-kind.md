@@ -11,4 +11,4 @@ request's id. An outcome closes an explicit launch only if it is that decision's
 
 **Test.** `GatewayIT.commitsALaunchWithTheKindOfDateThatTheCommitHas`.
 
-**Cost.** A commit whose kind of date differs from its launch's launches the branches again, which takes one more round trip.
+**Cost.** It launched the branches again, which caused [another bug](bug-api-93-other-date-kind-bypasses-launch.md).

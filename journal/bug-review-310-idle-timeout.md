@@ -1,6 +1,6 @@
 # The idle timeout cut off slow readers, and never closed a reused connection
 
-Found by a model in a review of the gateway. The test for the first fault showed the second.
+Found by a model in a review of the gateway, and by a model-run tester of the API. The test for the first fault showed the second.
 
 **Cause.** The timeout saw only completed writes, so a response that took over 2 minutes ended within its body. After each response on a keep-alive connection, the decoder
 also fired a read without its completion, which suspends Netty's idle timer. Clients that vanished between requests kept their share of the 4,096 connections for good.

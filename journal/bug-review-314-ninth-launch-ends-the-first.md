@@ -1,6 +1,6 @@
 # The ninth launch of a decision ended the first
 
-Found by a model in a review of the gateway. The first planner's commit got 409 `NOT_LAUNCHED` within the 2 minutes that a launch lives.
+Found by a model in a review of the gateway, and by a model-run tester of the API. The first planner's commit got 409 `NOT_LAUNCHED` within the 2 minutes that a launch lives.
 
 **Cause.** The gateway kept 8 launches for each decision. Each request for the decision renews them all, so some limit is needed.
 

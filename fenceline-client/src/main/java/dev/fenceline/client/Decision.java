@@ -49,6 +49,13 @@ public interface Decision extends AutoCloseable {
   CompletableFuture<Outcome> commit(
       List<BranchId> ranking, Duration timeout, CertificateFormat format);
 
+  /**
+   * Commits under {@code id}, which equals {@link #getId} but may differ in {@link
+   * DecisionId#isDateImplicit}.
+   */
+  CompletableFuture<Outcome> commit(
+      DecisionId id, List<BranchId> ranking, Duration timeout, CertificateFormat format);
+
   /** Records {@link Outcome.Aborted}, unless the decision already has an outcome. */
   CompletableFuture<Outcome> abort();
 

@@ -14,6 +14,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -114,6 +117,53 @@ class LimitedGatewayIT {
     assertThat(addition.at("/decision/date").asLong())
         .isPositive()
         .isEqualTo(launch.at("/decision/date").asLong());
+  }
+
+  /** The replicas refuse to create the account, so the commit ends without an outcome. */
+  @Test
+  void fixesTheBranchesOfALaunchWhoseCommitSpellsOutItsDate() throws Exception {
+    JsonNode launch = launchBranches("spelled", "b\u0435rth", "b");
+    ObjectNode commit = createCommit("spelled", launch).set("date", launch.at("/decision/date"));
+    gateway.postJson("/v1/decisions/commit", commit, 400);
+
+    assertWithdrawalRefused("spelled", launch);
+  }
+
+  @Test
+  void refusesAWithdrawalWhileAnEarlierRepetitionOfTheLaunchCommits() throws Exception {
+    JsonNode first = launchBranches("committing", "a", "b");
+    JsonNode retry = launchBranches("committing", "a", "b");
+    List<Principal> stopped =
+        IntStream.range(4, 7).mapToObj(index -> Principal.ofReplica(0, index)).toList();
+    ObjectNode commit = createCommit("committing", first).put("timeout_ms", 90_000);
+    var call = new FutureTask<>(() -> gateway.postJson("/v1/decisions/commit", commit, 200));
+    ObjectNode addition = createDecision("committing").set("branch", createBranch("a"));
+    addition.set("launch_id", first.get("launch_id"));
+
+    cluster.kill(stopped);
+    try {
+      Thread.startVirtualThread(call);
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(() -> gateway.postJson("/v1/decisions/add-branch", addition, 409));
+      assertWithdrawalRefused("committing", retry);
+    } finally {
+      cluster.start(stopped);
+    }
+
+    assertThat(call.get().get("branch_id")).isEqualTo(first.at("/branches/0/branch_id"));
+  }
+
+  private void assertWithdrawalRefused(String name, JsonNode launch) throws IOException {
+    ObjectNode request = createDecision(name).set("branch_id", launch.at("/branches/0/branch_id"));
+    assertThat(gateway.postJson("/v1/decisions/withdraw-branch", request, 409).get("code").asText())
+        .isEqualTo("CLOSED");
+  }
+
+  private static ObjectNode createCommit(String name, JsonNode launch) {
+    ObjectNode commit = createDecision(name).set("launch_id", launch.get("launch_id"));
+    commit.putArray("branch_ids").addAll(launch.findValues("branch_id"));
+    return commit;
   }
 
   private static void awaitNextDate() {

@@ -23,7 +23,9 @@ import dev.fenceline.protocol.json.JsonFields;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.CommandState;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -136,29 +138,43 @@ public final class DecisionRoutes {
                 .findUnambiguousLaunch(id, List.of(branchId))
                 .or(() -> launches.findLaunchAfterWithdrawal(id, branchId))
                 .orElseGet(() -> getLaunch(id, body));
+    Map<Decision, BranchId> copies = listCopies(id, launch, branchId);
+    if (!isNamed && copies.keySet().stream().anyMatch(launches::hasRunningCommit)) {
+      throw new FencelineException(
+          FencelineException.Code.CLOSED, "a commit of a launch with this branch is running");
+    }
     BiConsumer<Decision, BranchId> action =
         isNamed ? launches::markAmbiguous : launches::discardBranch;
     if (launch.getBranchIds().contains(branchId)) {
-      Branch branch = launch.getBranch(branchId);
       launches.withdrawBranch(launch, branchId);
       branchLog.addWithdrawal(launch.getId(), branchId);
       if (!isNamed) {
         launches.recordWithdrawal(id, launch, branchId);
       }
-      // A repetition of the launch on another date has the same branch under another id.
-      for (Decision other : launches.listLaunches(id)) {
-        if (other.getId().date() != launch.getId().date() && launches.isRepetition(launch, other)) {
-          other.getBranchIds().stream()
-              .filter(otherId -> other.getBranch(otherId).equals(branch))
-              .findFirst()
-              .ifPresent(otherId -> action.accept(other, otherId));
-        }
+    }
+    copies.forEach(action);
+    return awaitSpeculations(launch);
+  }
+
+  /** Returns the other launches of {@code id} that have the branch, and its id in each. */
+  private Map<Decision, BranchId> listCopies(DecisionId id, Decision launch, BranchId branchId) {
+    Map<Decision, BranchId> copies = new LinkedHashMap<>();
+    for (Decision other : launches.listLaunches(id)) {
+      if (other.getBranchIds().contains(branchId)) {
+        copies.put(other, branchId);
+      } else if (launch.getBranchIds().contains(branchId)
+          && other.getId().date() != launch.getId().date()
+          && launches.isRepetition(launch, other)) {
+        // A repetition of the launch on another date has the same branch under another id.
+        Branch branch = launch.getBranch(branchId);
+        other.getBranchIds().stream()
+            .filter(otherId -> other.getBranch(otherId).equals(branch))
+            .findFirst()
+            .ifPresent(otherId -> copies.put(other, otherId));
       }
     }
-    launches.listLaunches(id).stream()
-        .filter(other -> other.getBranchIds().contains(branchId))
-        .forEach(other -> action.accept(other, branchId));
-    return awaitSpeculations(launch);
+    copies.remove(launch);
+    return copies;
   }
 
   private CompletableFuture<Response> readBranches(Request request) {
@@ -207,13 +223,10 @@ public final class DecisionRoutes {
     if (launch == null || !launch.getBranchIds().containsAll(ranking)) {
       return readEarlierOutcome(id, ranking, timeout);
     }
-    // A launch commits with its own kind of date, but that of the request names the decision.
-    CompletableFuture<Outcome> outcome =
-        launch.getId().isDateImplicit() == id.isDateImplicit()
-            ? launch.commit(ranking, timeout, format)
-            : client.commit(
-                id, ranking.stream().map(launch::getBranch).toList(), timeout, format, branchLog);
-    return outcome.whenComplete((_, _) -> launches.markEvictable(launch));
+    // The request's kind of date names the decision. Two implicit dates can differ.
+    DecisionId commitId =
+        launch.getId().isDateImplicit() && id.isDateImplicit() ? launch.getId() : id;
+    return launches.trackCommit(launch, launch.commit(commitId, ranking, timeout, format));
   }
 
   /** Answers the retry of a commit whose launch has ended. The first call may have succeeded. */

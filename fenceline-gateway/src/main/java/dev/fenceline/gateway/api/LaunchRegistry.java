@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -87,6 +88,8 @@ final class LaunchRegistry {
 
   /** When a request last selected each launch that is not idle, least recent first. */
   private final LinkedHashMap<Decision, Long> selectionNanos = new LinkedHashMap<>();
+
+  private final Map<Decision, Integer> runningCommitCounts = new HashMap<>();
 
   private long usedBytes;
 
@@ -161,6 +164,22 @@ final class LaunchRegistry {
   /** Keeps a commit without a launch id from taking a branch that its sender may have withdrawn. */
   void markAmbiguous(Decision launch, BranchId branchId) {
     getUsage(launch).ambiguousIds().add(branchId);
+  }
+
+  /** Counts {@code commit} as running, and makes its launch evictable once it ends. */
+  <T> CompletableFuture<T> trackCommit(Decision launch, CompletableFuture<T> commit) {
+    runningCommitCounts.merge(launch, 1, Integer::sum);
+    return commit.whenComplete(
+        (_, _) -> {
+          if (runningCommitCounts.merge(launch, -1, Integer::sum) == 0) {
+            runningCommitCounts.remove(launch);
+            markEvictable(launch);
+          }
+        });
+  }
+
+  boolean hasRunningCommit(Decision launch) {
+    return runningCommitCounts.containsKey(launch);
   }
 
   /** Lets new launches replace one that is kept only for the retry of its commit. */

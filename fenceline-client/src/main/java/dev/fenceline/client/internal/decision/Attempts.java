@@ -26,6 +26,7 @@ final class Attempts {
   /** What a commit call determines about its next attempt, apart from the candidates. */
   record Terms(
       long callId,
+      boolean isDateImplicit,
       boolean isLast,
       boolean isParallel,
       boolean isHomeOptional,
@@ -94,7 +95,7 @@ final class Attempts {
             .setCoordinator(environment.keyring().getPrincipal().index())
             .setNonce(sessions.createMessageId())
             .setCallId(terms.callId())
-            .setIsDateImplicit(decision.id.isDateImplicit())
+            .setIsDateImplicit(terms.isDateImplicit())
             .setIsLast(terms.isLast());
     selection
         .getCandidates()

@@ -47,6 +47,10 @@ final class CommitCall extends PendingCall<Outcome>
   private final Verdicts verdicts;
   private final ReleaseCheck releaseCheck;
   private final LiveDecision decision;
+
+  /** The decision's id, with the kind of date that this call has. */
+  private final DecisionId id;
+
   private final List<EncodedBranch> ranking;
   private final CertificateFormat format;
   private final boolean isRejectionAllowed;
@@ -100,6 +104,7 @@ final class CommitCall extends PendingCall<Outcome>
       Verdicts verdicts,
       ReleaseCheck releaseCheck,
       LiveDecision decision,
+      DecisionId id,
       List<EncodedBranch> ranking,
       CertificateFormat format) {
     this.format = format;
@@ -107,9 +112,10 @@ final class CommitCall extends PendingCall<Outcome>
     this.verdicts = verdicts;
     this.releaseCheck = releaseCheck;
     this.decision = decision;
+    this.id = id;
     this.ranking = ranking;
     // A rejection is final, and would make the original decision irreversible.
-    this.isRejectionAllowed = !decision.id.isCompensation();
+    this.isRejectionAllowed = !id.isCompensation();
   }
 
   @Override
@@ -131,7 +137,7 @@ final class CommitCall extends PendingCall<Outcome>
 
   @Override
   protected void interrupt(FencelineException cause) {
-    complete(new Outcome.Unknown(decision.id, String.valueOf(cause.getMessage()), attemptCount));
+    complete(new Outcome.Unknown(id, String.valueOf(cause.getMessage()), attemptCount));
   }
 
   @Override
@@ -209,6 +215,7 @@ final class CommitCall extends PendingCall<Outcome>
       var terms =
           new Attempts.Terms(
               callId,
+              id.isDateImplicit(),
               isLast && isRejectionAllowed,
               isParallel,
               !needsHome && attemptCount % HOME_VISIT_INTERVAL != 0,
@@ -240,7 +247,7 @@ final class CommitCall extends PendingCall<Outcome>
             request.getRoundTrip(),
             attempts.getNowNanos()));
     complete(
-        Outcomes.createOutcome(decision.id, outcome, certificate, failures, attemptCount)
+        Outcomes.createOutcome(id, outcome, certificate, failures, attemptCount)
             .applyRanking(listBranchIds()));
   }
 
@@ -264,7 +271,7 @@ final class CommitCall extends PendingCall<Outcome>
       }
       case TIMESTAMP_WINDOW_EXCEEDED -> decision.exceededWindowCount++;
       case DECIDED_ON_OTHER_DATE -> {
-        redirectToOutcome(decision.id.withDate(release.getDecidedDate()));
+        redirectToOutcome(id.withDate(release.getDecidedDate()));
         return;
       }
       case CONTENDED -> {
@@ -333,7 +340,7 @@ final class CommitCall extends PendingCall<Outcome>
 
   /** A release can precede the home's search for an outcome on another date, or omit it. */
   private void reportRefusal(FencelineException refusal) {
-    if (decision.id.isDateImplicit()) {
+    if (id.isDateImplicit()) {
       failUnlessDecided(refusal);
     } else {
       fail(refusal);
@@ -378,7 +385,7 @@ final class CommitCall extends PendingCall<Outcome>
   private void failUnlessDecided(FencelineException refusal) {
     isReadingOutcome = true;
     verdicts
-        .readOutcome(decision.id)
+        .readOutcome(id)
         .whenComplete(
             (answer, failure) -> {
               if (failure != null
@@ -390,11 +397,11 @@ final class CommitCall extends PendingCall<Outcome>
                     refusal.getMessage()
                         + ", and the outcome is unreadable: "
                         + failure.getMessage();
-                complete(new Outcome.Unknown(decision.id, reason, attemptCount));
+                complete(new Outcome.Unknown(id, reason, attemptCount));
               } else if (!answer.hasOutcome()) {
                 fail(refusal);
               } else if (!isFinished()) {
-                redirectToOutcome(Outcomes.getDecidedId(decision.id, answer));
+                redirectToOutcome(Outcomes.getDecidedId(id, answer));
               }
             });
   }

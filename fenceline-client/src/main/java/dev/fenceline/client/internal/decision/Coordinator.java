@@ -86,7 +86,7 @@ public final class Coordinator {
       CertificateFormat format,
       DecisionListener listener) {
     LiveDecision decision = createDecision(id, listener);
-    return startCommit(decision, encodeBranches(decision, branches), timeout, format);
+    return startCommit(decision, id, encodeBranches(decision, branches), timeout, format);
   }
 
   /**
@@ -118,6 +118,7 @@ public final class Coordinator {
     sessions.admitCall(decision.homeGroup);
     return startCommit(
         decision,
+        id,
         List.of(new EncodedBranch(key, parts, partIndexes.toByteArray())),
         getDefaultTimeout(),
         CertificateFormat.VERDICT);
@@ -166,16 +167,19 @@ public final class Coordinator {
 
   CompletableFuture<Outcome> startCommit(
       LiveDecision decision,
+      DecisionId id,
       List<EncodedBranch> ranking,
       Duration timeout,
       CertificateFormat format) {
     return dispatcher.startCall(
-        new CommitCall(attempts, verdicts, releaseCheck, decision, ranking, format), timeout);
+        new CommitCall(attempts, verdicts, releaseCheck, decision, id, ranking, format), timeout);
   }
 
   private static Progress describeProgress(LiveDecision decision) {
     Set<Integer> groups = new TreeSet<>();
     decision.getBranches().forEach(branch -> branch.parts.forEach(part -> groups.add(part.group)));
+    // A commit that launches its own branches does not add them to the decision.
+    decision.getLaunches().forEach(launch -> groups.add(launch.launcher.session.group));
     return new Progress(
         groups,
         decision.isSpeculating(),

@@ -107,13 +107,23 @@ final class DecisionHandle implements Decision {
   }
 
   @Override
-  public synchronized CompletableFuture<Outcome> commit(
+  public CompletableFuture<Outcome> commit(
       List<BranchId> ranking, Duration timeout, CertificateFormat format) {
+    return commit(decision.id, ranking, timeout, format);
+  }
+
+  @Override
+  public synchronized CompletableFuture<Outcome> commit(
+      DecisionId id, List<BranchId> ranking, Duration timeout, CertificateFormat format) {
+    if (!id.equals(decision.id)) {
+      throw new IllegalArgumentException("id=" + id + " differs from the launched " + decision.id);
+    }
     checkOpen();
     checkBranchCount(ranking.size());
     List<EncodedBranch> ranked = new ArrayList<>(ranking.size());
     ranking.forEach(branchId -> ranked.add(findBranch(branchId)));
-    CompletableFuture<Outcome> outcome = coordinator.startCommit(decision, ranked, timeout, format);
+    CompletableFuture<Outcome> outcome =
+        coordinator.startCommit(decision, id, ranked, timeout, format);
     isChosen = true;
     return outcome;
   }

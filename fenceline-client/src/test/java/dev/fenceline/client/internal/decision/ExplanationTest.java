@@ -3,7 +3,10 @@ package dev.fenceline.client.internal.decision;
 import static dev.fenceline.client.internal.decision.ScriptedCluster.ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.Explanation;
+import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.OutcomeAnswer;
@@ -48,6 +51,16 @@ final class ExplanationTest extends ScriptedTestBase {
   }
 
   @Test
+  void asksAParticipantOfAnotherTerminalAboutACommitThatLaunchesItsOwnBranches() {
+    var effect = new Effect.AcquireLease("T01/g2/berth", 0, 10, "holder");
+    var id = new DecisionId("T03/g0", 0, "call");
+    assertThat(client.commit(id, List.of(Branch.of(effect)))).isNotDone();
+
+    assertThat(explainUndecided(id).reasons())
+        .anyMatch(reason -> reason.startsWith("Group 2 has no quorum"));
+  }
+
+  @Test
   void namesAGroupThatHasLostAllOrSomeEffects() {
     Answer.Builder lost =
         Answer.newBuilder().setRefusal(Refusal.newBuilder().setCode(ErrorCode.EFFECTS_LOST));
@@ -81,7 +94,11 @@ final class ExplanationTest extends ScriptedTestBase {
   }
 
   private Explanation explainUndecided() {
-    var explanation = client.explainDecision(ID);
+    return explainUndecided(ID);
+  }
+
+  private Explanation explainUndecided(DecisionId id) {
+    var explanation = client.explainDecision(id);
     home.answerReads(
         Answer.newBuilder().setOutcome(OutcomeAnswer.getDefaultInstance()), 0, 1, 2, 3, 4, 5, 6);
     cluster.scheduler.advance(1_500);

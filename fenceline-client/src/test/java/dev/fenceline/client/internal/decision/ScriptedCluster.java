@@ -111,7 +111,8 @@ final class ScriptedCluster {
 
   private static ClusterConfig createConfig() {
     Map<Principal, ClusterConfig.Member> members = new HashMap<>();
-    var member = new ClusterConfig.Member(ByteString.EMPTY, "", 0, 0, Set.of("T01"), List.of());
+    var member =
+        new ClusterConfig.Member(ByteString.EMPTY, "", 0, 0, Set.of("T01", "T03"), List.of());
     members.put(COORDINATOR, member);
     IntStream.range(0, 21)
         .forEach(index -> members.put(Principal.ofReplica(index / 7, index % 7), member));
@@ -121,7 +122,13 @@ final class ScriptedCluster {
         "",
         3,
         members,
-        Map.of("T01", terminal, "T02", terminal),
+        Map.of(
+            "T01",
+            terminal,
+            "T02",
+            terminal,
+            "T03",
+            new ClusterConfig.Terminal(List.of(0), Map.of())),
         Map.of());
   }
 }
