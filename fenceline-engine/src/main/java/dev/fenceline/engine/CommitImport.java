@@ -11,6 +11,7 @@ import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.CandidateStatus;
+import dev.fenceline.protocol.wire.DecisionRow;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.RestoreProgress;
@@ -57,6 +58,9 @@ final class CommitImport {
                 + " does not follow");
       }
     }
+    if (state.rules.isAtLeast(RulesVersion.V3)) {
+      recordOvertakenParts(commit, writes);
+    }
     if (state.commitOrder.isQueued(commit.decisionId)) {
       applyQueuedChains(applied, writes);
       return;
@@ -73,6 +77,35 @@ final class CommitImport {
       LeaseOrigins.restoreOrigins(commit.part, PartCodec.decodeLeaseOrigins(applied).iterator());
     }
     addCommit(commit, writes, remainder);
+  }
+
+  /**
+   * The lost blocks had ended each reservation that {@code writes} pass. If they had released it, a
+   * home that is restored again can still import a commit of its attempt.
+   */
+  private void recordOvertakenParts(Commit commit, List<ResolvedEffect> writes) {
+    Set<Resource> resources =
+        writes.stream()
+            .map(write -> write.resource)
+            .filter(resource -> resource.contention != null)
+            .collect(Collectors.toSet());
+    if (resources.isEmpty()) {
+      return;
+    }
+    for (ReservedAttempt reserved : state.reservations.listAttempts()) {
+      if (reserved.proposedTimestamp() >= commit.timestamp
+          || reserved.decisionId().equals(commit.decisionId)) {
+        continue;
+      }
+      for (int index = 0; index < reserved.parts().size(); index++) {
+        ResolvedPart part = reserved.parts().get(index);
+        if (part != null
+            && part.effects.stream()
+                .anyMatch(effect -> effect.isWrite() && resources.contains(effect.resource))) {
+          state.restores.recordOvertakenPart(reserved, index, commit.timestamp);
+        }
+      }
+    }
   }
 
   /** Returns whether the state has {@code applied}, so that reinstating it changes nothing. */
@@ -92,12 +125,16 @@ final class CommitImport {
 
   /**
    * Commits the effects of a lost winner's part that no result covers, under the usual rules of
-   * admission and commit order. Returns false if there are none.
+   * admission and commit order. Returns false if there are none, or the decision has another
+   * outcome.
    *
    * @param minimumTimestamp the lowest commit timestamp that keeps the commit order
    */
   boolean completeCommit(Applied applied, long minimumTimestamp) throws RefusalException {
     Commit commit = createCommit(applied);
+    if (state.rules.isAtLeast(RulesVersion.V3) && hasOtherOutcome(commit, applied)) {
+      return false;
+    }
     Answer answer =
         queries.answerQuery(
             Principal.OPERATOR,
@@ -137,6 +174,13 @@ final class CommitImport {
     LeaseOrigins.restoreOrigins(commit.part, PartCodec.decodeLeaseOrigins(applied).iterator());
     addCommit(commit, writes, remainder);
     return true;
+  }
+
+  private boolean hasOtherOutcome(Commit commit, Applied applied) {
+    DecisionRow row = state.decisions.getRow(commit.decisionId);
+    return DecisionIndex.isDecided(row)
+        && !(row.getOutcome().getBranchId().equals(applied.getBranchId())
+            && row.getOutcome().getCommitTimestamp() == commit.timestamp);
   }
 
   /**

@@ -89,7 +89,12 @@ final class RestoreRequests {
             || !state.restores.hasResumed(request.getRestartEpoch())) {
           state.restores.checkImporting(request.getRestartEpoch());
         }
-        markMissingPart(request.getMarkMissingPart());
+        state.authorizer.checkDecision(request.getMarkMissingPart());
+        settlements.markMissingPart(request.getMarkMissingPart());
+        if (state.rules.isAtLeast(RulesVersion.V3)) {
+          return encodeAnswer(
+              request, RestoreAnswer.newBuilder().setMissingPart(request.getMarkMissingPart()));
+        }
       }
       case ACCEPT -> {
         int byteCount = request.getAccept().size();
@@ -127,6 +132,7 @@ final class RestoreRequests {
         state.restores.endSuspension();
         parallelAttempts.settleImportedOutcomes();
         if (state.rules.isAtLeast(RulesVersion.V3)) {
+          state.restores.pruneOvertakenParts(state.reservations);
           state.restores.recordMaxRestoredTimestamp(state.clock, state.reservations);
           return encodeAnswer(
               request, RestoreAnswer.newBuilder().setResumeTimestamp(state.clock.getTimestamp()));
@@ -280,19 +286,6 @@ final class RestoreRequests {
   private void completeCommit(Applied applied) throws RefusalException {
     if (commits.completeCommit(applied, state.restores.getProgress().getCompletedTimestamp() + 1)) {
       recordCompletion(applied.getCommitTimestamp());
-    }
-  }
-
-  private void markMissingPart(DecisionKey decision) throws RefusalException {
-    state.authorizer.checkDecision(decision);
-    if (!state.retention.isPruned(decision.getDate())) {
-      RowKey decisionId = DecisionIndex.createDecisionId(decision);
-      state.decisions.putRow(
-          decisionId,
-          state.decisions.getRow(decisionId).toBuilder()
-              .setIsPartMissing(true)
-              .build()
-              .toByteArray());
     }
   }
 

@@ -18,7 +18,9 @@ import dev.fenceline.protocol.wire.RestoreStart;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * What a group knows of restores: its own, which its receipts declare, and those of other groups.
@@ -140,9 +142,7 @@ final class RestoreState {
 
   /** Returns whether the group runs in the history that began with {@code restartEpoch}. */
   boolean hasResumed(long restartEpoch) {
-    return !isSuspended
-        && !restores.isEmpty()
-        && restores.getLast().getRestartEpoch() == restartEpoch;
+    return !isSuspended && getRestartEpoch() == restartEpoch;
   }
 
   void endSuspension() {
@@ -209,6 +209,52 @@ final class RestoreState {
 
   private boolean precedesResumption(ReservedAttempt reserved) {
     return reserved.proposedTimestamp() <= row.getResumeTimestamp();
+  }
+
+  /** Returns whether {@code reserved} can be from a backup. */
+  boolean mayBeRestored(ReservedAttempt reserved) {
+    return isSuspended || precedesResumption(reserved);
+  }
+
+  /** Returns the highest reinstated timestamp that has passed a reserved part, or 0. */
+  long getOvertakingTimestamp(ReservedAttempt reserved, int candidateIndex) {
+    int index = findOvertakenPart(reserved, candidateIndex);
+    return index < 0 ? 0 : row.getOvertakenParts(index).getTimestamp();
+  }
+
+  void recordOvertakenPart(ReservedAttempt reserved, int candidateIndex, long timestamp) {
+    int index = findOvertakenPart(reserved, candidateIndex);
+    RestoreRow.OvertakenPart.Builder part =
+        index < 0 ? row.addOvertakenPartsBuilder() : row.getOvertakenPartsBuilder(index);
+    part.setAttemptId(reserved.attempt().id())
+        .setCandidateIndex(candidateIndex)
+        .setTimestamp(Math.max(part.getTimestamp(), timestamp));
+    isRowChanged = true;
+  }
+
+  /** Removes the overtaken parts of the reservations that have ended. */
+  void pruneOvertakenParts(Reservations reservations) {
+    Set<ByteString> attemptIds =
+        reservations.listAttempts().stream()
+            .map(reserved -> reserved.attempt().id())
+            .collect(Collectors.toSet());
+    List<RestoreRow.OvertakenPart> parts =
+        row.getOvertakenPartsList().stream()
+            .filter(part -> attemptIds.contains(part.getAttemptId()))
+            .toList();
+    row.clearOvertakenParts().addAllOvertakenParts(parts);
+    isRowChanged = true;
+  }
+
+  private int findOvertakenPart(ReservedAttempt reserved, int candidateIndex) {
+    for (int index = 0; index < row.getOvertakenPartsCount(); index++) {
+      RestoreRow.OvertakenPartOrBuilder part = row.getOvertakenPartsOrBuilder(index);
+      if (part.getCandidateIndex() == candidateIndex
+          && part.getAttemptId().equals(reserved.attempt().id())) {
+        return index;
+      }
+    }
+    return -1;
   }
 
   RestoreProgress getProgress() {

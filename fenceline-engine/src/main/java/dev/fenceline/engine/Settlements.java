@@ -9,6 +9,7 @@ import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupFence;
@@ -90,7 +91,35 @@ final class Settlements {
             .setCommitTimestamp(part.getCommitTimestamp())
             .build();
     ByteString attemptId = identifyAttempt(decisionId, outcome).getAttemptId();
-    return state.reservations.findAttempt(decisionId, attemptId) != null;
+    ReservedAttempt winner = state.reservations.findAttempt(decisionId, attemptId);
+    return winner != null
+        && !isSuperseded(
+            winner,
+            winner.attempt().branchIds().indexOf(part.getBranchId()),
+            part.getCommitTimestamp());
+  }
+
+  /**
+   * Returns whether a backup's reserved part must stay missing: an acceptance has declared so, or a
+   * later commit on one of its resources is reinstated.
+   */
+  private boolean isSuperseded(ReservedAttempt reserved, int candidateIndex, long commitTimestamp) {
+    return state.rules.isAtLeast(RulesVersion.V3)
+        && state.restores.mayBeRestored(reserved)
+        && (commitTimestamp < state.restores.getOvertakingTimestamp(reserved, candidateIndex)
+            || state.decisions.getRow(reserved.decisionId()).getIsPartMissing());
+  }
+
+  void markMissingPart(DecisionKey decision) {
+    if (!state.retention.isPruned(decision.getDate())) {
+      RowKey decisionId = DecisionIndex.createDecisionId(decision);
+      state.decisions.putRow(
+          decisionId,
+          state.decisions.getRow(decisionId).toBuilder()
+              .setIsPartMissing(true)
+              .build()
+              .toByteArray());
+    }
   }
 
   /** Completes an outcome that its restored home has reconstructed, with a matching reservation. */
@@ -166,7 +195,9 @@ final class Settlements {
   private void commitWinner(ReservedAttempt winner, DecisionOutcome outcome) {
     int index = outcome.getCandidateIndex();
     ResolvedPart part = findWinningPart(winner, outcome);
-    if (part != null) {
+    if (part != null && isSuperseded(winner, index, outcome.getCommitTimestamp())) {
+      markMissingPart(winner.attempt().attempt().getDecision());
+    } else if (part != null) {
       Commit commit =
           Commit.createWinner(
               winner.attempt(), winner.decisionId(), index, outcome.getCommitTimestamp(), part);

@@ -267,6 +267,18 @@ class RestoreTest {
   }
 
   @Test
+  void commitsNoPartOfADecisionWithAnotherOutcome() {
+    commitLines(1);
+    TestRestore restore = new TestRestore(cluster, 0, 0);
+    Applied part = restore.lostResults.getFirst();
+    restore.acceptRestore();
+    restore.importOutcome(
+        part.getDecision(), DecisionOutcome.newBuilder().setKind(OutcomeKind.ABORTED).build());
+    restore.runStep(restore.createStep().setCompleteCommit(part));
+    assertThat(restore.group.appliedResults).isEmpty();
+  }
+
+  @Test
   void refusesACommitWhoseExpectedVersionNoHolderHas() {
     cluster.commitEffects(postLine(ACCOUNT, 900));
     cluster.commitEffects(new Effect.ExpectVersion(ACCOUNT, 1), postLine(ACCOUNT, -900));

@@ -17,6 +17,7 @@ import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.ResultOrigin;
 import dev.fenceline.protocol.wire.Verdict;
+import dev.fenceline.protocol.wire.WinnerPart;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -59,14 +60,21 @@ final class LossImport {
   }
 
   void runImport(LostDecisions lost) throws IOException {
+    lost.indexSuppliedWrites();
     importRecordedBlocks(lost);
     for (Verdict verdict : lost.listOtherOutcomes()) {
       addOutcome(verdict.getDecision(), verdict.getOutcome());
     }
+    for (WinnerPart part : lost.listAbsentParts()) {
+      // The mark also disables a reservation that the backup holds.
+      if (lost.supersededParts.isReported(part)) {
+        addStep(createStep().setMarkMissingPart(part.getDecision()));
+      }
+    }
     recordHeads();
-    completeCommits(lost.listIncompleteParts());
+    completeCommits(lost);
     markMissingParts(lost);
-    report.syncFile();
+    report.addResumption();
     runStep(createStep().setResumeAfterTimestamp(lost.getHighestTimestamp()));
   }
 
@@ -90,8 +98,9 @@ final class LossImport {
     flushSteps();
   }
 
-  /** Commits {@code parts} and the reserved winners before them, in commit order. */
-  private void completeCommits(Collection<Applied> parts) throws IOException {
+  /** Commits the incomplete parts and the reserved winners before them, in commit order. */
+  private void completeCommits(LostDecisions lost) throws IOException {
+    Collection<Applied> parts = lost.listIncompleteParts();
     Queue<AttemptSettlement> winners =
         new PriorityQueue<>(
             Comparator.comparingLong(winner -> winner.getOutcome().getCommitTimestamp()));
@@ -110,7 +119,12 @@ final class LossImport {
           && winners.element().getOutcome().getCommitTimestamp() <= part.getCommitTimestamp()) {
         settleAttempt(winners.remove());
       }
-      completeCommit(part);
+      if (lost.supersededParts.containsPart(
+          LostDecisions.describePart(restored.getGroup(), part))) {
+        markIncompletePart(part, MissingEffects.describeEarlierLoss(restored.getGroup()));
+      } else {
+        completeCommit(part);
+      }
     }
   }
 
@@ -158,9 +172,12 @@ final class LossImport {
       throws IOException {
     for (Result result : block.results()) {
       if (result.hasApplied()) {
+        lost.removeOvertakenParts(result.getApplied());
         addResult(result.getApplied().toBuilder().addOrigins(block.origin()));
       } else if (lost.isLostOutcome(result.getVerdict())) {
         addOutcome(result.getVerdict().getDecision(), result.getVerdict().getOutcome());
+      } else if (result.getRestore().hasMissingPart()) {
+        addStep(createStep().setMarkMissingPart(result.getRestore().getMissingPart()));
       }
       result.getRestore().getReinstatedHeadsList().forEach(this::raiseHead);
     }
@@ -212,11 +229,14 @@ final class LossImport {
           || refusal.getCode() != FencelineException.Code.INVALID_ARGUMENT) {
         throw exception;
       }
-      addStep(createStep().setMarkMissingPart(part.getDecision()));
-      report.addMissingEffects(
-          LostDecisions.describePart(restored.getGroup(), part),
-          String.valueOf(refusal.getMessage()));
+      markIncompletePart(part, String.valueOf(refusal.getMessage()));
     }
+  }
+
+  private void markIncompletePart(Applied part, String cause) throws IOException {
+    int group = restored.getGroup();
+    addStep(createStep().setMarkMissingPart(part.getDecision()));
+    report.addMissingEffects(LostDecisions.describePart(group, part), group, cause);
   }
 
   private RestoreRequest.Builder createStep() {

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Lists in a JSON Lines file what each holder has of a restore's loss, and prints a summary. */
 final class LossReport implements Closeable {
@@ -41,6 +42,8 @@ final class LossReport implements Closeable {
     /** The decision has committed, but its effects in the restored group cannot be reinstated. */
     MISSING_EFFECTS
   }
+
+  static final String RESUMPTION_TYPE = "resumption";
 
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_PRINTED_DECISIONS = 20;
@@ -94,10 +97,12 @@ final class LossReport implements Closeable {
             .put("holder", holder));
   }
 
-  void addMissingEffects(WinnerPart part, String cause) {
+  /** {@code group} has lost the part; null if no holder names it. */
+  void addMissingEffects(WinnerPart part, @Nullable Integer group, String cause) {
     DecisionKey decision = part.getDecision();
     writeLine(
         createLine(Finding.MISSING_EFFECTS, decision, part.getBranchId(), part.getCommitTimestamp())
+            .put("group", group)
             .put("cause", cause));
     missingDecisions.add(decision);
     if (missingDecisions.size() <= MAX_PRINTED_DECISIONS) {
@@ -195,8 +200,13 @@ final class LossReport implements Closeable {
     }
   }
 
-  /** Makes the lines so far durable. */
-  void syncFile() throws IOException {
+  Path getFile() {
+    return file;
+  }
+
+  /** Records that the group resumes with the missing effects so far, and makes the file durable. */
+  void addResumption() throws IOException {
+    writeLine(createLine(RESUMPTION_TYPE));
     writer.flush();
     DurableFiles.syncFile(file);
     lostReceipts.syncFile();

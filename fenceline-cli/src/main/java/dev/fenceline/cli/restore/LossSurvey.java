@@ -12,8 +12,10 @@ import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.GroupConfigs;
 import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.protocol.wire.RestoreInspection;
 import dev.fenceline.protocol.wire.RestoreProgress;
@@ -23,6 +25,7 @@ import dev.fenceline.protocol.wire.WinnerPart;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +52,9 @@ public final class LossSurvey {
 
   /** The receipt of an inspection of each other group that has answered. */
   private final Map<Integer, Receipt> otherHeads = new TreeMap<>();
+
+  /** The other groups whose outcomes the survey has all read. */
+  private final Set<Integer> scannedGroups = new HashSet<>();
 
   /** Null unless the survey may change other groups. */
   private @Nullable LostVotes lostVotes;
@@ -126,6 +132,7 @@ public final class LossSurvey {
         restored.getRestore().getKeptSequence(),
         lossTimestamp,
         lost::addImportedResult);
+    lost.removeReplacedOutcomes(findResumedEpoch(group));
     completeBranches();
     lost.addAbsentParts();
     files.visitBranches(lost::addBranch);
@@ -231,6 +238,7 @@ public final class LossSurvey {
         0,
         lossTimestamp,
         result -> addRemoteResult(holder, otherGroup, result));
+    scannedGroups.add(otherGroup);
   }
 
   /** Reads what the external service has of the blocks that another suspended group has lost. */
@@ -315,6 +323,41 @@ public final class LossSurvey {
     }
   }
 
+  /**
+   * Returns whether a saved outcome of another home counts only if that home has it, since an
+   * earlier acceptance may have left the decision undecided. Otherwise a suspended home imports it
+   * later. Only an acceptance has a running home record the votes that it awaits.
+   */
+  private boolean isLeftToHome(Certificate certificate, Verdict verdict) throws IOException {
+    int homeGroup = session.config.getGroup(verdict.getDecision().getHome());
+    Receipt head = otherHeads.get(homeGroup);
+    if (head == null || !scannedGroups.contains(homeGroup)) {
+      return false;
+    }
+    if (!head.getIsSuspended()) {
+      return lostVotes != null || !verdict.getOutcome().getIsVoted();
+    }
+    return verdict.getOutcome().getEpoch() < findResumedEpoch(homeGroup)
+        || Attempt.parseFrom(certificate.getAttempt()).getFencesList().stream()
+            .anyMatch(fence -> fence.getEpoch() < findResumedEpoch(fence.getGroup()));
+  }
+
+  /** Returns the last restart epoch with which {@code restoredGroup} may have resumed, or 0. */
+  private long findResumedEpoch(int restoredGroup) {
+    Receipt head =
+        restoredGroup == group
+            ? restored.receipt()
+            : otherHeads.getOrDefault(restoredGroup, Receipt.getDefaultInstance());
+    return session.access.listAcceptedRestores(restoredGroup).stream()
+        .mapToLong(Restore::getRestartEpoch)
+        .filter(epoch -> !head.getIsSuspended() || epoch < Restores.getRestartEpoch(head))
+        .reduce(
+            head.getIsSuspended()
+                ? Restores.getKeptRestartEpoch(head)
+                : Restores.getRestartEpoch(head),
+            Math::max);
+  }
+
   private void addCertificate(String source, Certificate certificate) throws IOException {
     CertificateVerifier.CertifiedResult certified;
     try {
@@ -332,7 +375,9 @@ public final class LossSurvey {
         receipt.getGroup() != group
             || Restores.awaitsAcceptance(receipt)
             || checkLineage(source, receipt);
-    if (verdict.hasOutcome() && isSharedHistory) {
+    if (verdict.hasOutcome() && isLeftToHome(certificate, verdict)) {
+      lost.reportRemoteCommit(source, verdict);
+    } else if (verdict.hasOutcome() && isSharedHistory) {
       lost.addVerdict(source, verdict);
     } else if (verdict.hasOutcome()) {
       lost.addLostOutcome(source, verdict);

@@ -15,9 +15,11 @@ import dev.fenceline.protocol.wire.PartReference;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.ResultOrigin;
 import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.protocol.wire.WinnerPart;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -25,9 +27,13 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Merges what the holders have of a restore's loss. The external service comes first and normally
@@ -51,6 +57,8 @@ final class LostDecisions {
           .build();
     }
   }
+
+  final SupersededParts supersededParts;
 
   private final ClusterConfig config;
   private final int group;
@@ -83,11 +91,18 @@ final class LostDecisions {
    */
   private final Map<DecisionKey, WinnerPart> earlierParts = new LinkedHashMap<>();
 
+  /** By resource, the commit timestamps of the {@link #suppliedParts} that write it. */
+  private final Map<String, NavigableSet<Long>> suppliedWrites = new HashMap<>();
+
+  /** The restart epoch of the last history in which the backup or the record shows a resumption. */
+  private long resumedEpoch;
+
   private long highestTimestamp;
   private long recordedSequence;
 
   /** {@code head} and {@code inspection} are from the suspended group. */
-  LostDecisions(ClusterConfig config, Receipt head, RestoreAnswer inspection, LossReport report) {
+  LostDecisions(ClusterConfig config, Receipt head, RestoreAnswer inspection, LossReport report)
+      throws IOException {
     this.boundDecisions = new LongOpenHashSet(inspection.getBoundDecisionsList());
     boundDecisions.addAll(inspection.getProgress().getUnboundDecisionsList());
     this.config = config;
@@ -95,6 +110,8 @@ final class LostDecisions {
     this.head = head;
     this.keptTimestamp = inspection.getProgress().getKeptTimestamp();
     this.report = report;
+    this.supersededParts = new SupersededParts(report.getFile(), group);
+    this.resumedEpoch = Restores.getKeptRestartEpoch(head);
   }
 
   static WinnerPart describePart(int group, Applied applied) {
@@ -129,7 +146,21 @@ final class LostDecisions {
   /** Takes a block of the restored group from the external service, before any other holder. */
   void addRecordedBlock(String holder, LedgerHistory.RecordedBlock block) {
     block.results().forEach(result -> addRecordedResult(holder, result, block.isCertified()));
-    recordedSequence = block.isLost() ? block.origin().getSequence() : recordedSequence;
+    if (block.isLost()) {
+      recordedSequence = block.origin().getSequence();
+      block.results().stream()
+          .filter(Result::hasRestore)
+          .forEach(result -> addRecordedStep(block.origin(), result.getRestore()));
+    }
+  }
+
+  private void addRecordedStep(ResultOrigin origin, RestoreAnswer answer) {
+    if (answer.hasMissingPart()) {
+      supersededParts.addDecision(answer.getMissingPart());
+    }
+    if (answer.getResumeTimestamp() != 0) {
+      resumedEpoch = origin.getRestartEpoch();
+    }
   }
 
   /** Returns the last lost block that the external service has supplied, or 0. */
@@ -146,6 +177,7 @@ final class LostDecisions {
       // An entry of release 0.1.0 has the part without the verdict, which a later block may repeat.
       winners.remove(verdict.getDecision());
       reportOutcome(holder, verdict);
+      addAbsentPart(verdict);
     }
   }
 
@@ -153,8 +185,8 @@ final class LostDecisions {
   void addVerdict(String holder, Verdict verdict) {
     DecisionOutcome outcome = verdict.getOutcome();
     if (!isHome(verdict.getDecision())) {
-      if (outcome.getCommitTimestamp() > keptTimestamp && mayHavePart(verdict)) {
-        reportOutcome(holder, verdict);
+      if (reportRemoteCommit(holder, verdict)) {
+        addAbsentPart(verdict);
       } else if (!verdict.getAttemptId().equals(outcome.getAttemptId())
           && Restores.findPart(outcome, group).isPresent()) {
         earlierParts.put(verdict.getDecision(), Restores.describeCommit(verdict));
@@ -164,15 +196,30 @@ final class LostDecisions {
     }
   }
 
-  /** Takes a certified outcome of the restored group that no kept block has. */
+  /** Reports an outcome of another home, and returns true, if it may have a lost part. */
+  boolean reportRemoteCommit(String holder, Verdict verdict) {
+    boolean isAffected =
+        verdict.getOutcome().getCommitTimestamp() > keptTimestamp && mayHavePart(verdict);
+    if (isAffected) {
+      reportOutcome(holder, verdict);
+    }
+    return isAffected;
+  }
+
+  /**
+   * Takes a certified outcome of the restored group that no kept block has. {@link #addAbsentParts}
+   * adds its part, unless another outcome replaces it.
+   */
   void addLostOutcome(String holder, Verdict verdict) {
     reportOutcome(holder, verdict);
     if (!recordedOutcomes.contains(Restores.computeFingerprint(verdict.getDecision()))) {
-      // Two differ only if several restores lie between them, and the later one was acted on last.
+      // Two differ only if a restore lies between them, and the later one was acted on last.
       outcomes.merge(
           verdict.getDecision(),
           verdict.getOutcome(),
-          BinaryOperator.maxBy(Comparator.comparingLong(DecisionOutcome::getEpoch)));
+          BinaryOperator.maxBy(
+              Comparator.comparingLong(DecisionOutcome::getEpoch)
+                  .thenComparingLong(DecisionOutcome::getSequence)));
     }
   }
 
@@ -180,14 +227,14 @@ final class LostDecisions {
   void addImportedResult(Result result) {
     Verdict verdict = result.getVerdict();
     DecisionOutcome outcome = verdict.getOutcome();
-    if (outcome.getKind() != OutcomeKind.COMMITTED
+    if (!verdict.hasOutcome()
         || recordedOutcomes.contains(Restores.computeFingerprint(verdict.getDecision()))) {
       return;
     }
-    if (outcome.getAttemptId().isEmpty()) {
+    if (outcome.getKind() == OutcomeKind.COMMITTED && outcome.getAttemptId().isEmpty()) {
       addWinner(Restores.describeCommit(verdict), outcome.getBranch().getPartsList());
     } else {
-      outcomes.putIfAbsent(verdict.getDecision(), outcome);
+      outcomes.put(verdict.getDecision(), outcome);
     }
   }
 
@@ -210,8 +257,38 @@ final class LostDecisions {
     }
   }
 
+  /**
+   * Keeps the later outcome of each decision that has a certificate and another applied winner.
+   *
+   * @param acceptedEpoch the restart epoch of the group's last earlier acceptance, or 0
+   */
+  void removeReplacedOutcomes(long acceptedEpoch) {
+    for (Winner winner : List.copyOf(winners.values())) {
+      DecisionKey decision = winner.commit().getDecision();
+      long timestamp = winner.commit().getCommitTimestamp();
+      DecisionOutcome outcome = outcomes.get(decision);
+      if (outcome != null && outcome.getCommitTimestamp() != timestamp) {
+        // A restore of a participant can also void a commit that only votes have proved.
+        if (outcome.getKind() == OutcomeKind.COMMITTED
+            ? outcome.getCommitTimestamp() < timestamp
+            : outcome.getEpoch() < acceptedEpoch) {
+          outcomes.remove(decision);
+        } else {
+          winners.remove(decision);
+        }
+      }
+    }
+  }
+
   /** Adds the absent parts of {@link #listOtherOutcomes}, after every holder. */
   void addAbsentParts() {
+    outcomes.forEach(
+        (decision, outcome) -> {
+          // The group has resumed without this outcome, and later commits have ignored its effects.
+          if (outcome.getEpoch() < resumedEpoch) {
+            supersededParts.addDecision(decision);
+          }
+        });
     listOtherOutcomes().forEach(this::addAbsentPart);
   }
 
@@ -259,7 +336,50 @@ final class LostDecisions {
       absentParts.remove(branchId);
       if (parts.containsKey(group)
           && !recordedPartTimestamps.contains(winner.getCommitTimestamp())) {
-        suppliedParts.put(winner.getCommitTimestamp(), parts.get(group));
+        if (supersededParts.containsPart(winner)) {
+          absentParts.put(
+              branchId,
+              winner.toBuilder().setPart(describePart(group, parts.get(group)).getPart()).build());
+        } else {
+          suppliedParts.put(winner.getCommitTimestamp(), parts.get(group));
+        }
+      }
+    }
+  }
+
+  /** Prepares {@link #removeOvertakenParts}, after the last {@link #addBranch}. */
+  void indexSuppliedWrites() {
+    suppliedParts.forEach(
+        (timestamp, part) ->
+            streamWrites(part)
+                .forEach(
+                    write ->
+                        suppliedWrites
+                            .computeIfAbsent(write.resource(), _ -> new TreeSet<>())
+                            .add(timestamp)));
+  }
+
+  /**
+   * Makes each supplied part absent that would follow {@code recorded} on a resource, against the
+   * commit order. Only a history that has resumed or imported without the part has such a result.
+   */
+  void removeOvertakenParts(Applied recorded) {
+    if (suppliedWrites.isEmpty()) {
+      return;
+    }
+    List<Effect> effects = PartCodec.decodePart(recorded.getPart().toByteArray());
+    for (int index = 0; index < recorded.getVersionsCount(); index++) {
+      NavigableSet<Long> timestamps = suppliedWrites.get(effects.get(index).resource());
+      if (timestamps != null && recorded.getVersions(index) != 0) {
+        Set<Long> overtaken = timestamps.headSet(recorded.getCommitTimestamp());
+        for (long timestamp : overtaken) {
+          Applied part = suppliedParts.remove(timestamp);
+          if (part != null) {
+            supersededParts.addDecision(part.getDecision());
+            absentParts.put(part.getBranchId(), describePart(group, part));
+          }
+        }
+        overtaken.clear();
       }
     }
   }
@@ -326,7 +446,7 @@ final class LostDecisions {
     if (applied.getVersionsList().contains(0L)) {
       PartialPart partial = partialParts.remove(timestamp);
       long missingCount =
-          (partial == null ? countWrites(applied) : partial.missingEffectCount())
+          (partial == null ? streamWrites(applied).count() : partial.missingEffectCount())
               - applied.getVersionsList().stream().filter(version -> version != 0).count();
       if (missingCount > 0) {
         partialParts.put(timestamp, new PartialPart(applied, missingCount));
@@ -338,7 +458,6 @@ final class LostDecisions {
     DecisionOutcome outcome = verdict.getOutcome();
     report.addOutcome(holder, verdict.getDecision(), outcome);
     highestTimestamp = Math.max(highestTimestamp, outcome.getCommitTimestamp());
-    addAbsentPart(verdict);
   }
 
   private void addAbsentPart(Verdict verdict) {
@@ -359,9 +478,8 @@ final class LostDecisions {
     return config.getGroup(decision.getHome()) == group;
   }
 
-  private static long countWrites(Applied applied) {
+  private static Stream<Effect> streamWrites(Applied applied) {
     return PartCodec.decodePart(applied.getPart().toByteArray()).stream()
-        .filter(effect -> !(effect instanceof Effect.ExpectVersion))
-        .count();
+        .filter(effect -> !(effect instanceof Effect.ExpectVersion));
   }
 }

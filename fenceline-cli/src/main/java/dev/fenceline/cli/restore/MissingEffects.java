@@ -32,30 +32,26 @@ final class MissingEffects {
     Set<DecisionKey> decisions = new LinkedHashSet<>();
     for (WinnerPart part : listMissingParts(group, lost.listAbsentParts())) {
       decisions.add(part.getDecision());
-      report.addMissingEffects(
-          part,
-          part.hasPart()
-              ? "no holder has its effects in group=" + group
-              : "no holder has all of its parts, so it may have had effects in group=" + group);
+      report.addMissingEffects(part, group, describeAbsence(lost, part));
     }
     List<WinnerPart> earlierParts = lost.listEarlierParts();
     RestoreAnswer answer = session.inspectParts(group, earlierParts);
     for (int index = 0; index < earlierParts.size(); index++) {
       if (!answer.getHasPart(index) && !answer.getNeedsNoMark(index)) {
         decisions.add(earlierParts.get(index).getDecision());
-        report.addMissingEffects(earlierParts.get(index), describeEarlierLoss(group));
+        report.addMissingEffects(earlierParts.get(index), group, describeEarlierLoss(group));
       }
     }
     for (WinnerPart commit : lost.listIncompleteBranches()) {
       if (!decisions.contains(commit.getDecision())) {
         report.addMissingEffects(
-            commit, "no holder has one of its parts in another restored group");
+            commit, null, "no holder has one of its parts in another restored group");
       }
     }
     Map<Integer, Set<DecisionKey>> decisionsByGroup = new TreeMap<>(Map.of(group, decisions));
     for (Receipt head : otherHeads.values()) {
       // A group that is still suspended reports its own parts.
-      if (head.getRestoresCount() > 0 && !head.getIsSuspended()) {
+      if (!head.getIsSuspended()) {
         decisionsByGroup.put(
             head.getGroup(), reportRemoteParts(head.getGroup(), lost.listOtherOutcomes()));
       }
@@ -63,7 +59,19 @@ final class MissingEffects {
     return decisionsByGroup;
   }
 
-  /** The acceptance of {@code otherGroup} may have run before these outcomes were known. */
+  private String describeAbsence(LostDecisions lost, WinnerPart part) {
+    if (!part.hasPart()) {
+      return "no holder has all of its parts, so it may have had effects in group=" + group;
+    }
+    return lost.supersededParts.containsPart(part)
+        ? describeEarlierLoss(group)
+        : "no holder has its effects in group=" + group;
+  }
+
+  /**
+   * An earlier acceptance may have run before these outcomes were known: that of {@code
+   * otherGroup}, or one of their home, after which {@code otherGroup} released its reservations.
+   */
   private Set<DecisionKey> reportRemoteParts(int otherGroup, List<Verdict> verdicts)
       throws IOException {
     List<WinnerPart> parts =
@@ -74,12 +82,12 @@ final class MissingEffects {
     Set<DecisionKey> decisions = new LinkedHashSet<>();
     for (WinnerPart part : listMissingParts(otherGroup, parts)) {
       decisions.add(part.getDecision());
-      report.addMissingEffects(part, describeEarlierLoss(otherGroup));
+      report.addMissingEffects(part, otherGroup, describeEarlierLoss(otherGroup));
     }
     return decisions;
   }
 
-  private static String describeEarlierLoss(int partGroup) {
+  static String describeEarlierLoss(int partGroup) {
     return "an earlier restore has lost its effects in group=" + partGroup;
   }
 

@@ -42,7 +42,7 @@ import java.util.stream.IntStream;
  * Commits decisions on an {@link EngineCluster}. Its messages wait until the test delivers them.
  */
 final class Planner {
-  /** A decision's only attempt, and the planner's certificate of its outcome. */
+  /** An attempt, and the planner's certificate of its outcome. */
   static final class Run {
     final ParsedAttempt attempt;
     final List<List<Effect>> branches;
@@ -66,6 +66,7 @@ final class Planner {
 
   final List<Run> runs = new ArrayList<>();
   final List<Message> messages = new ArrayList<>();
+  final Set<DecisionKey> abortedDecisions = new HashSet<>();
   private final EngineCluster cluster;
 
   Planner(EngineCluster cluster) {
@@ -84,12 +85,38 @@ final class Planner {
    * Sends the first requests of a new decision, with certificate format 2 if {@code isParallel}.
    */
   Run startDecision(int homeGroup, boolean isParallel, List<List<Effect>> branches) {
-    Attempt.Builder attempt = Attempt.newBuilder().setIsLast(true);
-    attempt
-        .getDecisionBuilder()
-        .setHome("T01/z" + homeGroup)
-        .setDate(cluster.timeMs / 60_000 * 60)
-        .setName("decision-" + runs.size());
+    DecisionKey decision =
+        DecisionKey.newBuilder()
+            .setHome("T01/z" + homeGroup)
+            .setDate(cluster.timeMs / 60_000 * 60)
+            .setName("decision-" + runs.size())
+            .build();
+    return startAttempt(decision, isParallel, branches);
+  }
+
+  /** Starts another attempt on the decision of {@code run}. */
+  Run retryDecision(Run run, boolean isParallel, List<List<Effect>> branches) {
+    return startAttempt(run.getDecision(), isParallel, branches);
+  }
+
+  /** Returns a copy of {@code run} with the certificate that answers an abort, if there is one. */
+  Run abortDecision(Run run) {
+    Request.Builder request = Request.newBuilder();
+    request.getAbortBuilder().setDecision(run.getDecision());
+    EngineGroup.Reply reply =
+        cluster.executeRequest(run.attempt.homeGroup(), COORDINATOR, request).getFirst();
+    Run abort = new Run(run.attempt, run.branches);
+    if (reply.result().getVerdict().hasOutcome()) {
+      abort.certificate = Optional.of(reply.certificate());
+    }
+    runs.add(abort);
+    abortedDecisions.add(run.getDecision());
+    return abort;
+  }
+
+  private Run startAttempt(DecisionKey decision, boolean isParallel, List<List<Effect>> branches) {
+    int homeGroup = cluster.config.getGroup(decision.getHome());
+    Attempt.Builder attempt = Attempt.newBuilder().setIsLast(true).setDecision(decision);
     Set<Integer> participants = new HashSet<>();
     for (List<Effect> branch : branches) {
       Candidate.Builder candidate = attempt.addCandidatesBuilder();
@@ -208,10 +235,7 @@ final class Planner {
                             run.attempt.getBranchId(index),
                             hasEffects ? run.branches.get(index) : List.of()))
                 .toList();
-        Call.Status status =
-            outcome.getKind() == OutcomeKind.COMMITTED
-                ? Call.Status.COMMITTED
-                : Call.Status.REJECTED;
+        Call.Status status = Call.Status.valueOf(outcome.getKind().name());
         writer.writeCall(
             new Call.Commit(
                 new Call.Span(0, 1, 2),

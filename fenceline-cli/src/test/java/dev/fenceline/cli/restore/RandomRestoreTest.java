@@ -7,6 +7,7 @@ import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -15,6 +16,7 @@ import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.PartReference;
 import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.Result;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -33,7 +35,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Restores random groups from random backups, repeatedly and amid delayed messages. Every decision
- * that any holder knows must keep its outcome, and each missing effect must be reported.
+ * that any holder knows must keep its outcome, and each missing effect must be reported and stay
+ * missing. Only the effects of a decision's winner are applied, in commit order.
  */
 class RandomRestoreTest {
   /** What the planner gives to each acceptance. */
@@ -42,6 +45,8 @@ class RandomRestoreTest {
     SOME_CERTIFICATES,
     ALL_EFFECTS
   }
+
+  private record CommitPart(int group, DecisionKey decision, long timestamp) {}
 
   private static final int ROUND_COUNT = 3;
 
@@ -54,11 +59,18 @@ class RandomRestoreTest {
   /** By group, the first block of a backup that is within retention. */
   private final Map<Integer, Integer> minimumSequences = new HashMap<>();
 
+  /** The parts that an acceptance has marked as missing. */
+  private final Set<CommitPart> missingParts = new HashSet<>();
+
   private SplittableRandom random;
   private Supply supply;
   private int firstRetainedRunIndex;
   private boolean appendsBlockBeforeAcceptance;
   private boolean hasRefusedAcceptances;
+  private boolean hasLateFiles;
+
+  /** An earlier acceptance may have resumed without the certificates of the runs before this. */
+  private int firstBindingRunIndex;
 
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("fenceline.restoreSeedCount", 120));
@@ -79,6 +91,15 @@ class RandomRestoreTest {
     }
     boolean expectsNoLoss = supply == Supply.ALL_EFFECTS;
     for (int round = 0; round < ROUND_COUNT; round++) {
+      if (hasLateFiles) {
+        supply =
+            round == 0
+                ? Supply.values()[random.nextInt(2)]
+                : Supply.values()[1 + random.nextInt(2)];
+        expectsNoLoss = false;
+        firstBindingRunIndex = planner.runs.size();
+        settleUndecidedRuns();
+      }
       runWorkload(random.nextInt(50, 300));
       List<Integer> lostGroups =
           random
@@ -98,6 +119,7 @@ class RandomRestoreTest {
       winners.putAll(collectAppliedWinners());
       checkOutcomes(winners);
       planner.runs.stream().skip(firstRetainedRunIndex).forEach(this::checkEffects);
+      cluster.groups.forEach(this::checkAppliedResults);
       // While another group is suspended, a reservation with an unknown verdict can block a commit.
       expectsNoLoss &= lostGroups.size() == 1;
       if (expectsNoLoss) {
@@ -117,6 +139,36 @@ class RandomRestoreTest {
   void keepsEveryKnownOutcomeAfterRefusedAcceptances(long seed) throws IOException {
     hasRefusedAcceptances = true;
     keepsEveryKnownOutcomeAndReportsEveryMissingEffect(seed);
+  }
+
+  /**
+   * A later acceptance gets files that the first one lacked, whose decisions may have ended anew.
+   */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void appliesNoSupersededEffectFromLateFiles(long seed) throws IOException {
+    hasLateFiles = true;
+    keepsEveryKnownOutcomeAndReportsEveryMissingEffect(seed);
+  }
+
+  /** Aborts or retries some of the decisions that a restore has left undecided. */
+  private void settleUndecidedRuns() {
+    Set<DecisionKey> decisions = new HashSet<>();
+    for (Planner.Run run : planner.runs.stream().skip(firstRetainedRunIndex).toList()) {
+      if (decisions.add(run.getDecision())
+          && readOutcome(run.getDecision()).getKind() == OutcomeKind.OUTCOME_KIND_UNSPECIFIED) {
+        switch (random.nextInt(4)) {
+          case 0 -> planner.abortDecision(run);
+          case 1 -> planner.retryDecision(run, random.nextBoolean(), run.branches);
+          case 2 -> planner.retryDecision(run, random.nextBoolean(), List.of(createBranch()));
+          default -> {}
+        }
+      }
+    }
+  }
+
+  private DecisionOutcome readOutcome(DecisionKey decision) {
+    return cluster.groups.get(cluster.config.getGroup(decision.getHome())).readOutcome(decision);
   }
 
   /** One decision in 8 stalls, so that later commits wait in queues and in the backlog. */
@@ -208,7 +260,8 @@ class RandomRestoreTest {
       addWinners(group.blocks, true, winners);
       addWinners(cluster.records.get(group.group), !cluster.isLegacyRecord(group.group), winners);
     }
-    listSavedRuns()
+    listSavedRuns().stream()
+        .filter(run -> planner.runs.indexOf(run) >= firstBindingRunIndex)
         .forEach(
             run ->
                 winners.put(
@@ -247,8 +300,48 @@ class RandomRestoreTest {
             cluster.groups.get(run.attempt.homeGroup()).readOutcome(run.getDecision());
         assertThat(outcome.getKind())
             .as("%s", run.attempt.attempt())
-            .isEqualTo(branchId.isEmpty() ? OutcomeKind.REJECTED : OutcomeKind.COMMITTED);
-        assertThat(outcome.getBranchId()).isEqualTo(branchId);
+            .isIn(
+                branchId.isEmpty()
+                    ? listNegativeOutcomes(run.getDecision())
+                    : List.of(OutcomeKind.COMMITTED));
+        assertThat(outcome.getBranchId()).as(run.getDecision().getName()).isEqualTo(branchId);
+      }
+    }
+  }
+
+  private List<OutcomeKind> listNegativeOutcomes(DecisionKey decision) {
+    return planner.abortedDecisions.contains(decision)
+        ? List.of(OutcomeKind.REJECTED, OutcomeKind.ABORTED)
+        : List.of(OutcomeKind.REJECTED);
+  }
+
+  private void checkAppliedResults(EngineGroup group) {
+    Map<String, Long> lastTimestamps = new HashMap<>();
+    for (Result result :
+        EngineGroup.streamResults(group.blocks).filter(Result::hasApplied).toList()) {
+      Applied applied = result.getApplied();
+      DecisionKey decision = applied.getDecision();
+      long timestamp = applied.getCommitTimestamp();
+      String description = "%s in group=%d".formatted(decision.getName(), group.group);
+      assertThat(missingParts)
+          .as("%s was missing", description)
+          .doesNotContain(new CommitPart(group.group, decision, timestamp));
+      if (planner.runs.stream()
+          .limit(firstRetainedRunIndex)
+          .noneMatch(run -> run.getDecision().equals(decision))) {
+        DecisionOutcome outcome = readOutcome(decision);
+        assertThat(outcome.getBranchId()).as(description).isEqualTo(applied.getBranchId());
+        assertThat(outcome.getCommitTimestamp()).as(description).isEqualTo(timestamp);
+      }
+      List<Effect> effects = PartCodec.decodePart(applied.getPart().toByteArray());
+      for (int index = 0; index < effects.size(); index++) {
+        if (applied.getVersions(index) != 0) {
+          String resource = effects.get(index).resource();
+          assertThat(timestamp)
+              .as("the commit order of %s", description)
+              .isGreaterThanOrEqualTo(lastTimestamps.getOrDefault(resource, 0L));
+          lastTimestamps.put(resource, timestamp);
+        }
       }
     }
   }
@@ -256,7 +349,8 @@ class RandomRestoreTest {
   private void checkEffects(Planner.Run run) {
     DecisionKey decision = run.getDecision();
     DecisionOutcome outcome = cluster.groups.get(run.attempt.homeGroup()).readOutcome(decision);
-    if (outcome.getKind() != OutcomeKind.COMMITTED) {
+    if (outcome.getKind() != OutcomeKind.COMMITTED
+        || (hasLateFiles && !run.attempt.branchIds().contains(outcome.getBranchId()))) {
       return;
     }
     Candidate branch =
@@ -270,6 +364,9 @@ class RandomRestoreTest {
       if (appliedCount < effectCount) {
         assertThat(reportedNames).as(description).contains(decision.getName());
         Answer answer = group.readAnswer(Query.newBuilder().setAppliedEffects(decision));
+        if (answer.getRefusal().getCode() == ErrorCode.EFFECTS_LOST) {
+          missingParts.add(new CommitPart(group.group, decision, outcome.getCommitTimestamp()));
+        }
         // The home cannot tell which other group had a part that no holder names.
         // A client infers that loss from the outcome.
         boolean isInferred =

@@ -1,0 +1,258 @@
+package dev.fenceline.cli.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.BlockResults;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.Query;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An acceptance applies no effect that an earlier one has resumed without. */
+class RepeatedRestoreTest {
+  @TempDir Path directory;
+
+  private final EngineCluster cluster = new EngineCluster();
+  private final Planner planner = new Planner(cluster);
+
+  /** Either the record or the first report shows the missing part, and no later commit does. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAPartMissingAlthoughALaterHistorySuppliesIt(boolean isRecorded) throws IOException {
+    List<Planner.Run> runs =
+        List.of(
+            planner.commitEffects(0, false, Planner.createLine(0)),
+            planner.commitEffects(1, false, Planner.createLease(0, 0)));
+    restoreGroup(0);
+    assertThat(acceptRestore(0, planner.writeHistory(directory, runs, false))).hasSize(2);
+    if (isRecorded) {
+      cluster.recordBlocks(0);
+      replaceDirectory();
+    }
+
+    restoreGroup(0);
+    assertThat(acceptRestore(0, planner.writeHistory(directory, runs, true))).hasSize(2);
+    runs.forEach(run -> assertMissing(0, run));
+  }
+
+  @Test
+  void keepsAnInfeasiblePartMissingAlthoughItHasBecomeFeasible() throws IOException {
+    planner.commitEffects(0, false, Planner.createLease(0, 0));
+    Planner.Run release =
+        planner.commitEffects(0, false, new Effect.ReleaseLease("T01/z0/berth", 0, "vessel"));
+    List<String> files = planner.writeHistory(directory, List.of(release), true);
+    restoreGroup(0);
+    assertThat(acceptRestore(0, files)).hasSize(1);
+    planner.commitEffects(0, false, Planner.createLease(0, 0));
+    cluster.recordBlocks(0);
+
+    restoreGroup(0);
+    assertThat(acceptRestore(0, files)).hasSize(1);
+    assertMissing(0, release);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appliesNoEffectOfADecisionThatWasAbortedSince(boolean isRecorded) throws IOException {
+    Planner.Run run = planner.commitEffects(0, false, Planner.createLine(0));
+    restoreGroup(0);
+    acceptRestore(0, List.of());
+    Planner.Run abort = planner.abortDecision(run);
+    if (isRecorded) {
+      cluster.recordBlocks(0);
+    }
+
+    restoreGroup(0);
+    List<Planner.Run> saved = isRecorded ? List.of(run) : List.of(run, abort);
+    assertThat(acceptRestore(0, planner.writeHistory(directory, saved, true))).isEmpty();
+    assertThat(cluster.groups.get(0).readOutcome(run.getDecision()).getKind())
+        .isEqualTo(OutcomeKind.ABORTED);
+    assertUnapplied(0, run);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appliesNoEffectOfACommitThatAnotherHomeHasLost(boolean isHomeSuspended) throws IOException {
+    Planner.Run run = planner.commitEffects(1, false, Planner.createLine(0));
+    restoreGroup(0);
+    restoreGroup(1);
+    acceptRestore(0, List.of());
+    acceptRestore(1, List.of());
+    planner.abortDecision(run);
+    cluster.recordBlocks(1);
+
+    restoreGroup(0);
+    if (isHomeSuspended) {
+      restoreGroup(1);
+    }
+    assertThat(acceptRestore(0, planner.writeHistory(directory, List.of(run), true))).isEmpty();
+    assertUnapplied(0, run);
+  }
+
+  @Test
+  void appliesNoEffectOfACommitThatItsHomeHasResumedWithout() throws IOException {
+    Planner.Run run = planner.commitEffects(1, false, Planner.createLine(0));
+    restoreGroup(0);
+    restoreGroup(1);
+    acceptRestore(1, List.of());
+
+    assertThat(acceptRestore(0, planner.writeHistory(directory, List.of(run), true))).isEmpty();
+    assertUnapplied(0, run);
+  }
+
+  @Test
+  void appliesNoEffectByAVoteThatAnEarlierAcceptanceHasVoided() throws IOException {
+    Planner.Run run = planner.startDecision(1, true, List.of(List.of(Planner.createLine(0))));
+    planner.deliverMessages(message -> !message.request().hasCertifiedResults());
+    restoreGroup(0);
+    acceptRestore(0, List.of());
+    planner.resolveReservations();
+
+    restoreGroup(0);
+    cluster.restoreGroup(cluster.groups.get(1), cluster.groups.get(1).blocks.size());
+    acceptRestore(0, planner.writeHistory(directory, List.of(run), true));
+    assertUnapplied(0, run);
+  }
+
+  @Test
+  void keepsAnAbortThatFollowsVoidedVotesInTheSameEpoch() throws IOException {
+    Planner.Run run = planner.startDecision(1, true, List.of(List.of(Planner.createLine(0))));
+    planner.deliverMessages(message -> !message.request().hasCertifiedResults());
+    restoreGroup(0);
+    acceptRestore(0, List.of());
+    planner.resolveReservations();
+    Planner.Run abort = planner.abortDecision(run);
+
+    restoreGroup(1);
+    acceptRestore(1, planner.writeHistory(directory, List.of(run, abort), true));
+    assertThat(cluster.groups.get(1).readOutcome(run.getDecision()).getKind())
+        .isEqualTo(OutcomeKind.ABORTED);
+  }
+
+  /** The participant's backup holds a reservation that its lost blocks had released. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appliesNoReservationAfterALaterCommit(boolean acceptsHomeFirst) throws IOException {
+    Planner.Run run = planner.startDecision(1, false, List.of(List.of(Planner.createLease(0, 0))));
+    planner.deliverMessages(message -> !message.request().hasCertifiedResults());
+    restoreGroup(1);
+    acceptRestore(1, List.of());
+    planner.resolveReservations();
+    planner.commitEffects(0, false, Planner.createLease(0, 1));
+    cluster.recordBlocks(0);
+
+    cluster.restoreGroup(cluster.groups.get(0), 1);
+    restoreGroup(1);
+    List<String> files = planner.writeHistory(directory, List.of(run), true);
+    acceptRestore(acceptsHomeFirst ? 1 : 0, files);
+    assertThat(acceptRestore(acceptsHomeFirst ? 0 : 1, files)).hasSize(1);
+    planner.resolveReservations();
+    assertMissing(0, run);
+  }
+
+  @Test
+  void keepsTheWinnerThatAnotherGroupHasAppliedSince() throws IOException {
+    Planner.Run run = planner.commitEffects(0, false, Planner.createLine(0));
+    restoreGroup(0);
+    acceptRestore(0, List.of());
+    Planner.Run retry = planner.retryDecision(run, false, List.of(List.of(Planner.createLine(1))));
+    planner.deliverMessages(_ -> true);
+
+    restoreGroup(0);
+    acceptRestore(0, planner.writeHistory(directory, List.of(run), true));
+    assertThat(cluster.groups.get(0).readOutcome(run.getDecision()).getBranchId())
+        .isEqualTo(retry.attempt.getBranchId(0));
+    assertUnapplied(0, run);
+  }
+
+  @Test
+  void reportsEveryPartOfACommitThatTheFirstAcceptanceDidNotKnow() throws IOException {
+    Planner.Run run =
+        planner.startDecision(
+            0, false, List.of(List.of(Planner.createLine(0), Planner.createLine(1))));
+    planner.deliverMessages(message -> !message.request().hasCertifiedResults());
+    restoreGroup(0);
+    acceptRestore(0, List.of());
+    planner.resolveReservations();
+    cluster.recordBlocks(0);
+
+    restoreGroup(0);
+    assertThat(acceptRestore(0, planner.writeHistory(directory, List.of(run), true))).hasSize(1);
+    assertMissing(0, run);
+    assertMissing(1, run);
+  }
+
+  @Test
+  void appliesNoPartAfterALaterCommitOfAPartlyRecordedImport() throws IOException {
+    Planner.Run earlier = planner.commitEffects(0, false, Planner.createLine(0));
+    Planner.Run later = planner.commitEffects(0, false, Planner.createLine(0));
+    restoreGroup(0);
+    acceptRestore(0, planner.writeHistory(directory, List.of(later), true));
+    List<BlockResults> blocks = cluster.groups.get(0).blocks;
+    int appliedIndex =
+        IntStream.range(0, blocks.size())
+            .filter(
+                index ->
+                    EngineGroup.streamResults(List.of(blocks.get(index)))
+                        .anyMatch(result -> result.hasApplied()))
+            .findFirst()
+            .orElseThrow();
+    cluster.records.put(0, blocks.subList(0, appliedIndex + 1));
+
+    restoreGroup(0);
+    assertThat(acceptRestore(0, planner.writeHistory(directory, List.of(earlier, later), true)))
+        .containsExactly(earlier.getDecision().getName());
+    assertMissing(0, earlier);
+  }
+
+  @Test
+  void importsAPartThatOnlyARefusedAcceptanceHasReportedAsMissing() throws IOException {
+    List<Planner.Run> runs = List.of(planner.commitEffects(0, false, Planner.createLine(0)));
+    restoreGroup(0);
+    cluster.isStepLost = (group, _) -> group == 2;
+    EngineCluster.Acceptance refused =
+        cluster.acceptRestore(0, directory, planner.writeHistory(directory, runs, false));
+    assertThat(refused.hasResumed()).isFalse();
+    assertThat(refused.missingNames()).hasSize(1);
+    cluster.isStepLost = (_, _) -> false;
+
+    restoreGroup(0);
+    assertThat(acceptRestore(0, planner.writeHistory(directory, runs, true))).isEmpty();
+  }
+
+  private void replaceDirectory() throws IOException {
+    directory = Files.createTempDirectory(directory, "operator");
+  }
+
+  private void restoreGroup(int group) {
+    cluster.restoreGroup(cluster.groups.get(group), 0);
+  }
+
+  /** Returns the names of the decisions with missing effects. */
+  private Set<String> acceptRestore(int group, List<String> files) throws IOException {
+    EngineCluster.Acceptance acceptance = cluster.acceptRestore(group, directory, files);
+    assertThat(acceptance.hasResumed()).as(acceptance.summary()).isTrue();
+    return acceptance.missingNames();
+  }
+
+  private void assertMissing(int group, Planner.Run run) {
+    Query.Builder query = Query.newBuilder().setAppliedEffects(run.getDecision());
+    assertThat(cluster.groups.get(group).readAnswer(query).getRefusal().getCode())
+        .isEqualTo(ErrorCode.EFFECTS_LOST);
+  }
+
+  private void assertUnapplied(int group, Planner.Run run) {
+    assertThat(EngineGroup.streamResults(cluster.groups.get(group).blocks))
+        .noneMatch(result -> result.getApplied().getDecision().equals(run.getDecision()));
+  }
+}
