@@ -8,4 +8,7 @@ Left open by [the fix for releases](bug-review-231-homoglyph-only-refused-at-cre
 
 **Test.** `AmbiguousInputTest.neitherRejectsNorFallsBackIfAnExpectedVersionHasAMissingAmbiguousResource` and `continuesAfterAVersionMismatchOfAStoredAmbiguousResource`.
 
+A model-run tester of the API also got an empty history of such a missing resource from version 2. The client now reads the resource after an empty later page, which
+`failsALaterHistoryPageOnlyOfAMissingResourceWithAHomoglyph` tests.
+
 **Cost.** A failed branch that expects a version of such a stored resource takes one more read and attempt.

@@ -97,6 +97,10 @@ test("parses 64-bit integers exactly, and rejects a duplicate key", () => {
   assert.throws(() => parseJson('{"outcome":"ABORTED","outcome":"COMMITTED"}'), /duplicate key/);
 });
 
+test("takes no object for an integer", () => {
+  assert.deepEqual(parseJson('{"epoch":{"digits":"0"}}'), { epoch: { digits: "0" } });
+});
+
 test("rejects every change of one bit", () => {
   const certificate = vectors.valid.committed;
   for (let bit = 0; bit < Buffer.byteLength(certificate.bytes, "base64") * 8; bit++) {

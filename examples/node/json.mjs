@@ -1,3 +1,8 @@
+import { randomUUID } from "node:crypto";
+
+/** The key of an object that wraps a large integer. No input can have it. */
+const DIGITS_KEY = randomUUID();
+
 const TOKEN = /"(?:[^"\\]|\\.)*"|[-+.\deE]+|:/g;
 
 /**
@@ -19,12 +24,12 @@ export function parseJson(text) {
   }
   // Node.js 20 gives a reviver no access to the digits, so they are wrapped in an object first.
   const wrappedText = text.replace(TOKEN, (token) =>
-    /^-?\d{16,}$/.test(token) ? `{"digits":"${token}"}` : token,
+    /^-?\d{16,}$/.test(token) ? `{"${DIGITS_KEY}":"${token}"}` : token,
   );
   return JSON.parse(wrappedText, (_, value) => {
     if (typeof value !== "object" || value === null) return value;
-    return Object.keys(value).join() === "digits"
-      ? narrowInteger(BigInt(value.digits))
+    return Object.keys(value).join() === DIGITS_KEY
+      ? narrowInteger(BigInt(value[DIGITS_KEY]))
       : mergeExactForms(value);
   });
 }

@@ -113,9 +113,10 @@ final class Attempts {
               .setIsVoteSkipped(group != decision.homeGroup && !selection.needsVote(group))
               .addAllLeaseOrigins(decision.leaseOrigins.getOrDefault(group, List.of()))
               .setExpiryMs(
-                  session.view.getGroupClockMs()
-                      + lifetimeMs
-                      - decision.expiryCorrections.getCorrectionMs(group)));
+                  decision.expiryCorrections.correctExpiryMs(
+                      group,
+                      session.view.getGroupClockMs() + lifetimeMs,
+                      builder.getFencesList())));
       if (selection.needsVote(group)) {
         participants.add(session);
       }

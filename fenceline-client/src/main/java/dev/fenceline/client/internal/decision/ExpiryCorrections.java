@@ -19,13 +19,22 @@ final class ExpiryCorrections {
 
   private final Map<Integer, Long> correctionsMs = new HashMap<>();
 
-  long getCorrectionMs(int group) {
-    return correctionsMs.getOrDefault(group, 0L);
+  /** Set once a release has named an expiry that several groups had. */
+  private boolean needsDistinctExpiries;
+
+  /** Returns the expiry for {@code group}, given the attempt's {@code earlierFences}. */
+  long correctExpiryMs(int group, long expiryMs, List<GroupFence> earlierFences) {
+    long correctedMs = expiryMs - correctionsMs.getOrDefault(group, 0L);
+    while (needsDistinctExpiries && !listGroups(earlierFences, correctedMs).isEmpty()) {
+      correctedMs++;
+    }
+    return correctedMs;
   }
 
   /**
    * Returns whether one of {@code fences} was released for an expiry beyond the cap. Its group's
-   * next expiry is then {@code marginMs} below the cap.
+   * next expiry is then {@code marginMs} below the cap. The release names no group, so equal
+   * expiries are first made distinct.
    */
   boolean recordExcess(Release release, List<GroupFence> fences, long marginMs) {
     Matcher matcher = EXCESS_MESSAGE.matcher(release.getMessage());
@@ -34,14 +43,19 @@ final class ExpiryCorrections {
     }
     long expiryMs = Long.parseLong(matcher.group(1));
     long excessMs = expiryMs - Long.parseLong(matcher.group(2));
-    boolean isKnownFence = false;
-    for (GroupFence fence : fences) {
-      if (fence.getExpiryMs() == expiryMs) {
-        correctionsMs.merge(fence.getGroup(), excessMs + marginMs, Long::sum);
-        isKnownFence = true;
-      }
+    List<Integer> groups = listGroups(fences, expiryMs);
+    if (groups.size() == 1) {
+      correctionsMs.merge(groups.get(0), excessMs + marginMs, Long::sum);
     }
-    return isKnownFence;
+    needsDistinctExpiries |= groups.size() > 1;
+    return !groups.isEmpty();
+  }
+
+  private static List<Integer> listGroups(List<GroupFence> fences, long expiryMs) {
+    return fences.stream()
+        .filter(fence -> fence.getExpiryMs() == expiryMs)
+        .map(GroupFence::getGroup)
+        .toList();
   }
 
   /** Call it after an expiry, since another leader may have a later clock. */

@@ -120,7 +120,16 @@ public final class Queries {
                   answer.getHasMore(),
                   answer.getPrunedVersion(),
                   result.certificate());
-            });
+            })
+        .thenCompose(
+            page ->
+                fromVersion > 1
+                        && page.entries().isEmpty()
+                        && InputRules.describeMissingResource(resource).isPresent()
+                    // A later page is empty for a stored resource too. This read fails for a
+                    // missing one.
+                    ? readResource(resource, new TimeWindow(0, 1), 1).thenApply(state -> page)
+                    : CompletableFuture.completedFuture(page));
   }
 
   /** Reads an outcome without its certificate, which saves a round through the log. */

@@ -17,6 +17,7 @@ import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.FailureReason;
+import dev.fenceline.protocol.wire.HistoryAnswer;
 import dev.fenceline.protocol.wire.OutcomeAnswer;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import java.time.Duration;
@@ -220,6 +221,21 @@ final class AmbiguousInputTest extends ScriptedTestBase {
 
     assertThat(getAttempt(home.takeBatch()).attempt().getIsLast()).isTrue();
     assertThat(outcome).isNotDone();
+  }
+
+  @Test
+  void failsALaterHistoryPageOnlyOfAMissingResourceWithAHomoglyph() {
+    var missing = client.readHistory(HOMOGLYPH_BERTH, 2, 10);
+    home.answerReads(
+        Answer.newBuilder().setHistory(HistoryAnswer.getDefaultInstance()), 0, 1, 2, 3, 4, 5, 6);
+    assertThat(missing).isNotDone();
+    assertEmptyAnswerFails(missing, "U+0435");
+
+    var stored = client.readHistory(HOMOGLYPH_BERTH, 2, 10);
+    home.answerReads(
+        Answer.newBuilder().setHistory(HistoryAnswer.getDefaultInstance()), 0, 1, 2, 3, 4, 5, 6);
+    answerLeaseRead("holder");
+    assertThat(getResult(stored).entries()).isEmpty();
   }
 
   private void answerLeaseRead(String holder) {

@@ -289,6 +289,39 @@ final class CommitTest extends ScriptedTestBase {
     assertThat(getFailureCode(outcome).name()).isEqualTo(code.name());
   }
 
+  /** The groups' clocks are equal, and only the home's leader is far behind. */
+  @Test
+  void shortensOnlyTheExpiryThatExceedsItsCap() {
+    home.clockMs = 100_000;
+    remote.clockMs = home.clockMs;
+    var outcome = startCommit(createBranch("a", 0, 1));
+    long maximumMs = home.clockMs - 1_000;
+    for (int count = 0; count < 3 && !outcome.isDone(); count++) {
+      ParsedBatch reserve =
+          remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.RESERVED));
+      assertThat(getAttempt(reserve).findFence(1).getExpiryMs()).isGreaterThan(remote.clockMs);
+      home.answerBatch(
+          attempt -> {
+            long expiryMs = attempt.findFence(0).getExpiryMs();
+            if (expiryMs <= maximumMs) {
+              return createCommitted(attempt, 0);
+            }
+            Result.Builder result =
+                createReleased(attempt, ReleaseReason.INVALID_ATTEMPT).toBuilder();
+            result
+                .getVerdictBuilder()
+                .getReleaseBuilder()
+                .setMessage("expiry_ms=" + expiryMs + " exceeds the maximum " + maximumMs);
+            return result.build();
+          });
+      cluster.scheduler.advance(60);
+      home.acknowledge(QUORUM);
+      remote.acknowledge(QUORUM);
+    }
+
+    assertThat(getResult(outcome)).isInstanceOf(Outcome.Committed.class);
+  }
+
   @Test
   void movesToTheNewLeaderWithoutATimeout() {
     var outcome = startCommit(createBranch("a", 0));
