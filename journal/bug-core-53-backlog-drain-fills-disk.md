@@ -18,11 +18,26 @@ which was [a bug](bug-core-91-restart-inflates-drain-estimate.md).
 **Limit.** The space is only accounted for. If another program takes it, or an earlier release admitted the backlog, the drain can still fill the disk.
 The replica then exits without acknowledging the write, as documented.
 
-**Still open.** A model-run fixer asked whether the replica's own work can take that space, and it can. A compaction copies the live values in the oldest quarter of the blob files before it deletes anything, whatever the free space.
-With 44 MiB of such values and a minimum of 4 MiB, one wrote 8.5 MB: `RocksStateStoreTest.compactsWithinTheMinimumFreeSpace` is expected to fail. By proportion, the default of 1 GiB is too little
-from about 4 GiB of lease pages and backlog rows; that size was not run. So a replica can exit with `ENOSPC` before it has answered `DISK_FULL`, with or without a drain. No confirmed data is lost.
+## Compactions
 
-Two fixes were rejected on paper. Counting all blob files as needed space is a true bound, but refuses commits on disks that are far from full. Pausing the garbage collection on a nearly full disk keeps it from ever freeing the space.
-Lowering the collection's age cutoff with the free space looks sound, but does not bound the tables that a compaction rewrites, and was not built.
+A model-run fixer asked whether the replica's own work can take that space, and it could. A compaction copied the live values in the oldest quarter of the blob files before it deleted anything, whatever the free space.
+With 44 MiB of such values and a minimum of 4 MiB, one wrote 8.5 MB. So a replica could exit with `ENOSPC` before it had answered `DISK_FULL`, with or without a drain. No confirmed data was lost.
+
+**Fix.** Before each flush, `BlobCollection` lowers RocksDB's age cutoff to the number of files whose live values fit in half of the available space, counting the largest files. A database opens with a cutoff of 0.
+Admission is unchanged. Counting all blob files as needed space was rejected on paper, because it refuses commits on disks that are far from full.
+
+**Tests.** `BlobCollectionTest` and `RocksStateStoreTest.copiesNoBlobsWithoutAvailableSpace` fail without the fix. They replace `compactsWithinTheMinimumFreeSpace`, which required the bound on a disk with ample space too.
+A process with only the store wrote 4 KiB values to a tmpfs, with a minimum of 16 MiB. No whole replica was run for this.
+
+| workload | tmpfs | before | after |
+| --- | --- | --- | --- |
+| new keys | 5 sizes from 300 to 500 MiB | `ENOSPC` in all 5 | nearly full in all 5, with no failed write |
+| overwrites of 40,000 keys | 240 MiB | `ENOSPC` | nearly full, with no failed write |
+| the same | 280 and 320 MiB | completed, with 53 and 92 MiB free | completed, with 34 and 73 MiB free |
+
+**Cost.** Garbage is collected more slowly on a disk with little room. No value is copied while one file's live values exceed half of the available space, which takes less than about 512 MiB. Files without live values are still deleted.
+
+**Still open.** Nothing bounds the tables that a compaction rewrites: `RocksStateStoreTest.compactsTablesWithinTheMinimumFreeSpace` is expected to fail. From the options, those are usually 12 tables of level 0, of up to 48 MiB each, and the next level.
+Postponing that compaction was rejected on paper, since RocksDB stops all writes at 48 tables, settlements included.
 
 The scripts of the runs on processes, for this bug and for [review/250](bug-review-250-snapshot-download-fills-disk.md), are lost, so they were not rerun on the final code.

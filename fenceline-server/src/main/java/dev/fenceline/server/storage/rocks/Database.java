@@ -41,6 +41,7 @@ final class Database {
   private final DBOptions databaseOptions;
   private final RocksDB rocks;
   private final List<ColumnFamilyHandle> families = new ArrayList<>();
+  private final BlobCollection blobCollection;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final ReadOptions latestRows = new ReadOptions();
   private final AtomicInteger referenceCount = new AtomicInteger(1);
@@ -54,6 +55,7 @@ final class Database {
     this.path = path;
     databaseOptions = options.createDatabaseOptions(isNew);
     rocks = RocksDB.open(databaseOptions, path.toString(), options.listColumnFamilies(), families);
+    blobCollection = new BlobCollection(rocks, families.getFirst());
   }
 
   Path getPath() {
@@ -139,6 +141,15 @@ final class Database {
   synchronized void flushRows() {
     flushMemtables();
     unflushedBytes = 0;
+  }
+
+  /** Limits the blob values that a later compaction copies. Until the first call it copies none. */
+  synchronized void limitBlobCollection(long maxByteCount) {
+    try {
+      blobCollection.limitOutputBytes(maxByteCount);
+    } catch (RocksDBException exception) {
+      throw reportFailure("configure", exception);
+    }
   }
 
   /** Creates a database at {@code target} that shares this one's files through hard links. */

@@ -68,6 +68,8 @@ final class RocksOptions implements AutoCloseable {
             .setEnableBlobFiles(true)
             .setMinBlobSize(MIN_STATE_BLOB_BYTES)
             .setEnableBlobGarbageCollection(true)
+            // A compaction starts with the database, before BlobCollection has checked the space.
+            .setBlobGarbageCollectionAgeCutoff(0)
             .setBlobGarbageCollectionForceThreshold(0.5);
     // Values go to blob files, which compaction never rewrites: pruning empties them in order.
     outboxOptions =

@@ -77,7 +77,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   private double flushShare;
   private long lastFlushNanos = System.nanoTime();
   private long freeSpaceDeadlineNanos = System.nanoTime();
-  private long pendingWriteBytes;
+  private volatile long pendingWriteBytes;
   private boolean isNearlyFull;
 
   private RocksStateStore(
@@ -340,6 +340,8 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
 
   private void flushDatabase() {
     flushShare = 1;
+    // A flush can start a compaction. The other half is for its tables and for concurrent writes.
+    database.limitBlobCollection(getAvailableDiskBytes() / 2);
     database.flushRows();
     durableSequence = writtenSequence;
     lastFlushNanos = System.nanoTime();

@@ -37,6 +37,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RocksStateStoreTest {
   private static final long NO_TIMED_FLUSH = Long.MAX_VALUE;
+  private static final long MIN_FREE_BYTES = 4 << 20;
   private static final byte[] SPACES = {1, StateReader.OUTBOX_SPACE, StateReader.PROOF_SPACE};
 
   @TempDir Path path;
@@ -279,40 +280,58 @@ class RocksStateStoreTest {
     }
   }
 
-  /** A compaction deletes its input only when its output is complete. */
+  @Test
+  void copiesNoBlobsWithoutAvailableSpace() throws IOException {
+    assertThat(measureCompactionOutputBytes(Long.MAX_VALUE / 2, 4096, ".blob")).isZero();
+  }
+
+  @Test
+  void copiesTheOldestQuarterOfTheBlobFilesWithAmpleSpace() throws IOException {
+    assertThat(measureCompactionOutputBytes(0, 4096, ".blob")).isBetween(8L << 20, 9L << 20);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "A compaction copies the oldest quarter of the blob files, whatever the free space",
+      value = "A compaction rewrites its tables, whatever the free space",
       withExceptions = AssertionError.class)
-  void compactsWithinTheMinimumFreeSpace() throws IOException {
-    long minFreeBytes = 4 << 20;
-    var options = new RocksStateStore.Options(1 << 20, NO_TIMED_FLUSH, minFreeBytes, 1, 0, 1 << 30);
+  void compactsTablesWithinTheMinimumFreeSpace() throws IOException {
+    assertThat(measureCompactionOutputBytes(Long.MAX_VALUE / 2, 1000, ".sst"))
+        .isLessThanOrEqualTo(MIN_FREE_BYTES);
+  }
+
+  /** A compaction deletes its input only when its output is complete. */
+  private long measureCompactionOutputBytes(long pendingWriteBytes, int valueBytes, String suffix)
+      throws IOException {
+    var options =
+        new RocksStateStore.Options(1 << 20, NO_TIMED_FLUSH, MIN_FREE_BYTES, 1, 0, 1 << 30);
     try (RocksStateStore store =
         RocksStateStore.open(data, options, fixture, fixture.failures::add)) {
       for (int sequence = 1; sequence <= 11; sequence++) {
         Checkpoint checkpoint = new Checkpoint(sequence);
         for (int index = 0; index < 1024; index++) {
           byte[] key = StateReader.createSequenceKey((byte) 1, 16L * index + sequence);
-          checkpoint.addChange(writer -> writer.put(key, new byte[4096]));
+          checkpoint.addChange(writer -> writer.put(key, new byte[valueBytes]));
         }
         store.storeCheckpoint(checkpoint, StateStore.View::close);
         store.flushCheckpoints();
       }
       List<Path> inputTables = findFiles(path, ".sst");
-      List<Path> inputBlobs = findFiles(path, ".blob");
+      List<Path> inputFiles = findFiles(path, suffix);
 
       // The twelfth table starts a compaction.
+      store.setPendingWriteBytes(pendingWriteBytes);
       store.storeCheckpoint(new Checkpoint(12), StateStore.View::close);
       store.flushCheckpoints();
       fixture.runUntil(() -> inputTables.stream().noneMatch(Files::exists));
 
       long outputBytes = 0;
       for (String name :
-          Objects.requireNonNull(inputBlobs.getFirst().getParent().toFile().list())) {
-        Path file = inputBlobs.getFirst().resolveSibling(name);
-        outputBytes += name.endsWith(".blob") && !inputBlobs.contains(file) ? Files.size(file) : 0;
+          Objects.requireNonNull(inputFiles.getFirst().getParent().toFile().list())) {
+        Path file = inputFiles.getFirst().resolveSibling(name);
+        outputBytes +=
+            name.endsWith(suffix) && !inputFiles.contains(file) ? file.toFile().length() : 0;
       }
-      assertThat(outputBytes).isLessThanOrEqualTo(minFreeBytes);
+      return outputBytes;
     }
   }
 
