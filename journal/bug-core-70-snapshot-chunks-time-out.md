@@ -24,7 +24,6 @@ A pin requires 0.5 Mbit/s for its first 128 MiB.
 The other 17.5 MB were not identified then; see the remainders below.
 
 **Cost.** Two snapshot messages in wire version 3. A liar can delay a chunk by up to 30 s on a slow link, delay the restart of a stalled download to 60 s, and hold a pin for up to 34 minutes longer.
-From the code, a snapshot above about 290 MB still loses its pins at 1 Mbit/s while the group commits. Without that bound, a liar could make its peers keep their logs for many hours.
 
 **Regression.** A probe with an unknown `content` stopped its recipient. `ReplicaInputTest` and `GeneratedFrameTest` found that, and such a probe is now ignored.
 
@@ -42,5 +41,10 @@ which each peer repeats every 2 ticks, with a commit proof and an epoch proof. F
 **Old probes caused a snapshot.** `BlockFetcher` counted a probe that was answered as discarded until that source was asked again, also in a later catch-up. It now counts only while the replica lacks blocks that the source had then.
 `FaultySourceTests.requestsNoSnapshotForTheDiscardedBlocksOfAnEarlierCatchUp` failed before.
 
-**Open: large snapshots.** `SlowLinkTest.keepsAPinFor256MiBAt1Mbit` passes, and `keepsAPinFor512MiBAt1Mbit` is expected to fail. A source cannot tell a slow link from a liar. At 0.5 Mbit/s throughout, a liar could pin
-a state of 170 GB for a month, and so fill its peers' disks up to `DISK_FULL` again and again. A sound fix bounds a pin by the bytes that it retains instead of by time, which neither the log nor the store reports for a pin.
+**Large snapshots lost their pins.** Above about 290 MB, a recipient at 1 Mbit/s fell below the minimum rate, which keeps a liar from filling its peers' disks. A source cannot tell a slow link from a liar, so it now bounds what the pin costs.
+The minimum stays at 0.5 Mbit/s while the source has `min_free_disk_bytes` more than half its initial free space, and the pin holds at most 100,000 blocks. Otherwise the earlier deadline applies, also to the catch-up.
+`SlowLinkTest.keepsAPinFor512MiBAt1Mbit` failed before. A simulated download of 367 MB at 1 Mbit/s, run once each way, finished only with the fix. No process was run, since the old deadline is over 36 minutes away.
+The cost is that a liar can hold up to half of a source's free space for longer.
+
+**Open: large snapshots of a busy group.** The log's index has an entry on the heap for each retained block, an estimated 260 bytes, so free disk space alone is no sound bound.
+A transfer that outlasts both the earlier deadline and 100,000 blocks still loses its pins: for 512 MiB at 1 Mbit/s, from 24 blocks a second. `SlowLinkTest.keepsAPinFor512MiBAt1MbitInABusyGroup` is expected to fail. A fix needs that index on disk.

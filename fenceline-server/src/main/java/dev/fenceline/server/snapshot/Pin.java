@@ -31,6 +31,10 @@ final class Pin {
   private final long startNanos;
   private final LinkedHashSet<ByteString> queuedChunkKeys = new LinkedHashSet<>();
   private long deadlineNanos;
+
+  /** The deadline if every byte had {@link #INITIAL_NANOS_PER_BYTE}. */
+  private long extendedDeadlineNanos;
+
   private long lastRequestNanos;
   private long executedSequence;
   private long creditedByteCount;
@@ -46,6 +50,7 @@ final class Pin {
     startNanos = nowNanos;
     lastRequestNanos = nowNanos;
     deadlineNanos = nowNanos + IDLE_TIMEOUT_NANOS;
+    extendedDeadlineNanos = deadlineNanos;
   }
 
   /** Returns how long a recipient may take to execute the blocks that it missed meanwhile. */
@@ -70,8 +75,9 @@ final class Pin {
     return executedSequence == 0;
   }
 
-  boolean isExpired(long nowNanos) {
-    return nowNanos - deadlineNanos > 0 || isIdle(nowNanos);
+  /** With {@code isExtended}, the initial minimum rate applies to the whole transfer. */
+  boolean isExpired(long nowNanos, boolean isExtended) {
+    return nowNanos - (isExtended ? extendedDeadlineNanos : deadlineNanos) > 0 || isIdle(nowNanos);
   }
 
   boolean isIdle(long nowNanos) {
@@ -84,7 +90,11 @@ final class Pin {
 
   void recordExecuted(long newExecutedSequence, long nowNanos) {
     if (needsView()) {
-      deadlineNanos = nowNanos + getCatchUpTimeoutNanos(nowNanos - startNanos);
+      long transferNanos = nowNanos - startNanos;
+      extendedDeadlineNanos = nowNanos + getCatchUpTimeoutNanos(transferNanos);
+      // Time beyond deadlineNanos counts only while the pin is extended.
+      long creditedNanos = Math.min(transferNanos, deadlineNanos - startNanos);
+      deadlineNanos = startNanos + creditedNanos + getCatchUpTimeoutNanos(creditedNanos);
     }
     executedSequence = Math.max(getRetainedSequence(), newExecutedSequence);
     queuedChunkKeys.clear();
@@ -132,6 +142,7 @@ final class Pin {
           creditedByteCount < INITIAL_BYTE_COUNT ? INITIAL_NANOS_PER_BYTE : NANOS_PER_BYTE;
       creditedByteCount += chunk.getRows().size();
       deadlineNanos += chunk.getRows().size() * nanosPerByte;
+      extendedDeadlineNanos += chunk.getRows().size() * INITIAL_NANOS_PER_BYTE;
     }
   }
 

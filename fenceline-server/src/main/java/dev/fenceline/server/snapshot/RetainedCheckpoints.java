@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The views of the last few checkpoints, and of older ones that peers have pinned. */
 final class RetainedCheckpoints {
+  /** Bounds the heap for an extended pin: the log's index has an entry for each retained block. */
+  private static final long MAX_EXTENDED_BLOCK_COUNT = 100_000;
+
   private final Scheduler scheduler;
   private final StateStore store;
   private final long recentLimit;
@@ -28,6 +31,7 @@ final class RetainedCheckpoints {
   private final long[] minFreeBytesByRequester = new long[Quorums.GROUP_SIZE];
 
   private final long reserveBytes;
+  private final long minFreeDiskBytes;
   private long firstStoredSequence;
   private boolean hasLatestViewHistory;
 
@@ -37,6 +41,7 @@ final class RetainedCheckpoints {
     scheduler = environment.scheduler();
     this.store = store;
     recentLimit = environment.config().getSetting(Setting.SNAPSHOT_RETAINED_CHECKPOINTS);
+    minFreeDiskBytes = environment.config().getSetting(Setting.MIN_FREE_DISK_BYTES);
   }
 
   /** A view with the complete history replaces those without it, also at the same sequence. */
@@ -111,6 +116,15 @@ final class RetainedCheckpoints {
         && store.getFreeDiskBytes() < minFreeBytesByRequester[requesterIndex];
   }
 
+  /** A pin has its extended deadline only while the disk is far from nearly full. */
+  private boolean isPinExpired(int requesterIndex, Pin pin, long nowNanos) {
+    boolean isExtended =
+        recentSequences.getLast() - pin.getRetainedSequence() <= MAX_EXTENDED_BLOCK_COUNT
+            && store.getAvailableDiskBytes() - minFreeDiskBytes
+                >= minFreeBytesByRequester[requesterIndex];
+    return pin.isExpired(nowNanos, isExtended);
+  }
+
   /** A pin costs disk space only as checkpoints accumulate, so it needs no timer. */
   private void releaseUnused() {
     long nowNanos = scheduler.getMonotonicNanos();
@@ -118,7 +132,8 @@ final class RetainedCheckpoints {
         .removeIf(
             entry ->
                 entry.getValue().getRetainedSequence() < recentSequences.getFirst()
-                    && (entry.getValue().isExpired(nowNanos) || lacksSpaceForPin(entry.getKey())));
+                    && (isPinExpired(entry.getKey(), entry.getValue(), nowNanos)
+                        || lacksSpaceForPin(entry.getKey())));
     for (long sequence : List.copyOf(views.keySet())) {
       if (!recentSequences.contains(sequence)
           && pins.values().stream()

@@ -5,16 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.StoredHistory;
+import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.wire.SnapshotChunk;
 import dev.fenceline.protocol.wire.SnapshotMessage;
+import dev.fenceline.server.storage.MemoryStateStore;
 import dev.fenceline.server.storage.StateStore;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +30,8 @@ class SlowLinkTest {
   private static final int CHUNK_BYTES = 256 << 10;
   private static final int CHUNK_COUNT = 70;
   private static final int PACKET_BYTES = 1500;
+  private static final SnapshotScope PINNED_SCOPE =
+      SnapshotScope.fromMessage(SnapshotMessage.newBuilder().setSequence(1).build());
 
   private final SnapshotGroup group = new SnapshotGroup(0);
   private final Map<Integer, Deque<Packet>> packetsBySender = new TreeMap<>();
@@ -91,35 +97,72 @@ class SlowLinkTest {
 
   @Test
   void keepsAPinFor256MiBAt1Mbit() {
-    assertThat(isPinExpiredAt1Mbit(256 << 20)).isFalse();
+    assertThat(isPinKept(256, 1000, 0, 100_000)).isTrue();
+  }
+
+  @Test
+  void keepsAPinFor512MiBAt1Mbit() {
+    assertThat(isPinKept(512, 1000, 100_000, 10)).isTrue();
+  }
+
+  /** The limit is half of the initial 100,000 MiB, and the 1,024 MiB of min_free_disk_bytes. */
+  @ParameterizedTest
+  @CsvSource({"1000, 51024, true", "1000, 51023, false", "510, 100000, true", "480, 100000, false"})
+  void extendsAPinOnlyWithAmpleSpaceAndTheMinimumRate(int rateKbit, long freeMib, boolean isKept) {
+    assertThat(isPinKept(512, rateKbit, freeMib, 10)).isEqualTo(isKept);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"48, true", "49, false"})
+  void extendsAPinForAtMost100000Blocks(int blocksPerChunk, boolean isKept) {
+    assertThat(isPinKept(512, 1000, 100_000, blocksPerChunk)).isEqualTo(isKept);
   }
 
   @Test
   @ExpectedToFail(
-      value = "After 128 MiB a pin requires 1 MB/s, which bounds how long a liar holds the log",
+      value = "A pin is extended for 100,000 blocks, which bounds the heap that a liar can hold",
       withExceptions = AssertionError.class)
-  void keepsAPinFor512MiBAt1Mbit() {
-    assertThat(isPinExpiredAt1Mbit(512 << 20)).isFalse();
+  void keepsAPinFor512MiBAt1MbitInABusyGroup() {
+    assertThat(isPinKept(512, 1000, 100_000, 100)).isTrue();
   }
 
-  private static boolean isPinExpiredAt1Mbit(int byteCount) {
-    Pin pin =
-        new Pin(SnapshotScope.fromMessage(SnapshotMessage.newBuilder().setSequence(1).build()), 0);
+  @Test
+  void creditsTheTimeOfAnExtensionOnlyToTheExtendedCatchUpTimeout() {
+    Pin pin = new Pin(PINNED_SCOPE, 0);
+    pin.recordExecuted(1, 1000 * SECOND_NANOS);
+    pin.recordRequest(3000 * SECOND_NANOS);
+
+    assertThat(pin.isExpired(3000 * SECOND_NANOS, true)).isFalse();
+    assertThat(pin.isExpired(3061 * SECOND_NANOS, true)).isTrue();
+    assertThat(pin.isExpired(1000 * SECOND_NANOS, false)).isTrue();
+  }
+
+  /** The source has 100,000 MiB free at the pin's start, and {@code freeMib} afterwards. */
+  private boolean isPinKept(int sizeMib, int rateKbit, long freeMib, int blocksPerChunk) {
+    MemoryStateStore store = group.stores.get(1);
+    RetainedCheckpoints checkpoints = new RetainedCheckpoints(group.createEnvironment(1), store, 0);
+    LongConsumer addCheckpoint =
+        sequence -> {
+          store.storeCheckpoint(
+              new Checkpoint(sequence), view -> checkpoints.addCheckpoint(sequence, view));
+          group.runUntil(() -> false, computeTransferNanos(1, CHUNK_BYTES) * 1000 / rateKbit);
+        };
+    store.setFreeDiskBytes(100_000L << 20);
+    addCheckpoint.accept(1);
+    Pin pin = Objects.requireNonNull(checkpoints.acquirePin(0, PINNED_SCOPE));
+    store.setFreeDiskBytes(freeMib << 20);
     SnapshotChunk.Builder chunk =
         SnapshotChunk.newBuilder().setRows(ByteString.copyFrom(new byte[CHUNK_BYTES]));
     ByteString fromKey = ChunkCodec.FIRST_KEY;
-    for (int index = 1; index <= byteCount / CHUNK_BYTES; index++) {
+    for (int index = 1; index <= (sizeMib << 20) / CHUNK_BYTES; index++) {
       ByteString nextKey = ByteString.copyFromUtf8("key-%05d".formatted(index));
       pin.addToManifest(
           new ChunkCodec.EncodedChunk(chunk.setFromKey(fromKey).build(), nextKey), nextKey);
       fromKey = nextKey;
-      long nowNanos = computeTransferNanos(1, (long) index * CHUNK_BYTES);
-      pin.recordRequest(nowNanos);
-      if (pin.isExpired(nowNanos)) {
-        return true;
-      }
+      pin.recordRequest(group.scheduler.getMonotonicNanos());
+      addCheckpoint.accept(1 + (long) index * blocksPerChunk);
     }
-    return false;
+    return checkpoints.getOldestSequence() == 1;
   }
 
   private void assertKeepsPin(int advancingSeconds) {

@@ -61,14 +61,15 @@ final class SnapshotGroup {
     }
   }
 
-  SnapshotTransfer createTransfer(int index) {
+  Environment createEnvironment(int index) {
     Network network = peer -> new Link(index, peer);
+    return new Environment(
+        config, new DigestKeyring(Principal.ofReplica(0, index)), scheduler, network, random);
+  }
+
+  SnapshotTransfer createTransfer(int index) {
     return new SnapshotTransfer(
-        new Environment(
-            config, new DigestKeyring(Principal.ofReplica(0, index)), scheduler, network, random),
-        stores.get(index),
-        () -> {},
-        installedSequences::add);
+        createEnvironment(index), stores.get(index), () -> {}, installedSequences::add);
   }
 
   /** Stores the next checkpoint on replicas 1 to 6: random rows, one block and its proof. */
