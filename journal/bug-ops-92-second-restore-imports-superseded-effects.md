@@ -20,4 +20,6 @@ The extended random test found the last two, and the order within one epoch. The
 seeds failed before. Every random restore now checks the commit order, each applied part against its home's outcome, and that a missing part stays missing.
 
 **Cost.** A field in a mark's result and in the restore's row, and a field and a line in the report. An acceptance reads the earlier reports, and inspects every running group for the outcomes that the record lacks.
-If neither the record nor a report shows an earlier acceptance, nothing knows what it declared missing, and a later file can still supply it.
+
+**Open.** If neither the record nor a report has an earlier acceptance's marks, nothing knows what it declared missing, and a later file can still supply it:
+`RepeatedRestoreTest.keepsAPartMissingWithoutTheRecordOrTheReport`. Copying the marks to the other groups would not help a cluster with one group.

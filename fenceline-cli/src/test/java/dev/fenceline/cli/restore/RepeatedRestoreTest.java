@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An acceptance applies no effect that an earlier one has resumed without. */
 class RepeatedRestoreTest {
@@ -43,6 +44,21 @@ class RepeatedRestoreTest {
     restoreGroup(0);
     assertThat(acceptRestore(0, planner.writeHistory(directory, runs, true))).hasSize(2);
     runs.forEach(run -> assertMissing(0, run));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the record and the report show which parts an acceptance has declared missing",
+      withExceptions = AssertionError.class)
+  void keepsAPartMissingWithoutTheRecordOrTheReport() throws IOException {
+    Planner.Run run = planner.commitEffects(0, false, Planner.createLine(0));
+    restoreGroup(0);
+    acceptRestore(0, planner.writeHistory(directory, List.of(run), false));
+    replaceDirectory();
+
+    restoreGroup(0);
+    acceptRestore(0, planner.writeHistory(directory, List.of(run), true));
+    assertUnapplied(0, run);
   }
 
   @Test
