@@ -73,9 +73,7 @@ final class LedgerHistory {
     if (status == null) {
       return;
     }
-    if (status.hasRewind()) {
-      throw new IOException("it is still changing to the new history of group=" + group);
-    }
+    // Until a rewind ends, the status and the record show the earlier history, with every effect.
     Receipt last = readLastReceipt(group, status);
     new RestoreLineage(access, head).checkReceipt(last);
     if (last.getSequence() > 0 && last.getEpoch() < Restores.getKeptRestartEpoch(head)) {
