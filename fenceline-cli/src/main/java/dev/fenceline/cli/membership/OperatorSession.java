@@ -15,6 +15,7 @@ import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.StatusRequest;
@@ -30,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -105,10 +107,7 @@ final class OperatorSession implements AutoCloseable {
     var request = StatusRequest.newBuilder().setAcquireMembershipLock(isExclusive).build();
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (true) {
-      List<Map<Integer, ReplicaStatus>> groups =
-          waitUntil(
-              () -> Optional.of(readQuorumStatuses(request)).filter(found -> !found.isEmpty()),
-              () -> "no group has 5 replicas that answer, so the cluster file may lack changes");
+      List<Map<Integer, ReplicaStatus>> groups = waitForQuorumStatuses(request);
       groups.forEach(this::checkSameLog);
       directory = directory.withConfig(node.getEnvironment().config());
       if (!isExclusive || hasLock(groups)) {
@@ -124,6 +123,34 @@ final class OperatorSession implements AutoCloseable {
       Thread.sleep(ThreadLocalRandom.current().nextLong(MAX_LOCK_BACKOFF_MS));
       startNode();
     }
+  }
+
+  /**
+   * Throws if an honest replica has the terminal of {@code entry} with other groups or zones. It
+   * would refuse the addition, and so every later change of this directory.
+   */
+  void checkSameTerminal(GroupConfig.FixedEntry entry) throws IOException, InterruptedException {
+    Predicate<GroupConfig.FixedEntry> isConflict =
+        other ->
+            other.getKey().equals(entry.getKey()) && !other.getValue().equals(entry.getValue());
+    for (Map<Integer, ReplicaStatus> statuses :
+        waitForQuorumStatuses(StatusRequest.newBuilder().setIncludeTerminals(true).build())) {
+      if (statuses.values().stream()
+              .filter(status -> status.getTerminalEntriesList().stream().anyMatch(isConflict))
+              .count()
+          >= Quorums.WEAK_QUORUM) {
+        throw new ConfigException(
+            "the replicas have %s with other groups or zones than %s, so nothing is signed. Copy that terminal from a replica's cluster file to %s"
+                .formatted(entry.getKey(), entry.getValue(), directory.getClusterFile()));
+      }
+    }
+  }
+
+  private List<Map<Integer, ReplicaStatus>> waitForQuorumStatuses(StatusRequest request)
+      throws IOException, InterruptedException {
+    return waitUntil(
+        () -> Optional.of(readQuorumStatuses(request)).filter(found -> !found.isEmpty()),
+        () -> "no group has 5 replicas that answer, so the cluster file may lack changes");
   }
 
   /** Returns the statuses of each group in which 5 replicas answer. */

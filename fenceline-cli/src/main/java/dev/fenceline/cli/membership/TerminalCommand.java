@@ -4,6 +4,7 @@ import dev.fenceline.protocol.AmbiguousNames;
 import dev.fenceline.protocol.InputRules;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.GroupConfigs;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.TerminalAddition;
 import java.io.IOException;
@@ -55,7 +56,7 @@ public final class TerminalCommand {
     boolean endsStreams;
 
     @Override
-    void publishChanges(OperatorSession session) throws IOException {
+    void publishChanges(OperatorSession session) throws IOException, InterruptedException {
       InputRules.throwIfPresent(AmbiguousNames.describeName("terminal", name));
       coordinators.forEach(index -> session.getConfig().getMember(Principal.ofCoordinator(index)));
       MembershipChange.Builder change = MembershipChange.newBuilder();
@@ -67,8 +68,9 @@ public final class TerminalCommand {
               .addAllCoordinators(coordinators);
       zoneOverrides.forEach(
           (zone, group) -> terminal.addZoneOverridesBuilder().setZone(zone).setGroup(group));
-      List<Integer> affected =
-          listAffectedReaders(session.getConfig(), session.checkChange(change));
+      ClusterConfig changed = session.checkChange(change);
+      session.checkSameTerminal(GroupConfigs.createTerminalEntry(changed, name));
+      List<Integer> affected = listAffectedReaders(session.getConfig(), changed);
       checkUsage(
           endsStreams || affected.isEmpty(),
           "an effect stream needs every terminal of its group, so this would end those of the coordinators "

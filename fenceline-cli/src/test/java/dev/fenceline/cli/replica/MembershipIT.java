@@ -86,6 +86,19 @@ class MembershipIT {
   }
 
   @Test
+  void signsATerminalOfTheFileOnlyWithTheZonesOfTheReplicas() throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.initialize(root, 1, 1, 1, Map.of(Setting.MIN_FREE_DISK_BYTES, 0L))) {
+      cluster.start(cluster.getDirectory().getConfig().getPrincipals(Principal.Role.REPLICA));
+
+      refuseTerminalOfAnEditedFile();
+
+      assertThat(runCommand("terminal", "add", "T01", "--groups=0").getOutput())
+          .contains("Every group has applied generation 1");
+    }
+  }
+
+  @Test
   void replacesAKeyWhoseSuccessorTheQuorumNeeds() throws Exception {
     try (LocalCluster cluster =
         LocalCluster.initialize(root, 1, 1, 1, Map.of(Setting.MIN_FREE_DISK_BYTES, 0L))) {
@@ -178,6 +191,37 @@ class MembershipIT {
     assertThat(runCommand(addition).getOutput()).contains("Completing");
     assertThat(ClusterDirectory.open(bundle).hasKeys(Principal.ofCoordinator(8))).isTrue();
     assertThat(runCommand(addition).errors()).contains("already a member");
+  }
+
+  /** The replicas would refuse this change, and with it every later one of that directory. */
+  private void refuseTerminalOfAnEditedFile() throws IOException {
+    ClusterDirectory directory = ClusterDirectory.open(root);
+    ClusterConfig config = directory.getConfig();
+    ClusterDirectory copy =
+        ClusterDirectory.ofConfig(
+            root.resolve("edited"),
+            new ClusterConfig(
+                config.clusterId(),
+                config.certificateAuthority(),
+                config.groupCount(),
+                config.members(),
+                Map.of("T01", new ClusterConfig.Terminal(List.of(0), Map.of("added", 0))),
+                config.settings()));
+    directory.copyKeys(copy, List.of(Principal.OPERATOR));
+    copy.saveClusterFile();
+
+    CommandResult addition =
+        CommandResult.runCommand(
+            "terminal",
+            "add",
+            "T01",
+            "--groups=0",
+            "--zone=added=0",
+            "--directory",
+            copy.getRoot());
+
+    assertThat(addition.errors()).contains("with other groups or zones");
+    assertThat(ClusterDirectory.open(copy.getRoot()).getConfig().getGeneration()).isZero();
   }
 
   private void addTerminal() {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -55,6 +56,19 @@ public final class GroupConfigs {
         .addAllChanges(applied.getChangesList())
         .addChanges(change)
         .setPin(applied.getPin())
+        .build();
+  }
+
+  /** Returns the groups and zones of the terminal {@code name}, which {@code file} must have. */
+  public static GroupConfig.FixedEntry createTerminalEntry(ClusterConfig file, String name) {
+    ClusterConfig.Terminal terminal = Objects.requireNonNull(file.terminals().get(name));
+    return GroupConfig.FixedEntry.newBuilder()
+        .setKey("terminal " + name)
+        .setValue(
+            "groups="
+                + terminal.groups()
+                + " zone_overrides="
+                + new TreeMap<>(terminal.zoneOverrides()))
         .build();
   }
 
@@ -174,15 +188,10 @@ public final class GroupConfigs {
         entries.put("setting " + setting.getKey(), Long.toString(file.getSetting(setting)));
       }
     }
-    file.terminals()
-        .forEach(
-            (name, terminal) ->
-                entries.put(
-                    "terminal " + name,
-                    "groups="
-                        + terminal.groups()
-                        + " zone_overrides="
-                        + new TreeMap<>(terminal.zoneOverrides())));
+    for (String name : file.terminals().keySet()) {
+      GroupConfig.FixedEntry entry = createTerminalEntry(file, name);
+      entries.put(entry.getKey(), entry.getValue());
+    }
     ByteString keys =
         ByteString.copyFrom(
             file.getPrincipals(Principal.Role.REPLICA).stream()

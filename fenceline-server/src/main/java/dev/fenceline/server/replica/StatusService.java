@@ -3,6 +3,9 @@ package dev.fenceline.server.replica;
 import dev.fenceline.consensus.Consensus;
 import dev.fenceline.engine.StateMachine;
 import dev.fenceline.engine.provisional.ProvisionalStore;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.GroupConfigs;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.runtime.Connection;
@@ -171,6 +174,12 @@ final class StatusService {
             .toBuilder();
     if (request.getIncludeSettlement()) {
       status.setSettlement(chain.getEngine().getSettlementProgress());
+    }
+    if (request.getIncludeTerminals() && connection.getPeer().equals(Principal.OPERATOR)) {
+      ClusterConfig config = environment.config();
+      for (String name : config.terminals().keySet()) {
+        status.addTerminalEntries(GroupConfigs.createTerminalEntry(config, name));
+      }
     }
     connection.send(
         Frame.newBuilder()
