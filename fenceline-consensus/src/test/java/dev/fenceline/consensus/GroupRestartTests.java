@@ -13,6 +13,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Starts of a whole group on other disks. After a restart from a backup, replica 0 is faulty: it
@@ -81,6 +82,39 @@ final class GroupRestartTests {
     assertThat(outdated.node.getRecoveryCause())
         .endsWith("a restore of the group has dropped; start it on an empty data directory");
     assertThat(group.getReplica(1).node.getRecoveryCause()).isEmpty();
+  }
+
+  @Test
+  void commitsOnTheOriginalDisksWhileEveryRestoredReplicaIsStopped() {
+    revertSixDisks();
+
+    original.commitRequest(30 * SECOND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No original disk records that the votes of the restart epoch were given up",
+      withExceptions = AssertionError.class)
+  void commitsOnTheOriginalDisksBesideOneRestoredReplica() {
+    revertSixDisks();
+    original.getReplica(6).start();
+    original.runFor(3 * SECOND);
+
+    original.commitRequest(30 * SECOND);
+  }
+
+  /** Replica 6 stays stopped, on a disk of a restored group that has committed blocks. */
+  private void revertSixDisks() {
+    TestGroup restored = restoreGroup(Map.of());
+    original.runLoad(SECOND, 5 * MILLISECOND);
+    restored.replicas.subList(1, 7).forEach(TestReplica::start);
+    restored.runLoad(2 * SECOND, 50 * MILLISECOND);
+    restored.replicas.subList(1, 7).forEach(TestReplica::kill);
+    original.replicas.forEach(TestReplica::kill);
+    original.getReplica(6).disk = restored.getReplica(6).disk;
+    original.getReplica(6).checker = restored.checker;
+    original.checker.faultyIndexes.add(6);
+    original.replicas.subList(0, 6).forEach(TestReplica::start);
   }
 
   /** Returns a stopped group on copies of the current disk of replica 6. */

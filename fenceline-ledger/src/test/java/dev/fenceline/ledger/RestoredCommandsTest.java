@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Command N has the commit timestamp N. The restore keeps command 1 and imports command 2, a
@@ -110,6 +111,30 @@ final class RestoredCommandsTest {
     }
     assertThat(readStates())
         .containsExactly(COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_EXECUTED);
+  }
+
+  /** The suspended group of the first restore had more blocks than the second one has. */
+  @Test
+  void runsANewCommandAfterASkipDuringARestoreThatASecondOneReplaces() throws IOException {
+    addRecovery(100, RESTART_EPOCH - 1, true);
+    ledger.onPositionVerified(RESTART_EPOCH);
+    applyBlocks(BLOCKS);
+    assertThat(readStates())
+        .containsExactly(COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_EXECUTED);
+  }
+
+  /** The original history has 1 block during the recovery, and the suspended group has 2. */
+  @Test
+  @ExpectedToFail(
+      value = "No receipt of the original history shows whether its block preceded the recovery",
+      withExceptions = AssertionError.class)
+  void runsANewCommandOfTheOriginalHistoryAfterASkipDuringASuspension() throws IOException {
+    addRecovery(2, RESTART_EPOCH, true);
+    ledger.onPositionVerified(0);
+    applyBlocks(
+        List.of(
+            BLOCKS.getFirst(), createBlock(Receipt.newBuilder().setSequence(2), createCommand(2))));
+    assertThat(readStates()).startsWith(COMMAND_UNKNOWN, COMMAND_EXECUTED);
   }
 
   @ParameterizedTest

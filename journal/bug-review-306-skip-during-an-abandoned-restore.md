@@ -1,0 +1,12 @@
+# review/306: a skip from an abandoned restore can cover new commands (open, with ops/91)
+
+A model-run tester of the operator's tools found it by reading. `external recover --commands skip` during a suspension ends at the suspended group's head, which can be above the original history's.
+
+**With a second restore,** the documented way to give up, it is no bug. The skip covers no block of a later restart epoch by its sequence, and ends at the second resumption.
+`RestoredCommandsTest.runsANewCommandAfterASkipDuringARestoreThatASecondOneReplaces` and `SkipSequencesTest` show that.
+
+**If the original directories run again** without `REPLICA.restart-epoch`, their new blocks up to that sequence are skipped. Those commands never run. Their state is `UNKNOWN`, and the record lists them as `skipped_command`.
+`RestoredCommandsTest.runsANewCommandOfTheOriginalHistoryAfterASkipDuringASuspension` is expected to fail. It was not reproduced on separate processes.
+
+**Why it is open.** The recovery cannot read the head of the stopped originals, and no receipt shows whether a block preceded it. Ending the skip at the cut could repeat commands that
+the lost journal had run. Ending it at the recovery's time would trust the clocks of two hosts for the same promise. Both were rejected on paper.
