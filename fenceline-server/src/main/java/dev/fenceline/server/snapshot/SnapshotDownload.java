@@ -78,6 +78,11 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
   private @Nullable ScopedWriter writer;
   private long receivedByteCount;
   private long lastProgressNanos;
+  private long lastResendNanos;
+
+  /** The start, or the end of this process's last pause that exceeded the pins' idle timeout. */
+  private long resumeNanos;
+
   private int writingCount;
   private long writingByteCount;
   private boolean isEnded;
@@ -101,6 +106,8 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
     verifier = environment.createVerifier().withExpiredKeys();
     startNanos = scheduler.getMonotonicNanos();
     lastProgressNanos = startNanos;
+    lastResendNanos = startNanos;
+    resumeNanos = startNanos;
   }
 
   SnapshotScope getScope() {
@@ -135,12 +142,20 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
     long timeoutNanos =
         isChunkInTransit
             ? transitTimeoutNanos
-            : Math.min(Math.max(minimumTimeoutNanos, getProgressNanos()), Pin.IDLE_TIMEOUT_NANOS);
+            : Math.min(
+                Math.max(minimumTimeoutNanos, lastProgressNanos - resumeNanos),
+                Pin.IDLE_TIMEOUT_NANOS);
     return writingCount == 0 && scheduler.getMonotonicNanos() - lastProgressNanos > timeoutNanos;
   }
 
   /** Sends the requests that are due, including those that have timed out. */
   void resendRequests() {
+    long nowNanos = scheduler.getMonotonicNanos();
+    if (nowNanos - lastResendNanos > Pin.IDLE_TIMEOUT_NANOS) {
+      // The pins may have expired, so the earlier progress no longer justifies a long timeout.
+      resumeNanos = nowNanos;
+    }
+    lastResendNanos = nowNanos;
     sourcesWithLoss.or(sources.updateDisconnected(peers.findDisconnected()));
     // Copies of a manifest page would queue behind the chunks of a late source.
     BitSet lateSources = sources.findLateSources();
