@@ -9,3 +9,5 @@ Found by a model in a review of the gateway, and by a model-run tester of the AP
 **Test.** `LaunchRegistryTest.keepsEachOfManyLaunchesOfOneDecisionUntilItIsIdle`.
 
 **Cost.** Repeated launches of one decision count against the gateway's limits like those of distinct decisions, and a request for it visits each.
+
+The status page's browser test ended a launch by 8 further ones. It now waits for the real expiry, with the same assertions, which adds 2 minutes to CI.

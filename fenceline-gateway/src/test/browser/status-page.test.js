@@ -131,15 +131,15 @@ test("lists added, withdrawn and expired branches, and a berth with 8 holds", as
   await results.first().waitFor();
   assert.deepEqual(await results.allTextContents(), ["withdrawn", "provisional"]);
 
-  // The gateway keeps 8 launches of a decision, so these end the first.
   for (let index = 0; index < 8; index++) {
     await postJson("/v1/decisions/launch", {
       ...decision,
       branches: [createBranch(`call-${index}`)],
     });
   }
-  await results.nth(1).getByText("expired").waitFor();
   await page.locator("#hot-resources").getByText("T01/quay-1/berth-9").waitFor();
+  // A launch expires 2 minutes after its last request.
+  await results.nth(1).getByText("expired").waitFor({ timeout: 180_000 });
 });
 
 test("shows the age of its data while the gateway hangs", async (context) => {
