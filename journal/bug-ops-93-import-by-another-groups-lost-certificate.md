@@ -10,4 +10,4 @@ has resumed from a restore since. See also [ops/92](bug-ops-92-second-restore-im
 
 **Test.** `RepeatedRestoreTest.appliesNoEffectOfACommitThatItsHomeHasResumedWithout`, `appliesNoEffectOfACommitThatAnotherHomeHasLost` and `appliesNoEffectByAVoteThatAnEarlierAcceptanceHasVoided`.
 
-**Cost.** If a suspended home later imports such a certificate, the part is reported as missing although a history had it. Accepting the home first avoids that.
+**Cost.** If a suspended home later imports such a certificate, the part is reported as missing although a history had it. Accepting the home first avoids that. [ops/101](bug-ops-101-three-groups-drop-supplied-part.md) has narrowed the rule.

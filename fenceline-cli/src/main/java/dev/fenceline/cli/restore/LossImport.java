@@ -64,6 +64,13 @@ final class LossImport {
     importRecordedBlocks(lost);
     for (Verdict verdict : lost.listOtherOutcomes()) {
       addOutcome(verdict.getDecision(), verdict.getOutcome());
+      if (verdict.getOutcome().getKind() == OutcomeKind.COMMITTED) {
+        WinnerPart commit = Restores.describeCommit(verdict);
+        report.addCommit(LossReport.Finding.IMPORTED_COMMIT, commit);
+        if (lost.supersededParts.isCommitSuperseded(verdict.getDecision())) {
+          report.addCommit(LossReport.Finding.SUPERSEDED_COMMIT, commit);
+        }
+      }
     }
     for (WinnerPart part : lost.listAbsentParts()) {
       // The mark also disables a reservation that the backup holds.
@@ -74,7 +81,7 @@ final class LossImport {
     recordHeads();
     completeCommits(lost);
     markMissingParts(lost);
-    report.addResumption();
+    report.addResumption(restored.receipt(), otherHeads.values());
     runStep(createStep().setResumeAfterTimestamp(lost.getHighestTimestamp()));
   }
 

@@ -9,6 +9,7 @@ import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.WinnerPart;
 import dev.fenceline.server.storage.DurableFiles;
@@ -22,6 +23,7 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -40,7 +42,13 @@ final class LossReport implements Closeable {
     /** Effects in a record of release 0.1.0, which no certificate covers. */
     UNCERTIFIED_EFFECTS,
     /** The decision has committed, but its effects in the restored group cannot be reinstated. */
-    MISSING_EFFECTS
+    MISSING_EFFECTS,
+    /** The import has given the group a commit that the external service lacks. */
+    IMPORTED_COMMIT,
+    /** A commit of another home stands, even if the restored group has lost its vote. */
+    VOTED_COMMIT,
+    /** The home had resumed without an imported commit, so no group may apply a part of it. */
+    SUPERSEDED_COMMIT
   }
 
   static final String RESUMPTION_TYPE = "resumption";
@@ -95,6 +103,12 @@ final class LossReport implements Closeable {
         createLine(finding, part.getDecision(), part.getBranchId(), part.getCommitTimestamp())
             .put("group", part.getPart().getGroup())
             .put("holder", holder));
+  }
+
+  void addCommit(Finding finding, WinnerPart commit) {
+    writeLine(
+        createLine(
+            finding, commit.getDecision(), commit.getBranchId(), commit.getCommitTimestamp()));
   }
 
   /** {@code group} has lost the part; null if no holder names it. */
@@ -205,8 +219,16 @@ final class LossReport implements Closeable {
   }
 
   /** Records that the group resumes with the missing effects so far, and makes the file durable. */
-  void addResumption() throws IOException {
-    writeLine(createLine(RESUMPTION_TYPE));
+  void addResumption(Receipt head, Collection<Receipt> otherHeads) throws IOException {
+    ObjectNode line =
+        createLine(RESUMPTION_TYPE).put("kept_restart_epoch", Restores.getKeptRestartEpoch(head));
+    ObjectNode suspendedGroups = line.putObject("suspended_groups");
+    for (Receipt other : otherHeads) {
+      if (other.getIsSuspended()) {
+        suspendedGroups.put(String.valueOf(other.getGroup()), Restores.getRestartEpoch(other));
+      }
+    }
+    writeLine(line);
     writer.flush();
     DurableFiles.syncFile(file);
     lostReceipts.syncFile();

@@ -12,8 +12,9 @@ import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.GroupConfigs;
 import dev.fenceline.protocol.restore.Restores;
-import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.CertifiedVote;
+import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreAnswer;
@@ -33,11 +34,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Asks every holder what it has of the blocks that a suspended group has lost. */
 public final class LossSurvey {
-  private static final String LEDGER = "the external service";
+  static final String LEDGER = "the external service";
 
   private final RestoreSession session;
   private final Inspection restored;
@@ -337,25 +339,67 @@ public final class LossSurvey {
     if (!head.getIsSuspended()) {
       return lostVotes != null || !verdict.getOutcome().getIsVoted();
     }
-    return verdict.getOutcome().getEpoch() < findResumedEpoch(homeGroup)
-        || Attempt.parseFrom(certificate.getAttempt()).getFencesList().stream()
-            .anyMatch(fence -> fence.getEpoch() < findResumedEpoch(fence.getGroup()));
+    DecisionOutcome outcome = verdict.getOutcome();
+    // A reconstructed outcome names no block.
+    long sequence = outcome.getSequence() == 0 ? Long.MAX_VALUE : outcome.getSequence();
+    List<Long> homeEpochs = listLosingEpochs(homeGroup, outcome.getEpoch(), sequence);
+    if (!homeEpochs.isEmpty()) {
+      return !homeEpochs.stream()
+          .allMatch(epoch -> lost.earlierAcceptances.hasImported(homeGroup, epoch, outcome));
+    }
+    for (CertifiedVote vote : certificate.getParticipantVotesList()) {
+      if (mayBeVoided(Receipt.parseFrom(vote.getProof().getReceipts(0)), homeGroup, outcome)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether a group may have resumed without its {@code vote} while the home ran. A home
+   * that has been suspended ever since has given the decision no other outcome.
+   */
+  private boolean mayBeVoided(Receipt vote, int homeGroup, DecisionOutcome outcome) {
+    EarlierAcceptances acceptances = lost.earlierAcceptances;
+    int voter = vote.getGroup();
+    return listLosingEpochs(voter, vote.getEpoch(), vote.getSequence()).stream()
+        .anyMatch(
+            epoch ->
+                !acceptances.hasImported(voter, epoch, outcome)
+                    && acceptances.findSuspendedEpoch(voter, epoch, homeGroup)
+                        <= outcome.getEpoch());
+  }
+
+  /**
+   * Returns the restart epochs with which {@code restoredGroup} may have resumed without a block.
+   */
+  private List<Long> listLosingEpochs(int restoredGroup, long epoch, long sequence) {
+    return streamResumedRestores(restoredGroup)
+        .filter(restore -> Restores.isLost(restore, epoch, sequence))
+        .map(Restore::getRestartEpoch)
+        .filter(
+            restartEpoch ->
+                epoch >= lost.earlierAcceptances.findKeptRestartEpoch(restoredGroup, restartEpoch))
+        .toList();
   }
 
   /** Returns the last restart epoch with which {@code restoredGroup} may have resumed, or 0. */
   private long findResumedEpoch(int restoredGroup) {
+    return streamResumedRestores(restoredGroup).mapToLong(Restore::getRestartEpoch).max().orElse(0);
+  }
+
+  private Stream<Restore> streamResumedRestores(int restoredGroup) {
     Receipt head =
         restoredGroup == group
             ? restored.receipt()
             : otherHeads.getOrDefault(restoredGroup, Receipt.getDefaultInstance());
-    return session.access.listAcceptedRestores(restoredGroup).stream()
-        .mapToLong(Restore::getRestartEpoch)
-        .filter(epoch -> !head.getIsSuspended() || epoch < Restores.getRestartEpoch(head))
-        .reduce(
-            head.getIsSuspended()
-                ? Restores.getKeptRestartEpoch(head)
-                : Restores.getRestartEpoch(head),
-            Math::max);
+    return Stream.concat(
+            session.access.listAcceptedRestores(restoredGroup).stream(),
+            head.getRestoresList().stream())
+        .filter(
+            restore ->
+                !head.getIsSuspended()
+                    || restore.getRestartEpoch() < Restores.getRestartEpoch(head));
   }
 
   private void addCertificate(String source, Certificate certificate) throws IOException {

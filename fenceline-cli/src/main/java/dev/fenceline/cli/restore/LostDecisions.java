@@ -58,6 +58,7 @@ final class LostDecisions {
     }
   }
 
+  final EarlierAcceptances earlierAcceptances;
   final SupersededParts supersededParts;
 
   private final ClusterConfig config;
@@ -69,6 +70,9 @@ final class LostDecisions {
   private final LongOpenHashSet recordedOutcomes = new LongOpenHashSet();
   private final LongOpenHashSet recordedPartTimestamps = new LongOpenHashSet();
   private final Map<Long, PartialPart> partialParts = new HashMap<>();
+
+  /** By group, the commit timestamps of the parts that {@link #addRemotePart} has taken. */
+  private final Map<Integer, LongOpenHashSet> remotePartTimestamps = new HashMap<>();
 
   /** The certified outcomes that the external service lacks. */
   private final Map<DecisionKey, DecisionOutcome> outcomes = new LinkedHashMap<>();
@@ -110,7 +114,8 @@ final class LostDecisions {
     this.head = head;
     this.keptTimestamp = inspection.getProgress().getKeptTimestamp();
     this.report = report;
-    this.supersededParts = new SupersededParts(report.getFile(), group);
+    this.earlierAcceptances = new EarlierAcceptances(report.getFile(), group);
+    this.supersededParts = new SupersededParts(earlierAcceptances);
     this.resumedEpoch = Restores.getKeptRestartEpoch(head);
   }
 
@@ -160,6 +165,7 @@ final class LostDecisions {
     }
     if (answer.getResumeTimestamp() != 0) {
       resumedEpoch = origin.getRestartEpoch();
+      supersededParts.addResumption(answer.getResumeTimestamp());
     }
   }
 
@@ -185,6 +191,9 @@ final class LostDecisions {
   void addVerdict(String holder, Verdict verdict) {
     DecisionOutcome outcome = verdict.getOutcome();
     if (!isHome(verdict.getDecision())) {
+      if (outcome.getIsVoted() && outcome.getKind() == OutcomeKind.COMMITTED) {
+        report.addCommit(LossReport.Finding.VOTED_COMMIT, Restores.describeCommit(verdict));
+      }
       if (reportRemoteCommit(holder, verdict)) {
         addAbsentPart(verdict);
       } else if (!verdict.getAttemptId().equals(outcome.getAttemptId())
@@ -285,7 +294,9 @@ final class LostDecisions {
     outcomes.forEach(
         (decision, outcome) -> {
           // The group has resumed without this outcome, and later commits have ignored its effects.
-          if (outcome.getEpoch() < resumedEpoch) {
+          if (earlierAcceptances.hasResumedWithout(outcome)) {
+            supersededParts.addSupersededCommit(decision);
+          } else if (outcome.getEpoch() < resumedEpoch) {
             supersededParts.addDecision(decision);
           }
         });
@@ -296,8 +307,16 @@ final class LostDecisions {
   void addRemotePart(String holder, WinnerPart part) {
     if (isLostCommit(part.getDecision(), part.getCommitTimestamp())) {
       report.addEffects(holder, LossReport.Finding.EFFECTS, part);
+      remotePartTimestamps
+          .computeIfAbsent(part.getPart().getGroup(), _ -> new LongOpenHashSet())
+          .add(part.getCommitTimestamp());
       addWinner(part, List.of(part.getPart()));
     }
+  }
+
+  boolean hasRemotePart(int otherGroup, WinnerPart commit) {
+    LongOpenHashSet timestamps = remotePartTimestamps.get(otherGroup);
+    return timestamps != null && timestamps.contains(commit.getCommitTimestamp());
   }
 
   /** Takes a branch of a history, after every holder. Its id proves its effects. */

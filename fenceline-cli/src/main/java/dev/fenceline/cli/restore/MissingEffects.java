@@ -4,7 +4,6 @@ import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.RestoreAnswer;
-import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.protocol.wire.WinnerPart;
 import java.io.IOException;
 import java.util.LinkedHashSet;
@@ -52,8 +51,7 @@ final class MissingEffects {
     for (Receipt head : otherHeads.values()) {
       // A group that is still suspended reports its own parts.
       if (!head.getIsSuspended()) {
-        decisionsByGroup.put(
-            head.getGroup(), reportRemoteParts(head.getGroup(), lost.listOtherOutcomes()));
+        decisionsByGroup.put(head.getGroup(), reportRemoteParts(head.getGroup(), lost));
       }
     }
     return decisionsByGroup;
@@ -72,12 +70,14 @@ final class MissingEffects {
    * An earlier acceptance may have run before these outcomes were known: that of {@code
    * otherGroup}, or one of their home, after which {@code otherGroup} released its reservations.
    */
-  private Set<DecisionKey> reportRemoteParts(int otherGroup, List<Verdict> verdicts)
+  private Set<DecisionKey> reportRemoteParts(int otherGroup, LostDecisions lost)
       throws IOException {
     List<WinnerPart> parts =
-        verdicts.stream()
+        lost.listOtherOutcomes().stream()
             .filter(verdict -> Restores.findPart(verdict.getOutcome(), otherGroup).isPresent())
             .map(Restores::describeCommit)
+            // An inspection finds no applied part whose decision's row is pruned.
+            .filter(commit -> !lost.hasRemotePart(otherGroup, commit))
             .toList();
     Set<DecisionKey> decisions = new LinkedHashSet<>();
     for (WinnerPart part : listMissingParts(otherGroup, parts)) {

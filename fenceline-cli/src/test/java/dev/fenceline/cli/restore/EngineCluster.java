@@ -138,7 +138,7 @@ final class EngineCluster implements HolderAccess {
     assertThat(groups).allMatch(group -> group.engine.getPrunedSequence() > 0);
   }
 
-  private void reportTime(int group) {
+  void reportTime(int group) {
     for (int index = 0; index < Quorums.QUORUM; index++) {
       Request.Builder request = Request.newBuilder();
       request.getAdvanceClockBuilder().setReportedTimeMs(timeMs);

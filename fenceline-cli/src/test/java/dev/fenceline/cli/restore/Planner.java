@@ -69,6 +69,9 @@ final class Planner {
   final Set<DecisionKey> abortedDecisions = new HashSet<>();
   private final EngineCluster cluster;
 
+  /** How far the date of a new decision is in the past. */
+  long decisionAgeSeconds;
+
   Planner(EngineCluster cluster) {
     this.cluster = cluster;
   }
@@ -88,7 +91,7 @@ final class Planner {
     DecisionKey decision =
         DecisionKey.newBuilder()
             .setHome("T01/z" + homeGroup)
-            .setDate(cluster.timeMs / 60_000 * 60)
+            .setDate(cluster.timeMs / 60_000 * 60 - decisionAgeSeconds)
             .setName("decision-" + runs.size())
             .build();
     return startAttempt(decision, isParallel, branches);

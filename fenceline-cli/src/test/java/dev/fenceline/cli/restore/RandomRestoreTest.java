@@ -68,6 +68,7 @@ class RandomRestoreTest {
   private boolean appendsBlockBeforeAcceptance;
   private boolean hasRefusedAcceptances;
   private boolean hasLateFiles;
+  private boolean hasFeasibleFiles;
 
   /** An earlier acceptance may have resumed without the certificates of the runs before this. */
   private int firstBindingRunIndex;
@@ -81,6 +82,9 @@ class RandomRestoreTest {
   void keepsEveryKnownOutcomeAndReportsEveryMissingEffect(long seed) throws IOException {
     random = new SplittableRandom(seed);
     supply = Supply.values()[random.nextInt(Supply.values().length)];
+    if (hasFeasibleFiles) {
+      supply = Supply.ALL_EFFECTS;
+    }
     cluster.hasLegacyRecords = random.nextInt(4) == 0;
     if (random.nextInt(3) == 0) {
       runWorkload(100);
@@ -118,10 +122,13 @@ class RandomRestoreTest {
       planner.resolveReservations();
       winners.putAll(collectAppliedWinners());
       checkOutcomes(winners);
+      if (hasLateFiles) {
+        collectUndecidedParts();
+      }
       planner.runs.stream().skip(firstRetainedRunIndex).forEach(this::checkEffects);
       cluster.groups.forEach(this::checkAppliedResults);
       // While another group is suspended, a reservation with an unknown verdict can block a commit.
-      expectsNoLoss &= lostGroups.size() == 1;
+      expectsNoLoss &= lostGroups.size() == 1 || hasFeasibleFiles;
       if (expectsNoLoss) {
         assertThat(reportedNames).isEmpty();
       }
@@ -149,6 +156,29 @@ class RandomRestoreTest {
   void appliesNoSupersededEffectFromLateFiles(long seed) throws IOException {
     hasLateFiles = true;
     keepsEveryKnownOutcomeAndReportsEveryMissingEffect(seed);
+  }
+
+  /** Every acceptance gets every file, and ledger lines are feasible in any state. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void importsEveryFeasiblePartThatEachAcceptanceWasGiven(long seed) throws IOException {
+    hasFeasibleFiles = true;
+    keepsEveryKnownOutcomeAndReportsEveryMissingEffect(seed);
+  }
+
+  /** The parts of a certified commit that its home has resumed without must stay missing. */
+  private void collectUndecidedParts() {
+    for (Planner.Run run : planner.runs.stream().skip(firstRetainedRunIndex).toList()) {
+      DecisionKey decision = run.getDecision();
+      // A backup that holds the home's vote holds its reservation, which no certificate supplies.
+      if (run.certificate.isPresent()
+          && !run.attempt.isParallel()
+          && readOutcome(decision).getKind() == OutcomeKind.OUTCOME_KIND_UNSPECIFIED) {
+        long timestamp = Planner.parseOutcome(run.certificate.get()).getCommitTimestamp();
+        cluster.groups.forEach(
+            group -> missingParts.add(new CommitPart(group.group, decision, timestamp)));
+      }
+    }
   }
 
   /** Aborts or retries some of the decisions that a restore has left undecided. */
@@ -204,7 +234,7 @@ class RandomRestoreTest {
         .ints(random.nextInt(1, 5), 0, EngineCluster.GROUP_COUNT)
         .mapToObj(
             group ->
-                random.nextInt(4) == 0
+                random.nextInt(4) == 0 && !hasFeasibleFiles
                     ? Planner.createLease(group, random.nextInt(20))
                     : Planner.createLine(group))
         .toList();

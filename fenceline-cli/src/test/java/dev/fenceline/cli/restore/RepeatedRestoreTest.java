@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -244,6 +245,113 @@ class RepeatedRestoreTest {
 
     restoreGroup(0);
     assertThat(acceptRestore(0, planner.writeHistory(directory, runs, true))).isEmpty();
+  }
+
+  /** Each group is the home of one commit in all, so no order accepts every home first. */
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 1", "false, 2", "true, 2"})
+  void importsEveryPartThatEachAcceptanceWasGiven(boolean isParallel, int restoreCount)
+      throws IOException {
+    Effect[] lines = IntStream.range(0, 3).mapToObj(Planner::createLine).toArray(Effect[]::new);
+    List<Planner.Run> runs =
+        IntStream.range(0, 3)
+            .mapToObj(home -> planner.commitEffects(home, isParallel, lines))
+            .toList();
+    for (int round = 0; round < restoreCount; round++) {
+      restoreAllGroups(runs);
+      cluster.groups.forEach(group -> runs.forEach(run -> assertApplied(group.group, run)));
+    }
+  }
+
+  @Test
+  void importsAPartAfterTheResumptionOfAVoterWithoutAPart() throws IOException {
+    Planner.Run run =
+        planner.startDecision(
+            2, true, List.of(List.of(Planner.createLine(1)), List.of(Planner.createLine(0))));
+    planner.deliverMessages(_ -> true);
+    restoreAllGroups(List.of(run));
+    assertApplied(1, run);
+  }
+
+  @Test
+  void appliesNoEffectOfACommitThatAnUnrecordedAcceptanceDidNotKnow() throws IOException {
+    Planner.Run imported = planner.commitEffects(0, false, Planner.createLine(0));
+    Planner.Run unknown = planner.commitEffects(0, false, Planner.createLease(0, 0));
+    restoreGroup(0);
+    acceptRestore(0, planner.writeHistory(directory, List.of(imported), true));
+    Planner.Run later = planner.commitEffects(0, false, Planner.createLease(0, 0));
+
+    restoreGroup(0);
+    assertThat(acceptRestore(0, planner.writeHistory(directory, planner.runs, true)))
+        .containsExactly(unknown.getDecision().getName());
+    assertMissing(0, unknown);
+    assertApplied(0, imported);
+    assertApplied(0, later);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appliesNoEffectOfACommitThatItsHomeImportsLate(boolean acceptsHomeFirst) throws IOException {
+    Planner.Run run = planner.commitEffects(1, false, Planner.createLine(0));
+    restoreAllGroups(List.of());
+
+    restoreGroup(0);
+    restoreGroup(1);
+    List<String> files = planner.writeHistory(directory, List.of(run), true);
+    acceptRestore(acceptsHomeFirst ? 1 : 0, files);
+    assertThat(acceptRestore(acceptsHomeFirst ? 0 : 1, files)).hasSize(1);
+    assertMissing(0, run);
+  }
+
+  @Test
+  void importsTheNextCommitOfADecisionWithARecordedMark() throws IOException {
+    Planner.Run run = planner.commitEffects(1, false, Planner.createLine(0));
+    restoreGroup(0);
+    restoreGroup(1);
+    assertThat(acceptRestore(0, planner.writeHistory(directory, List.of(run), false))).hasSize(1);
+    acceptRestore(1, List.of());
+    cluster.recordBlocks(0);
+    Planner.Run retry = planner.retryDecision(run, false, run.branches);
+    planner.deliverMessages(_ -> true);
+
+    restoreGroup(0);
+    assertThat(acceptRestore(0, planner.writeHistory(directory, List.of(retry), true))).isEmpty();
+    assertApplied(0, retry);
+    Query.Builder query = Query.newBuilder().setAppliedEffects(run.getDecision());
+    assertThat(cluster.groups.get(0).readAnswer(query).hasAppliedEffects()).isTrue();
+  }
+
+  @Test
+  void reportsNoAppliedPartWhoseDecisionAnotherGroupHasPruned() throws IOException {
+    cluster.pruneBlocks();
+    int keptSequence = cluster.groups.get(0).blocks.size();
+    planner.decisionAgeSeconds = EngineCluster.RETENTION_SECONDS - 120;
+    Planner.Run run = planner.commitEffects(0, false, Planner.createLine(1));
+    for (int round = 0; round < 10; round++) {
+      cluster.timeMs += 100_000;
+      cluster.reportTime(1);
+      cluster.recordBlocks(1);
+    }
+    assertApplied(1, run);
+    Query.Builder query = Query.newBuilder().setAppliedEffects(run.getDecision());
+    assertThat(cluster.groups.get(1).readAnswer(query).hasRefusal()).isTrue();
+
+    cluster.restoreGroup(cluster.groups.get(0), keptSequence);
+    assertThat(acceptRestore(0, planner.writeHistory(directory, planner.runs, true))).isEmpty();
+  }
+
+  /** Restores every group, and then accepts each with the effects of {@code saved}. */
+  private void restoreAllGroups(List<Planner.Run> saved) throws IOException {
+    IntStream.range(0, EngineCluster.GROUP_COUNT).forEach(this::restoreGroup);
+    for (int group = 0; group < EngineCluster.GROUP_COUNT; group++) {
+      assertThat(acceptRestore(group, planner.writeHistory(directory, saved, true))).isEmpty();
+    }
+  }
+
+  private void assertApplied(int group, Planner.Run run) {
+    assertThat(EngineGroup.streamResults(cluster.groups.get(group).blocks))
+        .filteredOn(result -> result.getApplied().getDecision().equals(run.getDecision()))
+        .hasSize(1);
   }
 
   private void replaceDirectory() throws IOException {
