@@ -9,6 +9,8 @@ and the stall timeout grows with the time from the start to the last progress. T
 
 **Test.** `PausedDownloadTest` failed before, with pauses of 67 s and 200 s.
 
+In the tester's script, the replica is now active after 33 s, in 2 of 2 runs.
+
 **Cost.** Right after such a pause, a download whose requests are lost restarts after its minimum timeout, even if the pins remain.
 
 **Unexplained.** Before the fix, on overloaded cores, the tester's replica was once inactive 200 s after the resume and logged no restart. That run kept no full log.

@@ -50,6 +50,9 @@ final class Resolver {
   private static final int FOLLOWER_WATERMARK_ROUNDS = 80;
   private static final int ROUNDS_PER_REPLICA = 4;
 
+  /** After this many rounds of a suspension, the interval between requests doubles each time. */
+  private static final int SUSPENDED_ROUNDS_BEFORE_BACKOFF = 64;
+
   private static final int MAX_AWAITED_REPLIES = 32;
 
   private static final Request ADVANCE_CLOCK =
@@ -86,6 +89,7 @@ final class Resolver {
   private final TimeReporter timeReporter;
   private long resolvedEpoch;
   private long round;
+  private long suspendedRoundCount;
   private long lastRoundNanos;
 
   Resolver(
@@ -128,6 +132,12 @@ final class Resolver {
       submitService.submitOwnRequests(List.of(ADVANCE_CLOCK));
     }
 
+    // A suspended group applies releases, but neither votes, watermarks nor a winner's verdict.
+    suspendedRoundCount = chain.getLastReceipt().getIsSuspended() ? suspendedRoundCount + 1 : 0;
+    if (suspendedRoundCount > SUSPENDED_ROUNDS_BEFORE_BACKOFF
+        && Long.bitCount(suspendedRoundCount) != 1) {
+      return;
+    }
     // Other groups would store a block for each request, and this one cannot order their answers.
     if (submitService.hasPendingBatches() && !consensus.getStallCause().isEmpty()) {
       return;

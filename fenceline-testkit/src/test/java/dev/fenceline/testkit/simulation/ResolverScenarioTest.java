@@ -9,6 +9,7 @@ import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.ReadRequest;
 import dev.fenceline.protocol.wire.Request;
@@ -90,6 +91,35 @@ final class ResolverScenarioTest {
     assertThat(countHomeBlocksInTenSeconds()).isLessThan(10);
 
     stopped.forEach(Node::start);
+    waitUntilReservationCountIs(0);
+  }
+
+  /** A suspended group refuses a verdict that commits its part. */
+  @Test
+  void backsOffTheResolvesOfASuspendedParticipant() {
+    scenario.dropFrames(
+        (sender, recipient, _) ->
+            sender.isReplicaOf(0) && recipient.isReplicaOf(1) && !isSuspended(1));
+    scenario.dropFrames(
+        (_, _, frame) -> Scenario.listRequests(frame).stream().anyMatch(Request::hasFinalize));
+    scenario.awaitCommit(
+        cluster
+            .getCoordinator(0)
+            .launch(Scenario.createId("winner"), List.of(Scenario.createLease("a", 0, 1)))
+            .commit(Duration.ofMinutes(5), CertificateFormat.VOTES));
+    cluster.getCoordinator(0).kill();
+    suspendGroup(1);
+
+    assertThat(countHomeBlocksInTenSeconds()).isLessThan(10);
+    assertThat(getReservationCount()).isOne();
+  }
+
+  @Test
+  void releasesALosingReservationOfASuspendedParticipant() {
+    strandReservation();
+    suspendGroup(1);
+    assertThat(getReservationCount()).isOne();
+
     waitUntilReservationCountIs(0);
   }
 
@@ -212,6 +242,17 @@ final class ResolverScenarioTest {
         .getCoordinator(coordinator)
         .launch(id, List.of(branch))
         .commit(Duration.ofMinutes(5), format);
+  }
+
+  private void suspendGroup(int group) {
+    cluster.getConsumer().kill();
+    cluster.listReplicas(group).forEach(node -> node.getReplica().setRestartEpoch(1));
+  }
+
+  private boolean isSuspended(int group) {
+    return Restores.findPendingRestore(
+            cluster.listReplicas(group).stream().map(ReplicaNode::getStatus).toList())
+        != null;
   }
 
   /** Counts from when every attempt has expired. */
