@@ -290,7 +290,7 @@ final class Queries {
               && cursor.getOperation() != EffectCursor.EXPECT_VERSION;
     }
     boolean isCompensationMissing =
-        state.lastReceipt.getRestoresCount() > 0
+        (state.lastReceipt.getRestoresCount() > 0 || state.rules.isAtLeast(RulesVersion.V3))
             && readDecision(decision.toBuilder().setIsCompensation(true).build())
                 .getIsPartMissing();
     return AppliedEffectsAnswer.newBuilder()

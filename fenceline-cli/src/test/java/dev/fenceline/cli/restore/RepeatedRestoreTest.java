@@ -7,6 +7,7 @@ import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.RestoreRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -304,6 +305,25 @@ class RepeatedRestoreTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Only the home's report shows a participant that the home has resumed without it",
+      withExceptions = AssertionError.class)
+  void appliesNoEffectOfALateCommitWithoutTheReportOfItsHome() throws IOException {
+    Planner.Run run = planner.commitEffects(1, false, Planner.createLine(0));
+    restoreAllGroups(List.of());
+    cluster.recordBlocks(0);
+    cluster.recordBlocks(1);
+    replaceDirectory();
+
+    restoreGroup(0);
+    restoreGroup(1);
+    List<String> files = planner.writeHistory(directory, List.of(run), true);
+    acceptRestore(1, files);
+    acceptRestore(0, files);
+    assertUnapplied(0, run);
+  }
+
+  @Test
   void importsTheNextCommitOfADecisionWithARecordedMark() throws IOException {
     Planner.Run run = planner.commitEffects(1, false, Planner.createLine(0));
     restoreGroup(0);
@@ -338,6 +358,20 @@ class RepeatedRestoreTest {
 
     cluster.restoreGroup(cluster.groups.get(0), keptSequence);
     assertThat(acceptRestore(0, planner.writeHistory(directory, planner.runs, true))).isEmpty();
+  }
+
+  @Test
+  void showsAMissingCompensationInAGroupThatWasNeverRestored() {
+    Planner.Run run = planner.commitEffects(0, false, Planner.createLine(1));
+    RestoreRequest.Builder step =
+        RestoreRequest.newBuilder()
+            .setMarkMissingPart(run.getDecision().toBuilder().setIsCompensation(true));
+    cluster.submitStep(1, step.build()).join();
+
+    Query.Builder query = Query.newBuilder().setAppliedEffects(run.getDecision());
+    assertThat(
+            cluster.groups.get(1).readAnswer(query).getAppliedEffects().getIsCompensationMissing())
+        .isTrue();
   }
 
   /** Restores every group, and then accepts each with the effects of {@code saved}. */
