@@ -9,4 +9,4 @@ Found by a model-run tester of restores, in the fix of [ops/93](bug-ops-93-impor
 **Test.** `RepeatedRestoreTest.importsEveryPartThatEachAcceptanceWasGiven`, `importsAPartAfterTheResumptionOfAVoterWithoutAPart`, and `RandomRestoreTest.importsEveryFeasiblePartThatEachAcceptanceWasGiven`,
 in which 9 of 120 seeds failed while restores that had kept the block still counted.
 
-**Cost.** A report line for each commit by votes in another home that the survey reads. If a report is absent, the part is still left to the home and named as missing.
+**Cost.** A report line for each commit by votes in another home [since the backup](bug-review-340-report-lists-every-voted-commit.md). If a report is absent, the part is still left to the home and named as missing.

@@ -191,7 +191,7 @@ final class LostDecisions {
   void addVerdict(String holder, Verdict verdict) {
     DecisionOutcome outcome = verdict.getOutcome();
     if (!isHome(verdict.getDecision())) {
-      if (outcome.getIsVoted() && outcome.getKind() == OutcomeKind.COMMITTED) {
+      if (outcome.getIsVoted() && outcome.getCommitTimestamp() > keptTimestamp) {
         report.addCommit(LossReport.Finding.VOTED_COMMIT, Restores.describeCommit(verdict));
       }
       if (reportRemoteCommit(holder, verdict)) {

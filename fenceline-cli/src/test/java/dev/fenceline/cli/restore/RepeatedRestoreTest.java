@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -372,6 +373,24 @@ class RepeatedRestoreTest {
     assertThat(
             cluster.groups.get(1).readAnswer(query).getAppliedEffects().getIsCompensationMissing())
         .isTrue();
+  }
+
+  @Test
+  void reportsOnlyTheVotedCommitsAfterTheBackup() throws IOException {
+    planner.commitEffects(1, true, Planner.createLine(0));
+    int keptBlockCount = cluster.groups.get(0).blocks.size();
+    Planner.Run lost = planner.commitEffects(1, true, Planner.createLine(0));
+    cluster.restoreGroup(cluster.groups.get(0), keptBlockCount);
+    acceptRestore(0, List.of());
+
+    try (Stream<Path> reports =
+        Files.find(directory, 2, (path, _) -> path.toString().endsWith("-accept.jsonl"))) {
+      assertThat(Files.readAllLines(reports.findAny().orElseThrow()))
+          .filteredOn(line -> line.contains("\"voted_commit\""))
+          .singleElement()
+          .asString()
+          .contains(lost.getDecision().getName());
+    }
   }
 
   /** Restores every group, and then accepts each with the effects of {@code saved}. */
