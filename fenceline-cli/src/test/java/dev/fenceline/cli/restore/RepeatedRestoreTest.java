@@ -1,6 +1,7 @@
 package dev.fenceline.cli.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.BlockResults;
@@ -266,6 +267,43 @@ class RepeatedRestoreTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Only a group's report shows that it has resumed with the commit",
+      withExceptions = AssertionError.class)
+  void importsEveryPartIfTheAcceptancesUseSeparateDirectories() throws IOException {
+    Effect[] lines = IntStream.range(0, 3).mapToObj(Planner::createLine).toArray(Effect[]::new);
+    Planner.Run run = planner.commitEffects(2, true, lines);
+    IntStream.range(0, 3).forEach(this::restoreGroup);
+    for (int group = 0; group < 3; group++) {
+      replaceDirectory();
+      acceptRestore(group, planner.writeHistory(directory, List.of(run), true));
+    }
+    assertApplied(1, run);
+  }
+
+  @Test
+  void importsAFileThatOnlyTheRepetitionOfAnInterruptedAcceptanceHas() throws IOException {
+    Planner.Run run = planner.commitEffects(0, false, Planner.createLine(0));
+    interruptAcceptance();
+
+    assertThat(acceptRestore(0, planner.writeHistory(directory, List.of(run), true))).isEmpty();
+    assertApplied(0, run);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The report declares the resumption before the group has recorded it",
+      withExceptions = AssertionError.class)
+  void importsALateFileAfterAnInterruptedAcceptanceAndAnotherRestore() throws IOException {
+    Planner.Run run = planner.commitEffects(0, false, Planner.createLine(0));
+    interruptAcceptance();
+
+    restoreGroup(0);
+    acceptRestore(0, planner.writeHistory(directory, List.of(run), true));
+    assertApplied(0, run);
+  }
+
+  @Test
   void importsAPartAfterTheResumptionOfAVoterWithoutAPart() throws IOException {
     Planner.Run run =
         planner.startDecision(
@@ -399,6 +437,14 @@ class RepeatedRestoreTest {
     for (int group = 0; group < EngineCluster.GROUP_COUNT; group++) {
       assertThat(acceptRestore(group, planner.writeHistory(directory, saved, true))).isEmpty();
     }
+  }
+
+  /** Restores group 0, and loses the last step of an acceptance without files. */
+  private void interruptAcceptance() {
+    restoreGroup(0);
+    cluster.isStepLost = (_, step) -> step.hasResumeAfterTimestamp();
+    assertThatIOException().isThrownBy(() -> cluster.acceptRestore(0, directory, List.of()));
+    cluster.isStepLost = (_, _) -> false;
   }
 
   private void assertApplied(int group, Planner.Run run) {
