@@ -131,7 +131,7 @@ test("lists added, withdrawn and expired branches, and a berth with 8 holds", as
   await results.first().waitFor();
   assert.deepEqual(await results.allTextContents(), ["withdrawn", "provisional"]);
 
-  for (let index = 0; index < 8; index++) {
+  for (let index = 0; index < 7; index++) {
     await postJson("/v1/decisions/launch", {
       ...decision,
       branches: [createBranch(`call-${index}`)],

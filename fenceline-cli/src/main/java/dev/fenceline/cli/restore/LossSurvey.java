@@ -366,8 +366,22 @@ public final class LossSurvey {
         .anyMatch(
             epoch ->
                 !acceptances.hasImported(voter, epoch, outcome)
-                    && acceptances.findSuspendedEpoch(voter, epoch, homeGroup)
-                        <= outcome.getEpoch());
+                    && mayHaveRunWithout(
+                        homeGroup,
+                        acceptances.findSuspendedEpoch(voter, epoch, homeGroup),
+                        outcome));
+  }
+
+  /**
+   * Returns false only if the restore with {@code suspendedEpoch} follows {@code outcome}, and each
+   * resumption of the home from that restore on has imported the commit.
+   */
+  private boolean mayHaveRunWithout(int homeGroup, long suspendedEpoch, DecisionOutcome outcome) {
+    return suspendedEpoch <= outcome.getEpoch()
+        || streamResumedRestores(homeGroup)
+            .map(Restore::getRestartEpoch)
+            .filter(epoch -> epoch >= suspendedEpoch)
+            .anyMatch(epoch -> !lost.earlierAcceptances.hasImported(homeGroup, epoch, outcome));
   }
 
   /**

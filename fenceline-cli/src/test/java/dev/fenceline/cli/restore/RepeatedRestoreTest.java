@@ -145,6 +145,25 @@ class RepeatedRestoreTest {
   }
 
   @Test
+  void appliesNoEffectByALostVoteAfterItsSuspendedHomeHasResumed() throws IOException {
+    Planner.Run run = planner.startDecision(1, true, List.of(List.of(Planner.createLine(0))));
+    planner.deliverMessages(message -> !message.request().hasCertifiedResults());
+    restoreGroup(0);
+    cluster.restoreGroup(cluster.groups.get(1), cluster.groups.get(1).blocks.size());
+    acceptRestore(0, List.of());
+    acceptRestore(1, List.of());
+    planner.resolveReservations();
+    planner.abortDecision(run);
+    assertThat(cluster.groups.get(1).readOutcome(run.getDecision()).getKind())
+        .isEqualTo(OutcomeKind.ABORTED);
+
+    restoreGroup(0);
+    cluster.restoreGroup(cluster.groups.get(1), cluster.groups.get(1).blocks.size());
+    acceptRestore(0, planner.writeHistory(directory, List.of(run), true));
+    assertUnapplied(0, run);
+  }
+
+  @Test
   void keepsAnAbortThatFollowsVoidedVotesInTheSameEpoch() throws IOException {
     Planner.Run run = planner.startDecision(1, true, List.of(List.of(Planner.createLine(0))));
     planner.deliverMessages(message -> !message.request().hasCertifiedResults());
