@@ -27,6 +27,7 @@ With 44 MiB of such values and a minimum of 4 MiB, one wrote 8.5 MB. So a replic
 Admission is unchanged. Counting all blob files as needed space was rejected on paper, because it refuses commits on disks that are far from full.
 
 **Tests.** `BlobCollectionTest` and `RocksStateStoreTest.copiesNoBlobsWithoutAvailableSpace` fail without the fix. They replace `compactsWithinTheMinimumFreeSpace`, which required the bound on a disk with ample space too.
+`copiesBlobsIntoHalfOfTheAvailableSpace` fails if the limit is all of the available space.
 A process with only the store wrote 4 KiB values to a tmpfs, with a minimum of 16 MiB. No whole replica was run for this.
 
 | workload | tmpfs | before | after |

@@ -9,7 +9,7 @@ although it had no verdict to give or the participant could not order it.
 **Fix.** A group refuses a replica's batch that has only premature `Resolve` requests: it is suspended, or awaits a vote as the attempt's home. The leader still accepts
 what a follower forwards. Watermark requests go in a batch of their own. A replica asks nothing while it has uncommitted requests and reports that it cannot commit.
 
-**Test.** `ResolverScenarioTest.ordersNoResolveInAHomeThatAwaitsAVote` and `ordersNoResolveOfAParticipantWithoutAQuorum`. `PrematureResolveTest` covers the suspension, in the engine only.
+**Test.** `ResolverScenarioTest.ordersNoResolveInAHomeThatAwaitsAVote` and `ordersNoResolveOfAParticipantWithoutAQuorum`. `ordersNoResolveInASuspendedHome` (66 blocks in 10 s) and `PrematureResolveTest` fail without the check of the suspension.
 In both of the tester's scripts, the home's free space stays constant.
 
 **Cost.** One more batch when a watermark is due beside a `Resolve`. A batch in which one attempt can be resolved is still ordered whole.

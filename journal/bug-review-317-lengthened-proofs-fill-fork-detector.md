@@ -7,6 +7,6 @@ After a restore, a certificate above 8 KiB could also replace a retained one.
 
 **Fix.** A group's proofs with several receipts hold at most 768 receipts together (2,560 in a consumer). Past that, a proof is compared in full, and only its signed receipt is kept. The replacement checks the size.
 
-**Test.** `EvidenceTest.retainsFewLengthenedProofsAndStillComparesTheirSignedReceipts`. The size check of the replacement has no test.
+**Test.** `EvidenceTest.retainsFewLengthenedProofsAndStillComparesTheirSignedReceipts`. `RestoreEvidenceTest.retainsNoCertificateAbove8KiBOfTheNewHistory` fails without the size check of the replacement.
 
 **Cost.** Past the bound, a later conflict with one of a proof's ancestors is not seen.

@@ -83,6 +83,16 @@ final class ResolverScenarioTest {
   }
 
   @Test
+  void ordersNoResolveInASuspendedHome() {
+    strandReservation();
+    suspendGroup(0);
+
+    assertThat(countHomeBlocksInTenSeconds()).isLessThan(10);
+    assertThat(isSuspended(0)).isTrue();
+    assertThat(getReservationCount()).isOne();
+  }
+
+  @Test
   void ordersNoResolveOfAParticipantWithoutAQuorum() {
     strandReservation();
     List<ReplicaNode> stopped = cluster.listReplicas(1).subList(4, 7);

@@ -59,10 +59,16 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
       int niceIncrement,
       long heapBytes) {}
 
+  /** Reads the usable bytes of a volume. */
+  interface FreeSpaceReader {
+    long readFreeBytes(FileStore volume) throws IOException;
+  }
+
   private final Options options;
   private final RocksOptions rocksOptions;
   private final StateDirectory directory;
   private final FileStore volume;
+  private final FreeSpaceReader freeSpaceReader;
   private final Executor scheduler;
   private final StorageThread checkpointThread;
   private final StorageThread backgroundThread;
@@ -81,8 +87,13 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   private boolean isNearlyFull;
 
   private RocksStateStore(
-      DataDirectory data, Options options, Executor scheduler, Consumer<Throwable> onFailure)
+      DataDirectory data,
+      Options options,
+      Executor scheduler,
+      Consumer<Throwable> onFailure,
+      FreeSpaceReader freeSpaceReader)
       throws IOException, RocksDBException {
+    this.freeSpaceReader = freeSpaceReader;
     this.options = options;
     this.scheduler = scheduler;
     flushShare = options.firstFlushShare;
@@ -135,9 +146,19 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   public static RocksStateStore open(
       DataDirectory data, Options options, Executor scheduler, Consumer<Throwable> onFailure)
       throws IOException {
+    return open(data, options, scheduler, onFailure, FileStore::getUsableSpace);
+  }
+
+  static RocksStateStore open(
+      DataDirectory data,
+      Options options,
+      Executor scheduler,
+      Consumer<Throwable> onFailure,
+      FreeSpaceReader freeSpaceReader)
+      throws IOException {
     RocksOptions.loadLibrary(data.getPath());
     try {
-      return new RocksStateStore(data, options, scheduler, onFailure);
+      return new RocksStateStore(data, options, scheduler, onFailure, freeSpaceReader);
     } catch (RocksDBException exception) {
       throw new IOException(
           "cannot open state " + data.getStatePath() + ": " + exception.getMessage(), exception);
@@ -285,7 +306,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   @Override
   public long getFreeDiskBytes() {
     try {
-      return volume.getUsableSpace();
+      return freeSpaceReader.readFreeBytes(volume);
     } catch (IOException exception) {
       throw new StorageException("read the free space of " + volume, exception);
     }

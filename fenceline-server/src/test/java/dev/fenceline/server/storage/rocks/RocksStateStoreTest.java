@@ -38,6 +38,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class RocksStateStoreTest {
   private static final long NO_TIMED_FLUSH = Long.MAX_VALUE;
   private static final long MIN_FREE_BYTES = 4 << 20;
+  private static final long FREE_DISK_BYTES = 1L << 30;
   private static final byte[] SPACES = {1, StateReader.OUTBOX_SPACE, StateReader.PROOF_SPACE};
 
   @TempDir Path path;
@@ -285,6 +286,13 @@ class RocksStateStoreTest {
     assertThat(measureCompactionOutputBytes(Long.MAX_VALUE / 2, 4096, ".blob")).isZero();
   }
 
+  /** Each blob file has 4 MiB, so 2 would fit in all of the available space. */
+  @Test
+  void copiesBlobsIntoHalfOfTheAvailableSpace() throws IOException {
+    assertThat(measureCompactionOutputBytes(FREE_DISK_BYTES - (12 << 20), 4096, ".blob"))
+        .isBetween(4L << 20, 6L << 20);
+  }
+
   @Test
   void copiesTheOldestQuarterOfTheBlobFilesWithAmpleSpace() throws IOException {
     assertThat(measureCompactionOutputBytes(0, 4096, ".blob")).isBetween(8L << 20, 9L << 20);
@@ -305,7 +313,7 @@ class RocksStateStoreTest {
     var options =
         new RocksStateStore.Options(1 << 20, NO_TIMED_FLUSH, MIN_FREE_BYTES, 1, 0, 1 << 30);
     try (RocksStateStore store =
-        RocksStateStore.open(data, options, fixture, fixture.failures::add)) {
+        RocksStateStore.open(data, options, fixture, fixture.failures::add, _ -> FREE_DISK_BYTES)) {
       for (int sequence = 1; sequence <= 11; sequence++) {
         Checkpoint checkpoint = new Checkpoint(sequence);
         for (int index = 0; index < 1024; index++) {
