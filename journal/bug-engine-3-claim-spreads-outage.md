@@ -17,3 +17,8 @@ of the timestamp window was rejected: plain overload exceeds that, and is when c
 
 **Cost.** Unrelated decisions can still wait for the first 10 s of an outage and one claim lifetime. After that, younger
 decisions can overtake the waiting one. `Vote` and `Release` have a new field.
+
+**A later failure of the script.** It failed once on a loaded machine, and that output was not available. Its last commit waits about
+6 s of its 10 s timeout for the claims to end, so a further delay of 4 s gives 504 `UNKNOWN`. Pausing 3 replicas, or the gateway, for 5.5 s
+at that point produced this result. Each branch had an external command in those two runs. Retries through two gateways returned one
+commit timestamp, and the history and the external service's record had each committed command once, and no other.

@@ -54,6 +54,9 @@ public final class Timing {
   /** A timeout doubles with each retransmission, up to this time. */
   public static final long MAX_TIMEOUT_NANOS = toNanos(2000);
 
+  /** A replica that has answered no read for this time has none of the client's reads queued. */
+  public static final long READ_BACKLOG_NANOS = toNanos(1000);
+
   /** A call waits this much longer than expected for a cheap route before it takes a costly one. */
   public static final long HEDGE_DELAY_NANOS = toNanos(50);
 

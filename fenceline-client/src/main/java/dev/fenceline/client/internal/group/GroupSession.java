@@ -39,6 +39,9 @@ public final class GroupSession {
   public final CommitWindow commitWindow;
   public final Submitter submitter;
 
+  /** By replica index. */
+  public final List<ReadBacklog> readBacklogs;
+
   private final Relay relay;
   private final BatchAuthenticator authenticator;
   private final ForkDetector forkDetector;
@@ -63,6 +66,7 @@ public final class GroupSession {
     this.forkDetector = authenticator.forkDetector;
     this.view = new GroupView(ticker);
     this.health = new ReplicaHealth(ticker, connections);
+    this.readBacklogs = connections.stream().map(connection -> new ReadBacklog(ticker)).toList();
     this.relay = new Relay(environment.random());
 
     this.router =
@@ -95,7 +99,10 @@ public final class GroupSession {
     switch (frame.getKindCase()) {
       case LAUNCH_REPLY -> onLaunchReply(replicaIndex, frame.getLaunchReply(), false);
       case SUBMIT_REPLY -> submitter.onReply(replicaIndex, frame.getSubmitReply());
-      case READ_REPLY -> deliverReply(frame.getReadReply().getRequestId(), replicaIndex, frame);
+      case READ_REPLY -> {
+        readBacklogs.get(replicaIndex).recordReply(frame.getReadReply().getRequestId());
+        deliverReply(frame.getReadReply().getRequestId(), replicaIndex, frame);
+      }
       case STATUS_REPLY -> deliverReply(frame.getStatusReply().getRequestId(), replicaIndex, frame);
       case EPOCH_NOTICE -> onNotice(replicaIndex, frame.getEpochNotice());
       case RELAY_REPLY -> onRelayReply(frame.getRelayReply());

@@ -9,6 +9,7 @@ import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.client.internal.group.GroupSession;
 import dev.fenceline.client.internal.group.GroupSessions;
 import dev.fenceline.client.internal.group.PendingRequest;
+import dev.fenceline.client.internal.group.ReadBacklog;
 import dev.fenceline.client.internal.group.RefusalTally;
 import dev.fenceline.client.internal.group.Route;
 import dev.fenceline.client.internal.group.Submission;
@@ -44,18 +45,36 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
   private static final int SMALL_ANSWER_BYTES = 4 << 10;
 
   private final class ReadExchange extends PendingRequest {
+    /** By replica index: the latest direct copy, while it has no reply. */
+    private final ReadBacklog.@Nullable Transmission[] transmissions =
+        new ReadBacklog.Transmission[Quorums.GROUP_SIZE];
+
     @Override
     protected void sendToReplica(int replicaIndex) {
-      if (digests[replicaIndex] == null && orderedRead == null) {
-        getSession()
-            .router
-            .sendFrame(replicaIndex, createRequest((fullAnswerMask & 1 << replicaIndex) == 0));
+      ReadBacklog backlog = getSession().readBacklogs.get(replicaIndex);
+      if (needsAnswer(replicaIndex) && backlog.tryAdmitRead()) {
+        Frame request = createRequest((fullAnswerMask & 1 << replicaIndex) == 0);
+        boolean isSent = getSession().router.sendFrame(replicaIndex, request);
+        transmissions[replicaIndex] = isSent ? backlog.recordTransmission(id) : null;
       }
+    }
+
+    @Override
+    protected boolean mayBeLost(int replicaIndex) {
+      ReadBacklog.Transmission previous = transmissions[replicaIndex];
+      return needsAnswer(replicaIndex)
+          && (previous == null
+              || getSession().readBacklogs.get(replicaIndex).tryRetransmit(previous));
+    }
+
+    private boolean needsAnswer(int replicaIndex) {
+      return digests[replicaIndex] == null && orderedRead == null;
     }
 
     @Override
     protected void onReply(int replicaIndex, Frame frame) {
       if (frame.hasReadReply() && digests[replicaIndex] == null) {
+        transmissions[replicaIndex] = null;
         addReply(replicaIndex, frame.getReadReply());
       }
     }
@@ -146,6 +165,12 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
     } else {
       orderRead();
     }
+  }
+
+  @Override
+  protected void interrupt(FencelineException cause) {
+    getSession().readBacklogs.forEach(backlog -> backlog.recordExpiry(id));
+    super.interrupt(cause);
   }
 
   @Override

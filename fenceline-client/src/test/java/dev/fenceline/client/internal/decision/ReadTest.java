@@ -115,6 +115,90 @@ final class ReadTest extends ScriptedTestBase {
   }
 
   @Test
+  void repeatsNoReadToAReplicaThatIsAnsweringEarlierOnes() {
+    List<Frame> requests = startReads(200);
+
+    for (Frame request : requests) {
+      sendDigest(request);
+      cluster.scheduler.advance(40);
+    }
+
+    assertThat(takeReads().size()).isZero();
+  }
+
+  @Test
+  void repeatsAReadThatAReplicaHasSkipped() {
+    List<Frame> requests = startReads(3);
+    sendDigest(requests.get(1));
+
+    cluster.scheduler.advance(340);
+    assertThat(takeReads()).contains(requests.get(0));
+
+    cluster.scheduler.advance(2000);
+    assertThat(takeReads()).contains(requests.get(2));
+  }
+
+  @Test
+  void limitsTheRetransmissionsToASilentReplicaUntilItReplies() {
+    List<Frame> requests = startReads(200);
+
+    cluster.scheduler.advance(5000);
+    assertThat(takeReads().size()).isBetween(1, 3 * 32);
+
+    sendDigest(requests.get(0));
+    cluster.scheduler.advance(3000);
+    assertThat(takeReads()).containsAll(requests.subList(1, 200));
+  }
+
+  @Test
+  void defersReadsWhileAReplicaIsAnsweringExpiredOnes() {
+    List<Frame> expired = startReads(3);
+    cluster.scheduler.advance(10_100);
+    takeReads();
+    sendDigest(expired.get(0));
+
+    List<Frame> admitted = startReads(10);
+    assertThat(admitted).hasSize(1);
+
+    sendDigest(admitted.get(0));
+    sendDigest(expired.get(1));
+    cluster.scheduler.advance(340);
+    assertThat(takeReads()).hasSize(9);
+  }
+
+  @Test
+  void sendsAReadAtOnceAfterAnotherHasExpiredAtTheReadBarrier() {
+    List<Frame> requests = startReads(2);
+    cluster.scheduler.advance(9900);
+    sendDigest(requests.get(0));
+    cluster.scheduler.advance(200);
+    takeReads();
+
+    assertThat(startReads(1)).hasSize(1);
+  }
+
+  /** Returns the requests that replica 6 has received. */
+  private List<Frame> startReads(int count) {
+    var reads = Stream.generate(() -> client.readResource(BERTH)).limit(count).toList();
+    List<Frame> requests = takeReads();
+    assertThat(reads).noneMatch(read -> read.isDone());
+    return requests;
+  }
+
+  private List<Frame> takeReads() {
+    return home.takeFrames(6, Frame.KindCase.READ);
+  }
+
+  private void sendDigest(Frame request) {
+    Frame.Builder reply = Frame.newBuilder();
+    reply
+        .getReadReplyBuilder()
+        .setRequestId(request.getRead().getRequestId())
+        .setAnswerDigest(ByteString.copyFrom(new byte[32]));
+    home.deliver(6, reply);
+  }
+
+  @Test
   void findsFreeWindowsAcrossPages() {
     var windows = client.findFreeWindows(BERTH, new TimeWindow(0, 100), Duration.ofSeconds(10));
     home.answerReads(createLeases(true, -5, 10, 15, 30), ALL);
