@@ -19,8 +19,10 @@ leader could otherwise prolong it by relaying old replies slowly.
 
 | readers | pause | pages served in 45 s, before and after | recovery after the last reader, before and after |
 | --- | --- | --- | --- |
-| 400 | 3 s | 73; 180 | 86 s; under 1 s |
-| 200 | 12 s | 0; 53 | over 90 s; under 1 s |
+| 400 | 3 s | 74; all 400 | 63 s; under 1 s |
+| 200 | 12 s | 0; all 200 | 37 s; 2 s |
+
+An earlier pair of runs without the fix took 86 s and over 90 s to recover.
 
 **Cost.** A dropped reply that no later one follows is requested again after 1 to 3 s instead of 300 ms. If more than 32 reads are lost on the way to
 a silent replica, the others are repeated only after its next reply.
