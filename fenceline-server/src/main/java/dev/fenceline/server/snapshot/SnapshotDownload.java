@@ -78,10 +78,15 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
   private @Nullable ScopedWriter writer;
   private long receivedByteCount;
   private long lastProgressNanos;
-  private long lastResendNanos;
+  private long lastUpdateNanos;
 
-  /** The start, or the end of this process's last pause that exceeded the pins' idle timeout. */
-  private long resumeNanos;
+  /**
+   * The time without this process's pauses, since the start or since the last pause that exceeded
+   * the pins' idle timeout.
+   */
+  private long activeNanos;
+
+  private long activeNanosAtProgress;
 
   private int writingCount;
   private long writingByteCount;
@@ -106,8 +111,7 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
     verifier = environment.createVerifier().withExpiredKeys();
     startNanos = scheduler.getMonotonicNanos();
     lastProgressNanos = startNanos;
-    lastResendNanos = startNanos;
-    resumeNanos = startNanos;
+    lastUpdateNanos = startNanos;
   }
 
   SnapshotScope getScope() {
@@ -143,19 +147,13 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
         isChunkInTransit
             ? transitTimeoutNanos
             : Math.min(
-                Math.max(minimumTimeoutNanos, lastProgressNanos - resumeNanos),
-                Pin.IDLE_TIMEOUT_NANOS);
+                Math.max(minimumTimeoutNanos, activeNanosAtProgress), Pin.IDLE_TIMEOUT_NANOS);
     return writingCount == 0 && scheduler.getMonotonicNanos() - lastProgressNanos > timeoutNanos;
   }
 
   /** Sends the requests that are due, including those that have timed out. */
   void resendRequests() {
-    long nowNanos = scheduler.getMonotonicNanos();
-    if (nowNanos - lastResendNanos > Pin.IDLE_TIMEOUT_NANOS) {
-      // The pins may have expired, so the earlier progress no longer justifies a long timeout.
-      resumeNanos = nowNanos;
-    }
-    lastResendNanos = nowNanos;
+    updateActiveTime();
     sourcesWithLoss.or(sources.updateDisconnected(peers.findDisconnected()));
     // Copies of a manifest page would queue behind the chunks of a late source.
     BitSet lateSources = sources.findLateSources();
@@ -259,7 +257,21 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
     advanceDownload();
   }
 
+  private void updateActiveTime() {
+    long elapsedNanos = scheduler.getMonotonicNanos() - lastUpdateNanos;
+    lastUpdateNanos += elapsedNanos;
+    if (elapsedNanos > Pin.IDLE_TIMEOUT_NANOS) {
+      // The pins may have expired, so the earlier progress no longer justifies a long timeout.
+      activeNanos = 0;
+    } else {
+      // The resend timer runs far more often, so the rest of a longer interval is a pause.
+      activeNanos += Math.min(elapsedNanos, MIN_STALL_TIMEOUT_NANOS);
+    }
+  }
+
   private void recordProgress() {
+    updateActiveTime();
+    activeNanosAtProgress = activeNanos;
     lastProgressNanos = scheduler.getMonotonicNanos();
     sourcesWithLoss.clear();
   }

@@ -7,6 +7,7 @@ import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,6 +22,31 @@ class PausedDownloadTest {
   @ParameterizedTest
   @CsvSource({"67, true, true", "200, true, true", "50, true, false", "67, false, false"})
   void finishesSoonAfterThePause(int pauseSeconds, boolean isAdvancing, boolean isRestartExpected) {
+    long pinnedSequence = pauseAndResumeDownload(pauseSeconds, isAdvancing);
+    group.runUntil(() -> !group.installedSequences.isEmpty(), 15 * SECOND_NANOS);
+
+    assertThat(group.installedSequences).hasSize(1);
+    assertThat(group.installedSequences.getFirst() > pinnedSequence).isEqualTo(isRestartExpected);
+  }
+
+  /** The pins outlast the pause, and expire while the frames that follow it are lost. */
+  @Test
+  void restartsSoonAfterAPauseBelowThePinsIdleTimeout() {
+    long pinnedSequence = pauseAndResumeDownload(58, true);
+    group.filter = (_, _, _) -> null;
+    for (int second = 0; second < 5; second++) {
+      group.storeCheckpoint(0);
+      group.runSeconds(1);
+    }
+    group.filter = (_, _, message) -> message;
+    group.runUntil(() -> !group.installedSequences.isEmpty(), 15 * SECOND_NANOS);
+
+    assertThat(group.installedSequences).hasSize(1);
+    assertThat(group.installedSequences.getFirst()).isGreaterThan(pinnedSequence);
+  }
+
+  /** Returns the sequence of the checkpoint that was pinned before the pause. */
+  private long pauseAndResumeDownload(int pauseSeconds, boolean isAdvancing) {
     group.storeCheckpoint(500);
     group.runSeconds(3);
     long pinnedSequence = group.sequence;
@@ -49,10 +75,7 @@ class PausedDownloadTest {
 
     isPaused = false;
     deferredTasks.forEach(Runnable::run);
-    group.runUntil(() -> !group.installedSequences.isEmpty(), 15 * SECOND_NANOS);
-
-    assertThat(group.installedSequences).hasSize(1);
-    assertThat(group.installedSequences.getFirst() > pinnedSequence).isEqualTo(isRestartExpected);
+    return pinnedSequence;
   }
 
   private SnapshotTransfer createRecipient() {
