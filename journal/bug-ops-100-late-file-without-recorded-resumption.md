@@ -13,5 +13,5 @@ The home writes that to its own report, which the participants read.
 
 **Cost.** Two line types and two fields in the report.
 
-**Open.** Both fixes need the reports in `D/restores`, as ops/92's does without a record. Without the home's reports, ops/102 remains even if the shard has recorded the first acceptances:
+**Left open, and fixed in [review/350](bug-review-350-absent-acceptance-report.md).** Both fixes need the reports in `D/restores`, as ops/92's does without a record. Without the home's reports, ops/102 remains even if the shard has recorded the first acceptances:
 `RepeatedRestoreTest.appliesNoEffectOfALateCommitWithoutTheReportOfItsHome`. The recorded resume timestamp could replace the report, but would also drop parts whose reservation only a later backup held.

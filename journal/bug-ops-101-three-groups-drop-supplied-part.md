@@ -11,6 +11,9 @@ in which 9 of 120 seeds failed while restores that had kept the block still coun
 
 **Cost.** A report line for each commit by votes in another home [since the backup](bug-review-340-report-lists-every-voted-commit.md). If a report is absent, the part is still left to the home and named as missing.
 
-**Open.** Two cases still name a supplied part as missing, and each has an expected failure in `RepeatedRestoreTest`. No fix was tried for either.
-In `importsEveryPartIfTheAcceptancesUseSeparateDirectories`, the later acceptance lacks the first one's report. In `importsALateFileAfterAnInterruptedAcceptanceAndAnotherRestore`,
-the report has its `resumption` line although the group never resumed. That line must precede the step, or a resumed group could lack it, and an effect could apply twice.
+Acceptances in separate directories still dropped a part, which [review/350](bug-review-350-absent-acceptance-report.md) has fixed.
+
+**Open, with no possible fix.** In `RepeatedRestoreTest.importsALateFileAfterAnInterruptedAcceptanceAndAnotherRestore`, the last step of an acceptance is lost, the group is restored again, and a late file's part is named as missing.
+In `appliesNoLateFileIfTheLastStepOfAnInterruptedAcceptanceHasArrived`, the step arrives after the command has failed, and a planner commits the effects under a new decision, so the part must stay missing.
+Only the blocks that the second restore discards tell the two runs apart. A further confirmation would only become the new last step.
+Repeating the interrupted acceptance with the file, before any other restore, applies the part.

@@ -21,5 +21,5 @@ seeds failed before. Every random restore now checks the commit order, each appl
 
 **Cost.** A field in a mark's result and in the restore's row, and a field and a line in the report. An acceptance reads the earlier reports, and inspects every running group for the outcomes that the record lacks.
 
-**Open.** If neither the record nor a report has an earlier acceptance's marks, nothing knows what it declared missing, and a later file can still supply it:
+**Left open, and fixed in [review/350](bug-review-350-absent-acceptance-report.md).** If neither the record nor a report has an earlier acceptance's marks, nothing knows what it declared missing, and a later file can still supply it:
 `RepeatedRestoreTest.keepsAPartMissingWithoutTheRecordOrTheReport`. Copying the marks to the other groups would not help a cluster with one group.

@@ -7,6 +7,7 @@ import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.Restore;
+import dev.fenceline.protocol.wire.RestoreResumption;
 import dev.fenceline.protocol.wire.RestoreStart;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -40,6 +41,21 @@ public final class RestorePublisher {
         MembershipChanges.createRestoreChange(
             group, restore.getRestartEpoch(), restore.getKeptSequence()),
         log -> log.getAcceptedRestartEpoch(group) < restore.getRestartEpoch(),
+        timeout);
+  }
+
+  /** Returns a configuration whose log has {@code resumption}. It may be repeated. */
+  public static ClusterConfig publishResumption(
+      ClusterDirectory directory, RestoreResumption resumption, Duration timeout)
+      throws IOException {
+    return publishChange(
+        directory,
+        resumption.getRestore().getGroup(),
+        MembershipChange.newBuilder().setRestoreResumption(resumption),
+        log ->
+            log.listChangesAfter(0).stream()
+                .map(MembershipLog::parseChange)
+                .noneMatch(change -> change.getRestoreResumption().equals(resumption)),
         timeout);
   }
 

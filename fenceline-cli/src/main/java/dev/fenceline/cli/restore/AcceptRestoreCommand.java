@@ -7,6 +7,7 @@ import dev.fenceline.cli.verify.KnownRestores;
 import dev.fenceline.cli.verify.LostReceipts;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.LockFile;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Restore;
@@ -31,6 +32,8 @@ import picocli.CommandLine.Spec;
       "It is safe to run again after an interruption. Needs the operator's key."
     })
 public final class AcceptRestoreCommand implements Callable<Integer> {
+  private static final String LOCK_FILE_NAME = "restore.lock";
+
   @Spec CommandSpec spec;
   @Mixin DirectoryOption directoryOption;
   @Mixin CertificateFiles files;
@@ -63,7 +66,9 @@ public final class AcceptRestoreCommand implements Callable<Integer> {
           spec.commandLine(), "--timeout-ms=" + timeoutMs + " is not positive");
     }
     PrintWriter output = spec.commandLine().getOut();
-    try (var access = new NetworkHolderAccess(directory, Duration.ofMillis(timeoutMs))) {
+    try (LockFile _ = acquireLock(directory);
+        var access =
+            new NetworkHolderAccess(directory.reloadFiles(), Duration.ofMillis(timeoutMs))) {
       RestoreSession session = new RestoreSession(access);
       Inspection restored = session.inspectGroup(group);
       if (restored.receipt().getRestoresCount() == 0) {
@@ -90,6 +95,18 @@ public final class AcceptRestoreCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  /** An acceptance leaves work to those of the suspended groups, which must start after it. */
+  private LockFile acquireLock(ClusterDirectory directory) throws IOException {
+    LockFile lock = LockFile.tryAcquire(directory.getRoot(), LOCK_FILE_NAME);
+    while (lock == null) {
+      spec.commandLine()
+          .getErr()
+          .println("Waiting for another accept-restore in " + directory.getRoot() + "...");
+      lock = LockFile.tryAcquire(directory.getRoot(), LOCK_FILE_NAME, Duration.ofMinutes(1));
+    }
+    return lock;
   }
 
   /**

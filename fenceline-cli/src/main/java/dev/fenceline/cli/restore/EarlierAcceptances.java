@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.AcceptedRestore;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Restore;
@@ -20,8 +21,11 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What the reports of every group's earlier acceptances show. They cover a history that the
@@ -51,17 +55,40 @@ final class EarlierAcceptances {
   private final List<Resumption> resumptions = new ArrayList<>();
   private final LongSet missingCommits = new LongOpenHashSet();
 
-  /** Reads the acceptance reports other than {@code currentReport}, which is of {@code group}. */
-  EarlierAcceptances(Path currentReport, int group) throws IOException {
+  /** The file names of the current report, and of those that are intact up to a resumption. */
+  private final Set<String> reportNames = new HashSet<>();
+
+  private final Set<String> fileNames = new HashSet<>();
+
+  /** The restored group's acceptances by an earlier release, each of which may have resumed it. */
+  private final List<Resumption> legacyResumptions = new ArrayList<>();
+
+  EarlierAcceptances(int group) {
     this.group = group;
+  }
+
+  /** Reads the acceptance reports other than {@code currentReport}, the restored group's. */
+  void readReports(Path currentReport) throws IOException {
+    reportNames.add(String.valueOf(currentReport.getFileName()));
     try (DirectoryStream<Path> files =
         Files.newDirectoryStream(currentReport.getParent(), "group-*-accept.jsonl")) {
       for (Path file : files) {
         if (!file.equals(currentReport)) {
+          fileNames.add(String.valueOf(file.getFileName()));
           readReport(file);
         }
       }
     }
+  }
+
+  boolean hasReport(AcceptedRestore restore) {
+    return reportNames.contains(
+        LossReport.formatFileName(restore.getGroup(), restore.getRestartEpoch(), "accept"));
+  }
+
+  /** Returns whether a report of the restored group exists, with or without a resumption. */
+  boolean hasFile(long restartEpoch) {
+    return fileNames.contains(LossReport.formatFileName(group, restartEpoch, "accept"));
   }
 
   /** Returns whether an acceptance of any group has given up {@code part} in the restored group. */
@@ -73,7 +100,7 @@ final class EarlierAcceptances {
   /** Returns whether the restored group has lost its commit {@code outcome}, and resumed so. */
   boolean hasResumedWithout(DecisionOutcome outcome) {
     return outcome.getKind() == OutcomeKind.COMMITTED
-        && resumptions.stream()
+        && Stream.concat(resumptions.stream(), legacyResumptions.stream())
             .anyMatch(
                 each ->
                     each.group() == group && each.hasLost(outcome) && !each.hasImported(outcome));
@@ -118,17 +145,22 @@ final class EarlierAcceptances {
     Restore.Builder restore = Restore.newBuilder();
     int reportGroup = -1;
     boolean mayHaveResumed = true;
+    boolean isIntact = true;
+    boolean isLegacy = false;
+    LongSet listed = new LongOpenHashSet();
     try (var reader =
         new BufferedReader(
             new InputStreamReader(Files.newInputStream(file), StandardCharsets.UTF_8))) {
       for (String line = reader.readLine(); line != null; line = reader.readLine()) {
         JsonNode fields = parseLine(line);
+        isIntact &= fields.has("type");
         long commit =
             computeFingerprint(
                 fields.path("branch_id").asText(), fields.path("commit_timestamp").asLong());
         switch (fields.path("type").asText()) {
           case "restore" -> {
             reportGroup = fields.path("group").asInt();
+            isLegacy = !fields.has("declares_resumption");
             restore
                 .setRestartEpoch(fields.path("restart_epoch").asLong())
                 .setKeptSequence(fields.path("kept_sequence").asLong());
@@ -136,7 +168,11 @@ final class EarlierAcceptances {
           case "unreachable", "conflict" -> mayHaveResumed = false;
           case LossReport.RESUMPTION_TYPE -> {
             mayHaveResumed = true;
+            isLegacy = false;
             resumptions.add(new Resumption(reportGroup, restore.build(), fields, imported));
+            if (isIntact) {
+              reportNames.add(String.valueOf(file.getFileName()));
+            }
           }
           case "missing_effects" -> {
             if ((fields.has("group") ? fields.get("group").asInt(-1) : reportGroup) == group) {
@@ -148,13 +184,19 @@ final class EarlierAcceptances {
           case "outcome", "effects", "uncertified_effects" -> {
             if (fields.path("holder").asText().equals(LossSurvey.LEDGER)) {
               imported.add(commit);
+            } else if (isLegacy) {
+              listed.add(commit);
             }
           }
           default -> {}
         }
       }
     }
-    if (mayHaveResumed) {
+    if (isLegacy && reportGroup == group) {
+      imported.addAll(listed);
+      legacyResumptions.add(new Resumption(group, restore.build(), MAPPER.missingNode(), imported));
+    }
+    if (mayHaveResumed || isLegacy) {
       missingCommits.addAll(missing);
     }
   }

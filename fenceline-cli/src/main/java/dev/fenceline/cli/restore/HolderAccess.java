@@ -8,8 +8,10 @@ import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreRequest;
+import dev.fenceline.protocol.wire.RestoreResumption;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -43,6 +45,11 @@ interface HolderAccess {
 
   /** Adds {@code restore} to the membership log, unless it is there. */
   void publishRestore(int group, Restore restore) throws IOException;
+
+  /** Adds {@code resumption} to the membership log, unless it is there. */
+  void publishResumption(RestoreResumption resumption) throws IOException;
+
+  List<MembershipChange> listMembershipChanges();
 
   Page readPage(int group, long afterSequence) throws IOException;
 

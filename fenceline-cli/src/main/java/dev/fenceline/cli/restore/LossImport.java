@@ -60,6 +60,7 @@ final class LossImport {
   }
 
   void runImport(LostDecisions lost) throws IOException {
+    session.checkStillSuspended(otherHeads);
     lost.indexSuppliedWrites();
     importRecordedBlocks(lost);
     for (Verdict verdict : lost.listOtherOutcomes()) {
@@ -68,7 +69,7 @@ final class LossImport {
         WinnerPart commit = Restores.describeCommit(verdict);
         report.addCommit(LossReport.Finding.IMPORTED_COMMIT, commit);
         if (lost.supersededParts.isCommitSuperseded(verdict.getDecision())) {
-          report.addCommit(LossReport.Finding.SUPERSEDED_COMMIT, commit);
+          report.addSupersededCommit(verdict);
         }
       }
     }
@@ -81,7 +82,9 @@ final class LossImport {
     recordHeads();
     completeCommits(lost);
     markMissingParts(lost);
-    report.addResumption(restored.receipt(), otherHeads.values());
+    session.access.publishResumption(report.addResumption(restored.receipt(), otherHeads.values()));
+    session.checkStillSuspended(otherHeads);
+    session.access.awaitMembership(restored.getGroup());
     runStep(createStep().setResumeAfterTimestamp(lost.getHighestTimestamp()));
   }
 

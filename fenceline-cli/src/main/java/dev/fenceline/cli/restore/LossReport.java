@@ -7,10 +7,13 @@ import dev.fenceline.cli.verify.LostReceipts;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.AcceptedRestore;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Restore;
+import dev.fenceline.protocol.wire.RestoreResumption;
+import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.protocol.wire.WinnerPart;
 import dev.fenceline.server.storage.DurableFiles;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -31,6 +34,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Lists in a JSON Lines file what each holder has of a restore's loss, and prints a summary. */
@@ -67,22 +71,29 @@ final class LossReport implements Closeable {
   private final List<String> notes = new ArrayList<>();
   private final Set<String> unreachableNotes = new HashSet<>();
   private final Set<DecisionKey> missingDecisions = new HashSet<>();
+  private final Set<Integer> missingPartGroups = new TreeSet<>();
+  private long maxMissingTimestamp;
   private boolean hasConflict;
 
   /** Replaces the file of {@code command} for this restore. */
   LossReport(Path clusterRoot, String command, int group, Restore restore) throws IOException {
     file =
         Files.createDirectories(clusterRoot.resolve("restores"))
-            .resolve("group-%d-%d-%s.jsonl".formatted(group, restore.getRestartEpoch(), command));
+            .resolve(formatFileName(group, restore.getRestartEpoch(), command));
     writer = Files.newBufferedWriter(file);
     lostReceipts = new LostReceipts(clusterRoot, group);
     writeLine(
         createLine("restore")
             .put("format_version", FORMAT_VERSION)
+            .put("declares_resumption", true)
             .put("group", group)
             .put("restart_epoch", restore.getRestartEpoch())
             .put("kept_sequence", restore.getKeptSequence())
             .put("kept_receipt_hash", Digests.formatHex(restore.getKeptReceiptHash())));
+  }
+
+  static String formatFileName(int group, long restartEpoch, String command) {
+    return "group-%d-%d-%s.jsonl".formatted(group, restartEpoch, command);
   }
 
   void addOutcome(String holder, DecisionKey decision, DecisionOutcome outcome) {
@@ -111,6 +122,21 @@ final class LossReport implements Closeable {
             finding, commit.getDecision(), commit.getBranchId(), commit.getCommitTimestamp()));
   }
 
+  void addSupersededCommit(Verdict verdict) {
+    WinnerPart commit = Restores.describeCommit(verdict);
+    addCommit(Finding.SUPERSEDED_COMMIT, commit);
+    verdict
+        .getOutcome()
+        .getBranch()
+        .getPartsList()
+        .forEach(part -> recordMissingPart(commit, part.getGroup()));
+  }
+
+  private void recordMissingPart(WinnerPart commit, int group) {
+    missingPartGroups.add(group);
+    maxMissingTimestamp = Math.max(maxMissingTimestamp, commit.getCommitTimestamp());
+  }
+
   /** {@code group} has lost the part; null if no holder names it. */
   void addMissingEffects(WinnerPart part, @Nullable Integer group, String cause) {
     DecisionKey decision = part.getDecision();
@@ -118,6 +144,9 @@ final class LossReport implements Closeable {
         createLine(Finding.MISSING_EFFECTS, decision, part.getBranchId(), part.getCommitTimestamp())
             .put("group", group)
             .put("cause", cause));
+    if (group != null) {
+      recordMissingPart(part, group);
+    }
     missingDecisions.add(decision);
     if (missingDecisions.size() <= MAX_PRINTED_DECISIONS) {
       notes.add(
@@ -150,6 +179,14 @@ final class LossReport implements Closeable {
 
   void addUnreachable(String holder, String cause) {
     addFailure("unreachable", holder, cause);
+  }
+
+  /** Records that the import depends on the absent acceptance report of {@code restore}. */
+  void addAbsentReport(AcceptedRestore restore) {
+    addUnreachable(
+        file.resolveSibling(formatFileName(restore.getGroup(), restore.getRestartEpoch(), "accept"))
+            .toString(),
+        "this report is absent or incomplete, and only it shows which commits and effects that acceptance gave up. Copy it from the directory in which that acceptance ended. If it is lost, --ignore-unreachable names the effects in doubt as missing; they may already have been committed under new decisions");
   }
 
   private void addFailure(String type, String holder, String cause) {
@@ -218,8 +255,11 @@ final class LossReport implements Closeable {
     return file;
   }
 
-  /** Records that the group resumes with the missing effects so far, and makes the file durable. */
-  void addResumption(Receipt head, Collection<Receipt> otherHeads) throws IOException {
+  /**
+   * Records that the group resumes with the missing effects so far, and makes the file durable.
+   * Returns the summary for the membership log.
+   */
+  RestoreResumption addResumption(Receipt head, Collection<Receipt> otherHeads) throws IOException {
     ObjectNode line =
         createLine(RESUMPTION_TYPE).put("kept_restart_epoch", Restores.getKeptRestartEpoch(head));
     ObjectNode suspendedGroups = line.putObject("suspended_groups");
@@ -232,6 +272,15 @@ final class LossReport implements Closeable {
     writer.flush();
     DurableFiles.syncFile(file);
     lostReceipts.syncFile();
+    return RestoreResumption.newBuilder()
+        .setRestore(
+            AcceptedRestore.newBuilder()
+                .setGroup(head.getGroup())
+                .setRestartEpoch(Restores.getRestartEpoch(head))
+                .setKeptSequence(Restores.getLastRestore(head).getKeptSequence()))
+        .addAllMissingPartGroups(missingPartGroups)
+        .setMaxMissingTimestamp(maxMissingTimestamp)
+        .build();
   }
 
   private boolean markListed(String holder, Finding finding, DecisionKey decision) {

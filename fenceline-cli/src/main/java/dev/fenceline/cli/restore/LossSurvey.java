@@ -12,6 +12,7 @@ import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.GroupConfigs;
 import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.AcceptedRestore;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CertifiedVote;
 import dev.fenceline.protocol.wire.DecisionOutcome;
@@ -26,6 +27,7 @@ import dev.fenceline.protocol.wire.WinnerPart;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -127,6 +129,7 @@ public final class LossSurvey {
     } catch (IOException exception) {
       report.addUnreachable("the membership log", exception);
     }
+    lost.readEarlierAcceptances(session.access.listMembershipChanges());
     files.visitCertificates(this::addCertificate);
     GroupScanner.scanResults(
         session,
@@ -137,8 +140,19 @@ public final class LossSurvey {
     lost.removeReplacedOutcomes(findResumedEpoch(group));
     completeBranches();
     lost.addAbsentParts();
+    checkDoubtfulReservations(lost.supersedeDoubtfulParts());
     files.visitBranches(lost::addBranch);
     return lost;
+  }
+
+  /** Requires the absent reports for those of {@code parts} whose reservations the backup holds. */
+  private void checkDoubtfulReservations(List<WinnerPart> parts) throws IOException {
+    RestoreAnswer answer = session.inspectParts(group, parts);
+    for (int index = 0; index < parts.size(); index++) {
+      if (answer.getHasPart(index)) {
+        lost.requireReports(parts.get(index).getBranchId());
+      }
+    }
   }
 
   /** A reservation that still awaits the lost verdict names every part of its branch. */
@@ -224,6 +238,10 @@ public final class LossSurvey {
     } catch (IOException exception) {
       report.addUnreachable(holder, exception);
     }
+    other
+        .answer()
+        .getVoidedRestoresList()
+        .forEach(restore -> lost.addSignedRestore(restore.getRestartEpoch()));
     completeAttempts(other);
     report.addReservations(holder, other.answer().getReservationCount());
     if (voidsLostBlocks) {
@@ -368,7 +386,9 @@ public final class LossSurvey {
                 !acceptances.hasImported(voter, epoch, outcome)
                     && mayHaveRunWithout(
                         homeGroup,
-                        acceptances.findSuspendedEpoch(voter, epoch, homeGroup),
+                        Math.max(
+                            acceptances.findSuspendedEpoch(voter, epoch, homeGroup),
+                            lost.absentReports.findPrecedingEpoch(voter, epoch, homeGroup)),
                         outcome));
   }
 
@@ -416,6 +436,30 @@ public final class LossSurvey {
                     || restore.getRestartEpoch() < Restores.getRestartEpoch(head));
   }
 
+  /**
+   * Lists the restores without a report that have lost the outcome in {@code verdict} or one of its
+   * votes. A running home's own verdicts replace those reports.
+   */
+  private List<AcceptedRestore> listUnreportedLosses(Certificate certificate, Verdict verdict)
+      throws IOException {
+    int homeGroup = session.config.getGroup(verdict.getDecision().getHome());
+    if (!otherHeads.getOrDefault(homeGroup, Receipt.getDefaultInstance()).getIsSuspended()) {
+      return List.of();
+    }
+    DecisionOutcome outcome = verdict.getOutcome();
+    List<AcceptedRestore> restores =
+        new ArrayList<>(
+            lost.absentReports.listLosingRestores(
+                homeGroup, outcome.getEpoch(), outcome.getSequence()));
+    for (CertifiedVote vote : certificate.getParticipantVotesList()) {
+      Receipt receipt = Receipt.parseFrom(vote.getProof().getReceipts(0));
+      restores.addAll(
+          lost.absentReports.listLosingRestores(
+              receipt.getGroup(), receipt.getEpoch(), receipt.getSequence()));
+    }
+    return restores;
+  }
+
   private void addCertificate(String source, Certificate certificate) throws IOException {
     CertificateVerifier.CertifiedResult certified;
     try {
@@ -434,7 +478,9 @@ public final class LossSurvey {
             || Restores.awaitsAcceptance(receipt)
             || checkLineage(source, receipt);
     if (verdict.hasOutcome() && isLeftToHome(certificate, verdict)) {
-      lost.reportRemoteCommit(source, verdict);
+      if (lost.reportRemoteCommit(source, verdict)) {
+        lost.addDeferredCommit(verdict.getOutcome(), listUnreportedLosses(certificate, verdict));
+      }
     } else if (verdict.hasOutcome() && isSharedHistory) {
       lost.addVerdict(source, verdict);
     } else if (verdict.hasOutcome()) {

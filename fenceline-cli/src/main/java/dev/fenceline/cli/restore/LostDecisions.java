@@ -6,10 +6,12 @@ import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.AcceptedRestore;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.PartReference;
 import dev.fenceline.protocol.wire.Receipt;
@@ -59,6 +61,7 @@ final class LostDecisions {
   }
 
   final EarlierAcceptances earlierAcceptances;
+  final AbsentReports absentReports = new AbsentReports();
   final SupersededParts supersededParts;
 
   private final ClusterConfig config;
@@ -101,12 +104,20 @@ final class LostDecisions {
   /** The restart epoch of the last history in which the backup or the record shows a resumption. */
   private long resumedEpoch;
 
+  /** The restart epochs of the resumptions in the record, which also has their marks. */
+  private final LongOpenHashSet recordedResumptions = new LongOpenHashSet();
+
+  /** By branch id, the restores whose absent reports keep a history from supplying the part. */
+  private final Map<ByteString, List<AcceptedRestore>> requiredReports = new HashMap<>();
+
+  /** The restart epochs of the signed restores that the record or another group knows. */
+  private final Set<Long> signedEpochs = new TreeSet<>();
+
   private long highestTimestamp;
   private long recordedSequence;
 
   /** {@code head} and {@code inspection} are from the suspended group. */
-  LostDecisions(ClusterConfig config, Receipt head, RestoreAnswer inspection, LossReport report)
-      throws IOException {
+  LostDecisions(ClusterConfig config, Receipt head, RestoreAnswer inspection, LossReport report) {
     this.boundDecisions = new LongOpenHashSet(inspection.getBoundDecisionsList());
     boundDecisions.addAll(inspection.getProgress().getUnboundDecisionsList());
     this.config = config;
@@ -114,9 +125,31 @@ final class LostDecisions {
     this.head = head;
     this.keptTimestamp = inspection.getProgress().getKeptTimestamp();
     this.report = report;
-    this.earlierAcceptances = new EarlierAcceptances(report.getFile(), group);
+    this.earlierAcceptances = new EarlierAcceptances(group);
     this.supersededParts = new SupersededParts(earlierAcceptances);
     this.resumedEpoch = Restores.getKeptRestartEpoch(head);
+  }
+
+  /**
+   * A report precedes its change, so {@code changes} names no resumption that is still unwritten.
+   */
+  void readEarlierAcceptances(List<MembershipChange> changes) throws IOException {
+    earlierAcceptances.readReports(report.getFile());
+    absentReports.compareWithLog(changes, earlierAcceptances);
+    signedEpochs.stream()
+        .filter(epoch -> !earlierAcceptances.hasFile(epoch))
+        .forEach(epoch -> absentReports.addSignedRestore(group, epoch));
+  }
+
+  /**
+   * Takes a signed restore of the group, and ignores it unless it is earlier and follows the
+   * backup.
+   */
+  void addSignedRestore(long restartEpoch) {
+    if (restartEpoch > Restores.getKeptRestartEpoch(head)
+        && restartEpoch < Restores.getRestartEpoch(head)) {
+      signedEpochs.add(restartEpoch);
+    }
   }
 
   static WinnerPart describePart(int group, Applied applied) {
@@ -153,6 +186,7 @@ final class LostDecisions {
     block.results().forEach(result -> addRecordedResult(holder, result, block.isCertified()));
     if (block.isLost()) {
       recordedSequence = block.origin().getSequence();
+      addSignedRestore(block.origin().getRestartEpoch());
       block.results().stream()
           .filter(Result::hasRestore)
           .forEach(result -> addRecordedStep(block.origin(), result.getRestore()));
@@ -165,6 +199,7 @@ final class LostDecisions {
     }
     if (answer.getResumeTimestamp() != 0) {
       resumedEpoch = origin.getRestartEpoch();
+      recordedResumptions.add(resumedEpoch);
       supersededParts.addResumption(answer.getResumeTimestamp());
     }
   }
@@ -294,13 +329,73 @@ final class LostDecisions {
     outcomes.forEach(
         (decision, outcome) -> {
           // The group has resumed without this outcome, and later commits have ignored its effects.
-          if (earlierAcceptances.hasResumedWithout(outcome)) {
+          if (checkUnreportedLoss(outcome) || earlierAcceptances.hasResumedWithout(outcome)) {
             supersededParts.addSupersededCommit(decision);
           } else if (outcome.getEpoch() < resumedEpoch) {
             supersededParts.addDecision(decision);
           }
         });
     listOtherOutcomes().forEach(this::addAbsentPart);
+  }
+
+  /**
+   * Returns whether a restore without a report has lost the commit {@code outcome}. It requires
+   * that report unless the backup or the record shows a resumption without the commit.
+   */
+  private boolean checkUnreportedLoss(DecisionOutcome outcome) {
+    if (outcome.getKind() != OutcomeKind.COMMITTED) {
+      return false;
+    }
+    List<AcceptedRestore> restores =
+        absentReports.listLosingRestores(group, outcome.getEpoch(), outcome.getSequence());
+    if (outcome.getEpoch() >= resumedEpoch) {
+      restores.forEach(report::addAbsentReport);
+    }
+    return !restores.isEmpty();
+  }
+
+  /** Takes a commit that is left to its suspended home, and the absent reports that concern it. */
+  void addDeferredCommit(DecisionOutcome outcome, List<AcceptedRestore> restores) {
+    if (!restores.isEmpty()
+        && !absentParts.containsKey(outcome.getBranchId())
+        && !recordedPartTimestamps.contains(outcome.getCommitTimestamp())) {
+      requiredReports.put(outcome.getBranchId(), restores);
+    }
+  }
+
+  /**
+   * Supersedes each part that an absent report may give up, before {@link #addBranch}. Returns
+   * those that only a history or a reservation can supply.
+   */
+  List<WinnerPart> supersedeDoubtfulParts() {
+    for (PartialPart partial : partialParts.values()) {
+      if (supersedeIfDoubtful(describePart(group, partial.applied()))) {
+        requireReports(partial.applied().getBranchId());
+      }
+    }
+    return absentParts.values().stream().filter(this::supersedeIfDoubtful).toList();
+  }
+
+  private boolean supersedeIfDoubtful(WinnerPart part) {
+    int homeGroup = config.getGroup(part.getDecision().getHome());
+    List<AcceptedRestore> restores =
+        absentReports.listSupersedingRestores(group, homeGroup, part.getCommitTimestamp()).stream()
+            .filter(
+                restore ->
+                    restore.getGroup() != group
+                        || !recordedResumptions.contains(restore.getRestartEpoch()))
+            .toList();
+    if (restores.isEmpty() || supersededParts.containsPart(part)) {
+      return false;
+    }
+    supersededParts.addDoubtfulPart(part);
+    requiredReports.put(part.getBranchId(), restores);
+    return true;
+  }
+
+  /** Names each absent report that keeps the available part of {@code branchId} from applying. */
+  void requireReports(ByteString branchId) {
+    requiredReports.getOrDefault(branchId, List.of()).forEach(report::addAbsentReport);
   }
 
   /** Takes a part that another group has committed, and ignores it unless its outcome is lost. */
@@ -321,6 +416,9 @@ final class LostDecisions {
 
   /** Takes a branch of a history, after every holder. Its id proves its effects. */
   void addBranch(DecisionKey decision, ByteString branchId, List<Effect> effects) {
+    if (!effects.isEmpty()) {
+      requireReports(branchId);
+    }
     WinnerPart winner = absentParts.get(branchId);
     if (winner == null && winners.containsKey(decision)) {
       winner = winners.get(decision).commit();

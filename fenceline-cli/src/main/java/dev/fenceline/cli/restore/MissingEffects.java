@@ -41,17 +41,18 @@ final class MissingEffects {
         report.addMissingEffects(earlierParts.get(index), group, describeEarlierLoss(group));
       }
     }
-    for (WinnerPart commit : lost.listIncompleteBranches()) {
-      if (!decisions.contains(commit.getDecision())) {
-        report.addMissingEffects(
-            commit, null, "no holder has one of its parts in another restored group");
-      }
-    }
     Map<Integer, Set<DecisionKey>> decisionsByGroup = new TreeMap<>(Map.of(group, decisions));
     for (Receipt head : otherHeads.values()) {
       // A group that is still suspended reports its own parts.
       if (!head.getIsSuspended()) {
-        decisionsByGroup.put(head.getGroup(), reportRemoteParts(head.getGroup(), lost));
+        decisionsByGroup.put(head.getGroup(), reportRemoteParts(head, lost));
+      }
+    }
+    for (WinnerPart commit : lost.listIncompleteBranches()) {
+      if (decisionsByGroup.values().stream()
+          .noneMatch(named -> named.contains(commit.getDecision()))) {
+        report.addMissingEffects(
+            commit, null, "no holder has one of its parts in another restored group");
       }
     }
     return decisionsByGroup;
@@ -59,7 +60,11 @@ final class MissingEffects {
 
   private String describeAbsence(LostDecisions lost, WinnerPart part) {
     if (!part.hasPart()) {
-      return "no holder has all of its parts, so it may have had effects in group=" + group;
+      return describeUnknownPart(group);
+    }
+    if (lost.supersededParts.isDoubtful(part)) {
+      return "an absent report may already name its effects in group=%d as missing"
+          .formatted(group);
     }
     return lost.supersededParts.containsPart(part)
         ? describeEarlierLoss(group)
@@ -69,9 +74,10 @@ final class MissingEffects {
   /**
    * An earlier acceptance may have run before these outcomes were known: that of {@code
    * otherGroup}, or one of their home, after which {@code otherGroup} released its reservations.
+   * The unknown part of an incomplete branch may be in any restored group.
    */
-  private Set<DecisionKey> reportRemoteParts(int otherGroup, LostDecisions lost)
-      throws IOException {
+  private Set<DecisionKey> reportRemoteParts(Receipt head, LostDecisions lost) throws IOException {
+    int otherGroup = head.getGroup();
     List<WinnerPart> parts =
         lost.listOtherOutcomes().stream()
             .filter(verdict -> Restores.findPart(verdict.getOutcome(), otherGroup).isPresent())
@@ -84,7 +90,22 @@ final class MissingEffects {
       decisions.add(part.getDecision());
       report.addMissingEffects(part, otherGroup, describeEarlierLoss(otherGroup));
     }
+    if (head.getRestoresCount() > 0) {
+      List<WinnerPart> commits =
+          lost.listIncompleteBranches().stream()
+              .filter(commit -> !lost.hasRemotePart(otherGroup, commit))
+              .toList();
+      for (WinnerPart commit : listMissingParts(otherGroup, commits)) {
+        if (decisions.add(commit.getDecision())) {
+          report.addMissingEffects(commit, otherGroup, describeUnknownPart(otherGroup));
+        }
+      }
+    }
     return decisions;
+  }
+
+  private static String describeUnknownPart(int partGroup) {
+    return "no holder has all of its parts, so it may have had effects in group=" + partGroup;
   }
 
   static String describeEarlierLoss(int partGroup) {

@@ -22,13 +22,16 @@ import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.Membership;
+import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreRequest;
+import dev.fenceline.protocol.wire.RestoreResumption;
 import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.transport.NettyNode;
 import java.io.IOException;
@@ -122,6 +125,18 @@ final class NetworkHolderAccess implements HolderAccess, AutoCloseable {
   @Override
   public void publishRestore(int group, Restore restore) throws IOException {
     adoptChanges(RestorePublisher.publishRestore(directory, group, restore, timeout));
+  }
+
+  @Override
+  public void publishResumption(RestoreResumption resumption) throws IOException {
+    adoptChanges(RestorePublisher.publishResumption(directory, resumption, timeout));
+  }
+
+  @Override
+  public List<MembershipChange> listMembershipChanges() {
+    return verifier.getConfig().log().listChangesAfter(0).stream()
+        .map(MembershipLog::parseChange)
+        .toList();
   }
 
   /** The client's connections deliver the changes before any later step. */

@@ -6,8 +6,10 @@ import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.AcceptedRestore;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreAnswer;
@@ -17,6 +19,7 @@ import dev.fenceline.protocol.wire.WinnerPart;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -40,12 +43,14 @@ final class RestoreSession {
   final CertificateVerifier verifier;
   final LedgerHistory ledgerHistory;
   final HolderAccess access;
+  private final int initialChangeCount;
 
   RestoreSession(HolderAccess access) {
     this.access = access;
     verifier = access.getVerifier();
     config = verifier.getConfig();
     ledgerHistory = new LedgerHistory(access);
+    initialChangeCount = access.listMembershipChanges().size();
   }
 
   /** Waits for {@code future}, and converts its failure. */
@@ -113,6 +118,23 @@ final class RestoreSession {
     if (restored.receipt().getRestoresCount() > 0) {
       awaitResult(
           submitStep(group, RestoreRequest.newBuilder().setVoidLostBlocks(restored.proof())));
+    }
+  }
+
+  /**
+   * Throws if a command in another directory has resumed a group that is suspended in {@code
+   * otherHeads}. Each of the two acceptances may have left a part to the other.
+   */
+  void checkStillSuspended(Map<Integer, Receipt> otherHeads) throws IOException {
+    List<MembershipChange> changes = access.listMembershipChanges();
+    for (MembershipChange change : changes.stream().skip(initialChangeCount).toList()) {
+      AcceptedRestore restore = change.getRestoreResumption().getRestore();
+      Receipt head = otherHeads.getOrDefault(restore.getGroup(), Receipt.getDefaultInstance());
+      if (head.getIsSuspended() && Restores.getRestartEpoch(head) == restore.getRestartEpoch()) {
+        throw new IOException(
+            "the acceptance of group=%d has ended during this one; run this command again"
+                .formatted(restore.getGroup()));
+      }
     }
   }
 

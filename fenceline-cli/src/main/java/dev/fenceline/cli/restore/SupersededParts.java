@@ -16,6 +16,7 @@ final class SupersededParts {
   private final Map<DecisionKey, Long> maxTimestamps = new HashMap<>();
 
   private final Set<DecisionKey> supersededCommits = new HashSet<>();
+  private final Map<DecisionKey, Long> doubtfulTimestamps = new HashMap<>();
   private final EarlierAcceptances acceptances;
 
   SupersededParts(EarlierAcceptances acceptances) {
@@ -36,6 +37,11 @@ final class SupersededParts {
     supersededCommits.add(decision);
   }
 
+  /** Takes a part that an absent report may give up. */
+  void addDoubtfulPart(WinnerPart part) {
+    doubtfulTimestamps.put(part.getDecision(), part.getCommitTimestamp());
+  }
+
   boolean isCommitSuperseded(DecisionKey decision) {
     return supersededCommits.contains(decision);
   }
@@ -46,6 +52,12 @@ final class SupersededParts {
   }
 
   boolean isReported(WinnerPart part) {
-    return isCommitSuperseded(part.getDecision()) || acceptances.isPartMissing(part);
+    return isCommitSuperseded(part.getDecision())
+        || acceptances.isPartMissing(part)
+        || isDoubtful(part);
+  }
+
+  boolean isDoubtful(WinnerPart part) {
+    return doubtfulTimestamps.getOrDefault(part.getDecision(), -1L) == part.getCommitTimestamp();
   }
 }

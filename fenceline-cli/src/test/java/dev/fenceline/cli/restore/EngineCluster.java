@@ -15,6 +15,7 @@ import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.Certificate;
@@ -22,12 +23,14 @@ import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Refusal;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreInspection;
 import dev.fenceline.protocol.wire.RestoreRequest;
+import dev.fenceline.protocol.wire.RestoreResumption;
 import dev.fenceline.protocol.wire.Result;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -84,6 +87,9 @@ final class EngineCluster implements HolderAccess {
 
   /** By group, the highest restart epoch of the started restores in that log. */
   final Map<Integer, Long> startedEpochs = new HashMap<>();
+
+  /** The accepted restores and the resumptions in that log, in order. */
+  final List<MembershipChange> membershipChanges = new ArrayList<>();
 
   boolean isMembershipLocked;
 
@@ -249,6 +255,20 @@ final class EngineCluster implements HolderAccess {
   @Override
   public void publishRestore(int group, Restore restore) {
     acceptedRestores.computeIfAbsent(group, _ -> new ArrayList<>()).add(restore);
+    membershipChanges.add(
+        MembershipChanges.createRestoreChange(
+                group, restore.getRestartEpoch(), restore.getKeptSequence())
+            .build());
+  }
+
+  @Override
+  public void publishResumption(RestoreResumption resumption) {
+    membershipChanges.add(MembershipChange.newBuilder().setRestoreResumption(resumption).build());
+  }
+
+  @Override
+  public List<MembershipChange> listMembershipChanges() {
+    return membershipChanges;
   }
 
   @Override

@@ -18,6 +18,7 @@ import dev.fenceline.protocol.wire.PartReference;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Result;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -69,6 +70,7 @@ class RandomRestoreTest {
   private boolean hasRefusedAcceptances;
   private boolean hasLateFiles;
   private boolean hasFeasibleFiles;
+  private boolean usesSeparateDirectories;
 
   /** An earlier acceptance may have resumed without the certificates of the runs before this. */
   private int firstBindingRunIndex;
@@ -163,6 +165,16 @@ class RandomRestoreTest {
   @MethodSource("listSeeds")
   void importsEveryFeasiblePartThatEachAcceptanceWasGiven(long seed) throws IOException {
     hasFeasibleFiles = true;
+    keepsEveryKnownOutcomeAndReportsEveryMissingEffect(seed);
+  }
+
+  /** An odd seed loses the reports, and an even one copies those that an acceptance asks for. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void appliesEachEffectOnceInSeparateDirectories(long seed) throws IOException {
+    usesSeparateDirectories = true;
+    hasLateFiles = seed % 2 == 1;
+    hasFeasibleFiles = !hasLateFiles;
     keepsEveryKnownOutcomeAndReportsEveryMissingEffect(seed);
   }
 
@@ -274,13 +286,35 @@ class RandomRestoreTest {
     if (appendsBlockBeforeAcceptance) {
       cluster.appendBlock(group);
     }
+    List<String> files =
+        planner.writeHistory(directory, listSavedRuns(), supply == Supply.ALL_EFFECTS);
     EngineCluster.Acceptance acceptance =
-        cluster.acceptRestore(
-            group,
-            directory,
-            planner.writeHistory(directory, listSavedRuns(), supply == Supply.ALL_EFFECTS));
+        usesSeparateDirectories
+            ? acceptInNewDirectory(group, files)
+            : cluster.acceptRestore(group, directory, files);
     assertThat(acceptance.hasResumed()).as(acceptance.summary()).isTrue();
     reportedNames.addAll(acceptance.missingNames());
+  }
+
+  private EngineCluster.Acceptance acceptInNewDirectory(int group, List<String> files)
+      throws IOException {
+    List<Path> reports;
+    try (Stream<Path> paths = Files.walk(directory)) {
+      reports = paths.filter(path -> path.toString().endsWith("-accept.jsonl")).toList();
+    }
+    Path operatorDirectory = Files.createTempDirectory(directory, "operator");
+    cluster.ignoresUnreachable = hasLateFiles;
+    EngineCluster.Acceptance acceptance = cluster.acceptRestore(group, operatorDirectory, files);
+    if (acceptance.hasResumed()) {
+      return acceptance;
+    }
+    for (Path report : reports) {
+      Path copy = operatorDirectory.resolve("restores").resolve(report.getFileName());
+      if (acceptance.summary().contains(copy.toString()) && Files.notExists(copy)) {
+        Files.copy(report, copy);
+      }
+    }
+    return cluster.acceptRestore(group, operatorDirectory, files);
   }
 
   /** Returns the branch id of each decision that a holder knows; an empty one for a rejection. */
@@ -394,7 +428,8 @@ class RandomRestoreTest {
       if (appliedCount < effectCount) {
         assertThat(reportedNames).as(description).contains(decision.getName());
         Answer answer = group.readAnswer(Query.newBuilder().setAppliedEffects(decision));
-        if (answer.getRefusal().getCode() == ErrorCode.EFFECTS_LOST) {
+        // A compensation omits an unapplied part, with or without a mark.
+        if (appliedCount == 0 || answer.getRefusal().getCode() == ErrorCode.EFFECTS_LOST) {
           missingParts.add(new CommitPart(group.group, decision, outcome.getCommitTimestamp()));
         }
         // The home cannot tell which other group had a part that no holder names.

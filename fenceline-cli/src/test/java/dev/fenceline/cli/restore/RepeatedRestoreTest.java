@@ -10,10 +10,12 @@ import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -50,15 +52,81 @@ class RepeatedRestoreTest {
     runs.forEach(run -> assertMissing(0, run));
   }
 
+  /** The first acceptance names the part as missing, or does not know the commit. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "0, false", "1, false"})
+  void keepsAPartMissingWithoutTheRecordOrTheReport(int homeGroup, boolean hasCertificate)
+      throws IOException {
+    Planner.Run run = planner.commitEffects(homeGroup, false, Planner.createLine(0));
+    restoreGroup(0);
+    acceptRestore(
+        0, planner.writeHistory(directory, hasCertificate ? List.of(run) : List.of(), false));
+    Planner.Run replacement = planner.commitEffects(homeGroup, false, Planner.createLine(0));
+    replaceDirectory();
+
+    restoreGroup(0);
+    List<String> files = planner.writeHistory(directory, planner.runs, true);
+    assertRequiresReport(0, files, 0);
+    cluster.ignoresUnreachable = true;
+    assertThat(acceptRestore(0, files)).containsExactly(run.getDecision().getName());
+    assertUnapplied(0, run);
+    assertMissing(0, run);
+    assertApplied(0, replacement);
+  }
+
+  @Test
+  void requiresAReportWithADamagedLine() throws IOException {
+    Planner.Run run = planner.commitEffects(1, false, Planner.createLine(0));
+    restoreGroup(0);
+    acceptRestore(0, List.of());
+    Path report = getFirstReport(0);
+    Files.writeString(report, Files.readString(report).replace("missing_effects\"", "\0"));
+
+    restoreGroup(0);
+    assertRequiresReport(0, planner.writeHistory(directory, List.of(run), true), 0);
+  }
+
+  @Test
+  void requiresNoReportForAPartThatNoHolderSupplies() throws IOException {
+    Planner.Run run = planner.commitEffects(1, false, Planner.createLine(0));
+    restoreGroup(0);
+    acceptRestore(0, List.of());
+    replaceDirectory();
+
+    restoreGroup(0);
+    assertThat(acceptRestore(0, List.of())).containsExactly(run.getDecision().getName());
+  }
+
+  @Test
+  void importsAPartOnceTheReportOfItsSuspendedHomeIsCopied() throws IOException {
+    Planner.Run run = planner.commitEffects(1, false, Planner.createLine(0));
+    List<String> files = planner.writeHistory(directory, List.of(run), true);
+    restoreGroup(1);
+    acceptRestore(1, files);
+    Path report = getFirstReport(1);
+    replaceDirectory();
+
+    restoreGroup(0);
+    restoreGroup(1);
+    assertRequiresReport(0, files, 1);
+    Files.copy(report, getFirstReport(1));
+    assertThat(acceptRestore(0, files)).isEmpty();
+    assertApplied(0, run);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "Only the record and the report show which parts an acceptance has declared missing",
+      value = "Nothing shows which parts the first acceptance has declared missing",
       withExceptions = AssertionError.class)
-  void keepsAPartMissingWithoutTheRecordOrTheReport() throws IOException {
+  void keepsAPartMissingIfNothingKnowsTheFirstAcceptance() throws IOException {
     Planner.Run run = planner.commitEffects(0, false, Planner.createLine(0));
     restoreGroup(0);
     acceptRestore(0, planner.writeHistory(directory, List.of(run), false));
     replaceDirectory();
+    cluster.acceptedRestores.clear();
+    cluster.membershipChanges.clear();
+    List.of(1, 2)
+        .forEach(group -> cluster.groups.set(group, new EngineGroup(cluster.config, group)));
 
     restoreGroup(0);
     acceptRestore(0, planner.writeHistory(directory, List.of(run), true));
@@ -286,9 +354,6 @@ class RepeatedRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a group's report shows that it has resumed with the commit",
-      withExceptions = AssertionError.class)
   void importsEveryPartIfTheAcceptancesUseSeparateDirectories() throws IOException {
     Effect[] lines = IntStream.range(0, 3).mapToObj(Planner::createLine).toArray(Effect[]::new);
     Planner.Run run = planner.commitEffects(2, true, lines);
@@ -320,6 +385,21 @@ class RepeatedRestoreTest {
     restoreGroup(0);
     acceptRestore(0, planner.writeHistory(directory, List.of(run), true));
     assertApplied(0, run);
+  }
+
+  /** The second acceptance has the same inputs as if the last step had never arrived. */
+  @Test
+  void appliesNoLateFileIfTheLastStepOfAnInterruptedAcceptanceHasArrived() throws IOException {
+    Planner.Run run = planner.commitEffects(0, false, Planner.createLine(0));
+    interruptAcceptance();
+    RestoreRequest.Builder step =
+        RestoreRequest.newBuilder().setRestartEpoch(getFirstRestartEpoch(0));
+    cluster.submitStep(0, step.setResumeAfterTimestamp(0).build()).join();
+    planner.commitEffects(0, false, Planner.createLine(0));
+
+    restoreGroup(0);
+    acceptRestore(0, planner.writeHistory(directory, List.of(run), true));
+    assertMissing(0, run);
   }
 
   @Test
@@ -363,9 +443,6 @@ class RepeatedRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the home's report shows a participant that the home has resumed without it",
-      withExceptions = AssertionError.class)
   void appliesNoEffectOfALateCommitWithoutTheReportOfItsHome() throws IOException {
     Planner.Run run = planner.commitEffects(1, false, Planner.createLine(0));
     restoreAllGroups(List.of());
@@ -450,6 +527,152 @@ class RepeatedRestoreTest {
     }
   }
 
+  /** Group 2 supplies the outcome, and no holder names the part in group 1. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAnUnknownPartMissingInAParticipantThatResumedBeforeItsHome(boolean isRecorded)
+      throws IOException {
+    Planner.Run run = planner.commitEffects(0, false, Planner.createLine(1), Planner.createLine(2));
+    restoreGroup(0);
+    restoreGroup(1);
+    acceptRestore(1, List.of());
+    String summary = cluster.acceptRestore(0, directory, List.of()).summary();
+    if (isRecorded) {
+      cluster.recordBlocks(1);
+      replaceDirectory();
+    }
+
+    restoreGroup(1);
+    acceptRestore(1, planner.writeHistory(directory, List.of(run), true));
+    assertUnapplied(1, run);
+    assertMissing(1, run);
+    assertThat(summary)
+        .contains("may have had effects in group=1")
+        .doesNotContain("effects in group=2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void repeatsAnAcceptanceDuringWhichAnotherGroupHasResumed(int slowGroup) throws IOException {
+    Planner.Run run = planner.commitEffects(0, false, Planner.createLine(0), Planner.createLine(1));
+    restoreAllGroups(List.of());
+    restoreGroup(0);
+    restoreGroup(1);
+    List<String> files = planner.writeHistory(directory, List.of(run), true);
+    acceptBeforeStep(RestoreRequest::hasAccept, 1 - slowGroup, files);
+
+    assertThatIOException()
+        .isThrownBy(() -> acceptRestore(slowGroup, files))
+        .withMessageContaining("run this command again");
+    acceptRestore(slowGroup, files);
+    assertMissing(0, run);
+    assertMissing(1, run);
+  }
+
+  @Test
+  void appliesNoPartOfACommitThatItsHomeHasResumedWithoutDuringTheSurvey() throws IOException {
+    checkOverlapWithDifferentFiles(RestoreRequest::hasAccept);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only acceptances in one directory exclude each other",
+      withExceptions = AssertionError.class)
+  void appliesNoPartOfACommitThatItsHomeHasResumedWithoutDuringTheImport() throws IOException {
+    checkOverlapWithDifferentFiles(RestoreRequest::hasCompleteCommit);
+  }
+
+  private void checkOverlapWithDifferentFiles(Predicate<RestoreRequest> isDelayed)
+      throws IOException {
+    Planner.Run run = planner.commitEffects(0, false, Planner.createLine(1));
+    restoreGroup(0);
+    restoreGroup(1);
+    List<String> files = planner.writeHistory(directory, List.of(run), true);
+    acceptBeforeStep(isDelayed, 0, List.of());
+
+    assertThatIOException().isThrownBy(() -> acceptRestore(1, files));
+    acceptRestore(1, files);
+    assertUnapplied(1, run);
+  }
+
+  /**
+   * Runs the whole acceptance of {@code group} before the next step that {@code isDelayed} selects.
+   */
+  private void acceptBeforeStep(
+      Predicate<RestoreRequest> isDelayed, int group, List<String> files) {
+    cluster.isStepLost =
+        (_, step) -> {
+          if (isDelayed.test(step)) {
+            cluster.isStepLost = (_, _) -> false;
+            try {
+              acceptRestore(group, files);
+            } catch (IOException exception) {
+              throw new UncheckedIOException(exception);
+            }
+          }
+          return false;
+        };
+  }
+
+  /** With home 0, the first acceptance does not know the commit. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void keepsAPartMissingThatAnEarlierReleaseHasResumedWithout(int homeGroup) throws IOException {
+    Planner.Run run = planner.commitEffects(homeGroup, false, Planner.createLine(0));
+    Planner.Run imported = planner.commitEffects(homeGroup, false, Planner.createLine(0));
+    restoreGroup(0);
+    cluster.isStepLost = (group, _) -> group == 2;
+    cluster.ignoresUnreachable = true;
+    acceptRestore(0, planner.writeHistory(directory, List.of(imported), true));
+    cluster.isStepLost = (_, _) -> false;
+    cluster.ignoresUnreachable = false;
+    convertToEarlierRelease(getFirstReport(0));
+
+    restoreGroup(0);
+    assertThat(acceptRestore(0, planner.writeHistory(directory, planner.runs, true)))
+        .containsExactly(run.getDecision().getName());
+    assertMissing(0, run);
+    assertApplied(0, imported);
+  }
+
+  /** Either the record or the other groups know the first restore. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void requiresTheReportOfAnEarlierRelease(boolean isRecorded) throws IOException {
+    Planner.Run run = planner.commitEffects(0, false, Planner.createLine(0));
+    restoreGroup(0);
+    acceptRestore(0, List.of());
+    if (isRecorded) {
+      // An earlier release's stream has no result of the resumption.
+      List<BlockResults> blocks = cluster.groups.get(0).blocks;
+      cluster.records.put(0, blocks.subList(0, blocks.size() - 1));
+      List.of(1, 2)
+          .forEach(group -> cluster.groups.set(group, new EngineGroup(cluster.config, group)));
+    }
+    Path report = getFirstReport(0);
+    convertToEarlierRelease(report);
+    Files.delete(report);
+
+    restoreGroup(0);
+    EngineCluster.Acceptance acceptance =
+        cluster.acceptRestore(0, directory, planner.writeHistory(directory, List.of(run), true));
+    assertThat(acceptance.hasResumed()).isFalse();
+    assertThat(acceptance.summary()).contains("UNREACHABLE: " + report);
+  }
+
+  /** Removes the lines, the fields and the membership changes that release 0.2.0 has added. */
+  private void convertToEarlierRelease(Path report) throws IOException {
+    Files.write(
+        report,
+        Files.readAllLines(report).stream()
+            .filter(line -> !line.matches(".*\"type\":\"(resumption|\\w+_commit)\".*"))
+            .map(line -> line.replace(",\"declares_resumption\":true", ""))
+            .map(line -> line.contains("\"name\"") ? line.replaceAll(",\"group\":\\d+", "") : line)
+            .toList());
+    cluster.acceptedRestores.clear();
+    cluster.membershipChanges.clear();
+  }
+
   /** Restores every group, and then accepts each with the effects of {@code saved}. */
   private void restoreAllGroups(List<Planner.Run> saved) throws IOException {
     IntStream.range(0, EngineCluster.GROUP_COUNT).forEach(this::restoreGroup);
@@ -464,6 +687,22 @@ class RepeatedRestoreTest {
     cluster.isStepLost = (_, step) -> step.hasResumeAfterTimestamp();
     assertThatIOException().isThrownBy(() -> cluster.acceptRestore(0, directory, List.of()));
     cluster.isStepLost = (_, _) -> false;
+  }
+
+  private void assertRequiresReport(int group, List<String> files, int reportGroup)
+      throws IOException {
+    EngineCluster.Acceptance acceptance = cluster.acceptRestore(group, directory, files);
+    assertThat(acceptance.hasResumed()).isFalse();
+    assertThat(acceptance.summary()).contains("UNREACHABLE: " + getFirstReport(reportGroup));
+  }
+
+  private Path getFirstReport(int group) {
+    return directory.resolve(
+        "restores/group-%d-%d-accept.jsonl".formatted(group, getFirstRestartEpoch(group)));
+  }
+
+  private long getFirstRestartEpoch(int group) {
+    return cluster.listAcceptedRestores(group).getFirst().getRestartEpoch();
   }
 
   private void assertApplied(int group, Planner.Run run) {

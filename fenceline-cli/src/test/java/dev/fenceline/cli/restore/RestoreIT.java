@@ -24,6 +24,7 @@ import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateJson;
 import dev.fenceline.protocol.config.ClusterLayout;
+import dev.fenceline.protocol.config.LockFile;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
@@ -34,11 +35,14 @@ import dev.fenceline.testkit.history.Call;
 import dev.fenceline.testkit.history.HistoryHeader;
 import dev.fenceline.testkit.history.HistoryWriter;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -47,6 +51,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** Restores groups of real processes from old backups, as docs/restore.md describes. */
 class RestoreIT {
@@ -96,6 +101,7 @@ class RestoreIT {
         commitTransfers(4);
         runCommand("backup", "--group=0", "--output", getBackup(0)).getOutput();
         importFromTheExternalService();
+        waitForAnotherAcceptance(directory);
         resumeAnIntactShardWithoutADeclaration();
         importFromAnotherGroupAndFiles();
         saveReceiptsAfterAFailingGroup();
@@ -177,6 +183,23 @@ class RestoreIT {
     commitTransfers(40);
     assertHealthy();
     assertEachVersionIsDelivered();
+  }
+
+  private static void waitForAnotherAcceptance(Path directory) throws IOException {
+    StringWriter output = new StringWriter();
+    PrintWriter writer = new PrintWriter(output);
+    CommandLine command = new CommandLine(new AcceptRestoreCommand()).setOut(writer).setErr(writer);
+    CompletableFuture<Integer> exitCode;
+    try (LockFile _ = LockFile.tryAcquire(directory, "restore.lock")) {
+      exitCode =
+          CompletableFuture.supplyAsync(
+              () -> command.execute("--group=0", "--directory=" + directory));
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> exitCode.isDone() || output.toString().contains("Waiting for another"));
+      assertThat(exitCode).isNotDone();
+    }
+    assertThat(exitCode).succeedsWithin(TIMEOUT).isEqualTo(0);
   }
 
   /** A restarted shard that has run every lost command needs no choice about them. */

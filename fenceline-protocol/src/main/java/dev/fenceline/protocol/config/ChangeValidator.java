@@ -45,6 +45,7 @@ final class ChangeValidator {
       case PIN -> checkGroup(change.getPin().getGroup());
       case RESTORE -> checkGroup(change.getRestore().getGroup());
       case RESTORE_START -> checkGroup(change.getRestoreStart().getGroup());
+      case RESTORE_RESUMPTION -> checkGroup(change.getRestoreResumption().getRestore().getGroup());
       case KIND_NOT_SET -> checkCondition(false, "its kind is unknown to this release");
     }
   }

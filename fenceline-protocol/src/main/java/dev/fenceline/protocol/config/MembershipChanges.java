@@ -120,6 +120,11 @@ public final class MembershipChanges {
           "start the restore of group %d in epoch %d"
               .formatted(
                   change.getRestoreStart().getGroup(), change.getRestoreStart().getRestartEpoch());
+      case RESTORE_RESUMPTION ->
+          "resume group %d after its restore in epoch %d"
+              .formatted(
+                  change.getRestoreResumption().getRestore().getGroup(),
+                  change.getRestoreResumption().getRestore().getRestartEpoch());
       case KIND_NOT_SET -> "unknown";
     };
   }
