@@ -292,6 +292,22 @@ class RestoreIT {
     commitTransfers(4);
     assertHealthy();
     recordLostCertificateAfterResumption(withheld);
+    checkReconstructedOutcome(remote, createCommand(1, "first"));
+  }
+
+  private void checkReconstructedOutcome(Outcome.Committed original, Effect effect)
+      throws IOException {
+    var reconstructed =
+        (Outcome.Committed) client.readOutcome(original.decision()).join().orElseThrow();
+    CommandResult check =
+        runCommand(
+            "check",
+            "--history",
+            writeHistory(original, effect),
+            writeHistory(reconstructed, effect));
+    assertThat(check.output())
+        .contains("P2", "P6")
+        .doesNotContain("outcome other than", "two outcomes");
   }
 
   /** Group 1 now refuses the new blocks of that history, although no loss is accepted. */
@@ -453,7 +469,7 @@ class RestoreIT {
   }
 
   private Path writeHistory(Outcome.Committed committed, Effect effect) throws IOException {
-    Path file = root.resolve("history.jsonl");
+    Path file = Files.createTempDirectory(root, "history").resolve("history.jsonl");
     ByteString branchId = committed.branchId().bytes();
     try (HistoryWriter writer = new HistoryWriter(file, new HistoryHeader("run", 0, 0, false))) {
       writer.writeCall(

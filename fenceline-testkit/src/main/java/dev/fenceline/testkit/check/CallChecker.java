@@ -233,13 +233,17 @@ final class CallChecker {
         .getPartsList()
         .forEach(part -> index.getGroup(part.getGroup()).isTouched = true);
     long fingerprint = Fingerprints.computeFingerprint(outcome);
+    boolean isReconstructed = DecisionRecord.isReconstructed(outcome, certified.receipt());
     synchronized (decision) {
+      decision.outcomeSequence = outcome.getSequence();
+      if (isReconstructed) {
+        return;
+      }
       if (decision.outcomeFingerprint != 0 && decision.outcomeFingerprint != fingerprint) {
         report.addViolation(
             Promise.P6, decision + " has certificates for two outcomes; run `fenceline audit`");
       }
       decision.outcomeFingerprint = fingerprint;
-      decision.outcomeSequence = outcome.getSequence();
       decision.isOwnAttempt |=
           isCommitCall && verdict.getAttemptId().equals(outcome.getAttemptId());
     }

@@ -6,6 +6,7 @@ import dev.fenceline.ledger.state.CommitPosition;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.testkit.history.Call;
 import java.util.Arrays;
 import java.util.List;
@@ -67,6 +68,13 @@ final class DecisionRecord {
   static long computeClaimFingerprint(DecisionOutcome outcome) {
     return computeClaimFingerprint(
         outcome.getKind(), outcome.getBranchId(), outcome.getCommitTimestamp());
+  }
+
+  /** A commit that a restore has reconstructed shares only its claim with the original outcome. */
+  static boolean isReconstructed(DecisionOutcome outcome, Receipt receipt) {
+    return receipt.getRestoresCount() > 0
+        && outcome.getKind() == OutcomeKind.COMMITTED
+        && outcome.getAttemptId().isEmpty();
   }
 
   void addCommitCall(

@@ -71,7 +71,7 @@ final class OutcomeLog {
         && !Digests.computeBranchId(key, outcome.getBranch()).equals(outcome.getBranchId())) {
       addViolation(Promise.P1, key, "commits parts that are not those of its branch_id");
     }
-    compareWithHistory(key, outcome, fingerprint, outcomes.size() - 1);
+    compareWithHistory(key, outcome, receipt, fingerprint, outcomes.size() - 1);
     return isRecorded;
   }
 
@@ -111,7 +111,7 @@ final class OutcomeLog {
   }
 
   private void compareWithHistory(
-      DecisionKey key, DecisionOutcome outcome, long fingerprint, int number) {
+      DecisionKey key, DecisionOutcome outcome, Receipt receipt, long fingerprint, int number) {
     DecisionRecord decision = index.findDecision(key);
     commits.set(number, outcome.getKind() == OutcomeKind.COMMITTED);
     if (decision != null && decision.isRequested(outcome)) {
@@ -126,7 +126,9 @@ final class OutcomeLog {
       return;
     }
     decision.isInStream = true;
-    if (decision.outcomeFingerprint != 0 && decision.outcomeFingerprint != fingerprint) {
+    if (decision.outcomeFingerprint != 0
+        && decision.outcomeFingerprint != fingerprint
+        && !DecisionRecord.isReconstructed(outcome, receipt)) {
       addViolation(Promise.P2, key, "has a certified outcome other than its home group's");
     } else if (decision.claimFingerprint != 0
         && decision.claimFingerprint != DecisionRecord.computeClaimFingerprint(outcome)) {
