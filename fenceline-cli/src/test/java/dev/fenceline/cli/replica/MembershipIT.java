@@ -309,8 +309,8 @@ class MembershipIT {
             "--accept-loss-after=" + keptSequence)
         .getOutput();
     runCommand("cluster", "start", "--no-gateway").getOutput();
-    // The acceptance records the restore in one more change.
-    int generation = signPendingChanges(directory) + 1;
+    // The acceptance records the restore and the resumption.
+    int generation = signPendingChanges(directory) + 2;
 
     runCommand(
             "group",
