@@ -67,8 +67,10 @@ final class RequestHandler {
     }
     GroupWorker worker = workers.get(request.getGroup());
     if (worker == null) {
+      // A shard that gains a group serves it only after a restart.
       throw new RefusalException(
-          ErrorCode.INVALID_ARGUMENT, "this shard does not consume group=" + request.getGroup());
+          request.hasCommand() ? ErrorCode.UNAVAILABLE : ErrorCode.INVALID_ARGUMENT,
+          "this shard does not consume group=" + request.getGroup());
     }
     RequestAuthorizer.checkRequest(environment.config(), sender, request);
     return worker;

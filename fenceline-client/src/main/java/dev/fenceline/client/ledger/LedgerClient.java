@@ -41,6 +41,7 @@ import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
 import dev.fenceline.transport.NettyNode;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -181,6 +182,11 @@ public final class LedgerClient implements AutoCloseable {
               List<Applied> results = AppliedParts.getCompleteResults(group, answer);
               if (results.stream()
                   .anyMatch(applied -> hasCommand(applied, resource, commitTimestamp))) {
+                if (!isConsumed(group)) {
+                  // The group may be moving to another shard.
+                  return CompletableFuture.failedFuture(
+                      new IOException(describeMissingShard(group)));
+                }
                 return sendRequest(group, LedgerRequest.newBuilder().setCommand(query))
                     .thenApply(LedgerReply::getCommand);
               }
@@ -426,10 +432,13 @@ public final class LedgerClient implements AutoCloseable {
   private Principal getShard(int group) {
     Principal shard = shards.get(group);
     if (shard == null) {
-      throw new IllegalArgumentException(
-          "no ledger shard in the cluster file consumes group=" + group);
+      throw new IllegalArgumentException(describeMissingShard(group));
     }
     return shard;
+  }
+
+  private static String describeMissingShard(int group) {
+    return "no ledger shard in the cluster file consumes group=" + group;
   }
 
   private static long getTimeMicros() {
