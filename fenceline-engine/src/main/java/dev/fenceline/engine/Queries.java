@@ -33,10 +33,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates and answers queries. */
 final class Queries {
-  /** A history page ends at the record that reaches either limit. */
+  /** A history page ends at the record that reaches one of these limits. */
   private static final int MAX_HISTORY_ANSWER_BYTES = 256 << 10;
 
   private static final int MAX_HISTORY_READ_BYTES = 4 << 20;
+
+  /** A record holds a repeated text once, but a reader expands it for each effect. */
+  private static final int MAX_HISTORY_TEXT_BYTES = 512 << 10;
 
   private final GroupState state;
 
@@ -209,6 +212,7 @@ final class Queries {
     long blockSequence = 0;
     int readBytes = 0;
     int answerBytes = 0;
+    int textBytes = 0;
     for (int index = 0; index < count && answerBytes < MAX_HISTORY_ANSWER_BYTES; index++) {
       long location = locations.getLong(index);
       boolean isNewBlock = Outbox.getSequence(location) != blockSequence;
@@ -221,9 +225,21 @@ final class Queries {
       HistoryRecord entry = createRecord(resource, version++, result.applied(), rules);
       answerBytes += entry.getSerializedSize();
       answer.addRecords(entry);
+      textBytes += rules.isAtLeast(RulesVersion.V3) ? countTextBytes(entry) : 0;
+      if (textBytes >= MAX_HISTORY_TEXT_BYTES) {
+        break;
+      }
     }
     state.budget.addCost(readBytes);
     return answer.setHasMore(version <= resource.version).build();
+  }
+
+  private static int countTextBytes(HistoryRecord entry) {
+    int byteCount = 0;
+    for (var cursor = new EffectCursor(entry.getEffects().toByteArray()); cursor.advance(); ) {
+      byteCount += cursor.getTextLength();
+    }
+    return byteCount;
   }
 
   private static HistoryRecord createRecord(

@@ -11,6 +11,7 @@ import dev.fenceline.engine.TestGroup.Reply;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.EffectCursor;
@@ -45,6 +46,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadTest {
@@ -304,6 +306,30 @@ class ReadTest {
                     .containsExactly(postLine(HOME_BERTH, entry.getVersion())));
     assertThat(home.readHistory(HOME_BERTH, 140, 80).getHasMore()).isFalse();
     assertThat(home.readHistory(HOME_BERTH, -1, 80).getRecordsList()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"V2, 12, false", "V3, 9, true"})
+  void endsAHistoryPageAtTheLimitOfExpandedTexts(
+      RulesVersion rules, int expectedCount, boolean hasMore) {
+    home.rules = rules;
+    var effects = new Effect[60];
+    Arrays.fill(effects, new Effect.PostLedgerLine(HOME_BERTH, 1, 0, "m".repeat(1000)));
+    for (int count = 0; count < 12; count++) {
+      cluster.commitEffects(effects);
+    }
+    Request.Builder read = Request.newBuilder();
+    read.getReadBuilder()
+        .getQueryBuilder()
+        .getHistoryBuilder()
+        .setResource(HOME_BERTH)
+        .setLimit(100);
+
+    List<Reply> replies = home.executeBlock(List.of(home.createBatch(COORDINATOR, read.build())));
+
+    HistoryAnswer page = replies.getFirst().result().getRead().getAnswer().getHistory();
+    assertThat(page.getRecordsCount()).isEqualTo(expectedCount);
+    assertThat(page.getHasMore()).isEqualTo(hasMore);
   }
 
   @Test
