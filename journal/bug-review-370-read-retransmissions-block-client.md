@@ -27,5 +27,5 @@ An earlier pair of runs without the fix took 86 s and over 90 s to recover.
 **Cost.** A dropped reply that no later one follows is requested again after 1 to 3 s instead of 300 ms. If more than 32 reads are lost on the way to
 a silent replica, the others are repeated only after its next reply.
 
-**Limit.** The gateway formats about 15 such pages a second on its one thread. A larger burst still gets retryable 503 responses, and delays
+**Limit.** [Pages are now smaller](bug-api-100-history-pages-stall-gateway.md). A burst beyond the gateway's capacity still gets retryable 503 responses, and delays
 that gateway's commits while it lasts.
