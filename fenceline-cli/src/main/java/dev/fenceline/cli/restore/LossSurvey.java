@@ -482,7 +482,7 @@ public final class LossSurvey {
         lost.addDeferredCommit(verdict.getOutcome(), listUnreportedLosses(certificate, verdict));
       }
     } else if (verdict.hasOutcome() && isSharedHistory) {
-      lost.addVerdict(source, verdict);
+      lost.addSavedVerdict(source, verdict);
     } else if (verdict.hasOutcome()) {
       lost.addLostOutcome(source, verdict);
     }

@@ -222,13 +222,21 @@ final class LostDecisions {
     }
   }
 
-  /** Takes any certified verdict, and ignores it unless the restore affects it. */
+  /** Takes a verdict that its home has recorded, and ignores it unless the restore affects it. */
   void addVerdict(String holder, Verdict verdict) {
     DecisionOutcome outcome = verdict.getOutcome();
+    if (!isHome(verdict.getDecision())
+        && outcome.getIsVoted()
+        && outcome.getCommitTimestamp() > keptTimestamp) {
+      report.addCommit(LossReport.Finding.VOTED_COMMIT, Restores.describeCommit(verdict));
+    }
+    addSavedVerdict(holder, verdict);
+  }
+
+  /** Takes a verdict of a file, without which another home can still resume. */
+  void addSavedVerdict(String holder, Verdict verdict) {
+    DecisionOutcome outcome = verdict.getOutcome();
     if (!isHome(verdict.getDecision())) {
-      if (outcome.getIsVoted() && outcome.getCommitTimestamp() > keptTimestamp) {
-        report.addCommit(LossReport.Finding.VOTED_COMMIT, Restores.describeCommit(verdict));
-      }
       if (reportRemoteCommit(holder, verdict)) {
         addAbsentPart(verdict);
       } else if (!verdict.getAttemptId().equals(outcome.getAttemptId())

@@ -117,7 +117,7 @@ final class Planner {
     return abort;
   }
 
-  private Run startAttempt(DecisionKey decision, boolean isParallel, List<List<Effect>> branches) {
+  Run startAttempt(DecisionKey decision, boolean isParallel, List<List<Effect>> branches) {
     int homeGroup = cluster.config.getGroup(decision.getHome());
     Attempt.Builder attempt = Attempt.newBuilder().setIsLast(true).setDecision(decision);
     Set<Integer> participants = new HashSet<>();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.BlockResults;
+import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Query;
@@ -210,6 +211,27 @@ class RepeatedRestoreTest {
     cluster.restoreGroup(cluster.groups.get(1), cluster.groups.get(1).blocks.size());
     acceptRestore(0, planner.writeHistory(directory, List.of(run), true));
     assertUnapplied(0, run);
+  }
+
+  @Test
+  void appliesNoEffectByACertificateThatOnlyAnotherVoterWasGiven() throws IOException {
+    Planner.Run run =
+        planner.startDecision(
+            1, true, List.of(List.of(Planner.createLine(0), Planner.createLine(2))));
+    planner.deliverMessages(message -> !message.request().hasCertifiedResults());
+    restoreGroup(0);
+    cluster.restoreGroup(cluster.groups.get(1), cluster.groups.get(1).blocks.size());
+    acceptRestore(0, planner.writeHistory(directory, List.of(run), false));
+    acceptRestore(1, List.of());
+    planner.resolveReservations();
+    planner.abortDecision(run);
+    assertThat(cluster.groups.get(1).readOutcome(run.getDecision()).getKind())
+        .isEqualTo(OutcomeKind.ABORTED);
+
+    restoreGroup(2);
+    cluster.restoreGroup(cluster.groups.get(1), cluster.groups.get(1).blocks.size());
+    acceptRestore(2, planner.writeHistory(directory, List.of(run), true));
+    assertUnapplied(2, run);
   }
 
   @Test
@@ -507,6 +529,41 @@ class RepeatedRestoreTest {
     assertThat(
             cluster.groups.get(1).readAnswer(query).getAppliedEffects().getIsCompensationMissing())
         .isTrue();
+  }
+
+  @Test
+  void showsNoMissingCompensationOnceItsRetryIsApplied() {
+    Planner.Run run = planner.commitEffects(1, false, Planner.createLine(0));
+    DecisionKey compensation = run.getDecision().toBuilder().setIsCompensation(true).build();
+    cluster
+        .submitStep(0, RestoreRequest.newBuilder().setMarkMissingPart(compensation).build())
+        .join();
+    Effect reversal = new Effect.PostLedgerLine("T01/z0/account", -1, Long.MIN_VALUE, "");
+    Planner.Run retry = planner.startAttempt(compensation, false, List.of(List.of(reversal)));
+    planner.deliverMessages(_ -> true);
+    assertApplied(0, retry);
+
+    Query.Builder query = Query.newBuilder().setAppliedEffects(run.getDecision());
+    var answer = cluster.groups.get(0).readAnswer(query).getAppliedEffects();
+    assertThat(answer.getAppliedList()).hasSize(1);
+    assertThat(answer.getIsCompensationMissing()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A repeated acceptance surveys no holder",
+      withExceptions = AssertionError.class)
+  void marksTheMissingPartOfAnIgnoredHomeOnceItReturns() throws IOException {
+    Planner.Run run = planner.commitEffects(1, false, Planner.createLine(0));
+    restoreGroup(0);
+    cluster.isStepLost = (group, _) -> group == 1;
+    cluster.ignoresUnreachable = true;
+    acceptRestore(0, List.of());
+    cluster.isStepLost = (_, _) -> false;
+
+    RestoreSession session = new RestoreSession(cluster);
+    new RestoreAcceptance(session, session.inspectGroup(0)).repeatAcceptance();
+    assertMissing(0, run);
   }
 
   @Test
