@@ -309,6 +309,15 @@ final class Queries {
         (state.lastReceipt.getRestoresCount() > 0 || state.rules.isAtLeast(RulesVersion.V3))
             && readDecision(decision.toBuilder().setIsCompensation(true).build())
                 .getIsPartMissing();
+    if (isCompensationMissing
+        && !decision.getIsCompensation()
+        && state.rules.isAtLeast(RulesVersion.V3)) {
+      // The repetition of an interrupted acceptance can apply a part that is marked.
+      DecisionKey compensation = decision.toBuilder().setIsCompensation(true).build();
+      isCompensationMissing =
+          readDecision(compensation).getAppliedLocationsCount() == 0
+              || readApplied(Principal.OPERATOR, compensation).getIsRemainderMissing();
+    }
     return AppliedEffectsAnswer.newBuilder()
         .addApplied(merged)
         .setIsRemainderMissing(row.getIsPartMissing() && hasUnappliedWrite)

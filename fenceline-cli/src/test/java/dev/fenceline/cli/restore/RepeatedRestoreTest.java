@@ -532,16 +532,20 @@ class RepeatedRestoreTest {
   }
 
   @Test
-  void showsNoMissingCompensationOnceItsRetryIsApplied() {
-    Planner.Run run = planner.commitEffects(1, false, Planner.createLine(0));
-    DecisionKey compensation = run.getDecision().toBuilder().setIsCompensation(true).build();
-    cluster
-        .submitStep(0, RestoreRequest.newBuilder().setMarkMissingPart(compensation).build())
-        .join();
+  void showsNoMissingCompensationThatARepeatedAcceptanceHasApplied() throws IOException {
+    Planner.Run run = planner.commitEffects(0, false, Planner.createLine(0));
+    int keptSequence = cluster.groups.get(0).blocks.size();
     Effect reversal = new Effect.PostLedgerLine("T01/z0/account", -1, Long.MIN_VALUE, "");
-    Planner.Run retry = planner.startAttempt(compensation, false, List.of(List.of(reversal)));
+    DecisionKey decision = run.getDecision().toBuilder().setIsCompensation(true).build();
+    Planner.Run compensation = planner.startAttempt(decision, false, List.of(List.of(reversal)));
     planner.deliverMessages(_ -> true);
-    assertApplied(0, retry);
+    cluster.restoreGroup(cluster.groups.get(0), keptSequence);
+    cluster.isStepLost = (_, step) -> step.hasResumeAfterTimestamp();
+    List<String> files = planner.writeHistory(directory, List.of(compensation), false);
+    assertThatIOException().isThrownBy(() -> acceptRestore(0, files));
+    cluster.isStepLost = (_, _) -> false;
+    acceptRestore(0, planner.writeHistory(directory, List.of(compensation), true));
+    assertApplied(0, compensation);
 
     Query.Builder query = Query.newBuilder().setAppliedEffects(run.getDecision());
     var answer = cluster.groups.get(0).readAnswer(query).getAppliedEffects();
