@@ -52,7 +52,7 @@ class LeaseHistory:
         self.leases.append(after)
         acquired = [lease for each, lease in after.items() if before.get(each) != lease]
         released = [lease for each, lease in before.items() if after.get(each) != lease]
-        lines = [effect for effect in entry["effects"] if effect["op"] == "post_ledger_line"]
+        lines = [e for e in reversed(entry["effects"]) if e["op"] == "post_ledger_line"]
         self.reversing_effects[key] = [
             *(lease | {"op": "release_lease", "end": None} for lease in acquired),
             *released,

@@ -120,6 +120,15 @@ def find_constant_feasibility(record: RunRecord, effects: Effects) -> str | None
     return "FEASIBLE" if is_unconditional else None
 
 
+def can_overflow(record: RunRecord, branch_id: str) -> bool:
+    """Whether a branch without conditions exceeds a 64-bit balance on some state of the run."""
+    return any(
+        apply_effects(state, effects) is None
+        for resource, effects in group_by_resource(record.branches[branch_id]).items()
+        for state in record.states[resource]
+    )
+
+
 def check_hints(record: RunRecord) -> Iterator[str]:
     """A hint may be stale or undetermined, but 2 liars cannot invert it."""
     for call in record.select_calls("launch"):
@@ -127,6 +136,8 @@ def check_hints(record: RunRecord) -> Iterator[str]:
             effects = record.branches.get(hint["branch_id"])
             expected = find_constant_feasibility(record, effects) if effects else None
             if expected and hint["feasibility"] not in (expected, "UNDETERMINED"):
+                if expected == "FEASIBLE" and can_overflow(record, hint["branch_id"]):
+                    continue
                 yield f"the launch at {call['start_us']} has the hint {hint}, expected {expected}"
 
 

@@ -6,6 +6,7 @@ from typing import TypeVar
 
 from check_report import CHECKS
 from sample_runs import (
+    ACCOUNT,
     CERTIFICATE,
     COMMAND,
     DISTANT_VERSION,
@@ -14,6 +15,7 @@ from sample_runs import (
     RestoredRun,
     SampleRun,
     build_call,
+    build_decision,
 )
 
 Run = TypeVar("Run", bound=SampleRun)
@@ -142,6 +144,25 @@ class CheckTests(unittest.TestCase):
         self.assert_alterations_fail(FollowUpRun, FOLLOW_UP_ALTERATIONS)
         self.assert_alterations_fail(PrunedRun, PRUNED_ALTERATIONS)
         self.assert_alterations_fail(RestoredRun, RESTORED_ALTERATIONS)
+
+    def test_infeasible_hint_needs_a_balance_that_overflows(self) -> None:
+        for amount, expected_count in [(2**63 - 10, 0), (2**63 - 11, 1)]:
+            run = SampleRun()
+            run.add_launch({"op": "post_ledger_line", "amount": amount}, "INFEASIBLE")
+            self.assertEqual(len(run.find_violations("P5 hints")), expected_count)
+
+    def test_compensation_negates_lines_in_reverse_order(self) -> None:
+        line = {"op": "post_ledger_line", "resource": ACCOUNT}
+        decision = build_decision("large")
+        for credit, expected_count in [(2**62, 0), (1, 1)]:
+            run = SampleRun()
+            effects = [line | {"amount": amount} for amount in (2**62, -(2**62))]
+            run.calls += [
+                run.apply_commit(decision, 100, effects),
+                run.apply_commit(build_decision("later"), 110, [line | {"amount": credit}]),
+                build_call("compensate", 130, {"status": "INFEASIBLE"}, decision=decision),
+            ]
+            self.assertEqual(len(run.find_violations("P5 compensation_statuses")), expected_count)
 
     def test_every_check_has_an_alteration(self) -> None:
         alterations = [
