@@ -82,6 +82,7 @@ final class CommitCall extends PendingCall<Outcome>
   private int invalidAttemptCount;
   private int attemptGeneration;
   private boolean areStalledGroupsProbed;
+  private boolean isOutcomeProbed;
 
   /** Once the home group has blocked the decision, each attempt renews the claim there. */
   private boolean isBlockedAtHome;
@@ -133,6 +134,35 @@ final class CommitCall extends PendingCall<Outcome>
     } else {
       attempt.checkExpiry(nowNanos);
     }
+    if (!isOutcomeProbed
+        && nowNanos - startNanos >= Timing.STALL_NANOS
+        && isAwaitingParticipant()) {
+      probeOutcome();
+    }
+  }
+
+  private boolean isAwaitingParticipant() {
+    return !isFinished()
+        && attempt == null
+        && decidedKey == null
+        && !isReadingOutcome
+        && missingLaunch != null
+        && !missingLaunch.isAcknowledged()
+        && missingLaunch.launcher.session.group != decision.homeGroup;
+  }
+
+  /** An earlier call's outcome needs only the home group. Without one, the wait continues. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void probeOutcome() {
+    isOutcomeProbed = true;
+    verdicts
+        .readOutcome(id)
+        .thenAccept(
+            answer -> {
+              if (answer.hasOutcome() && isAwaitingParticipant()) {
+                redirectToOutcome(Outcomes.getDecidedId(id, answer));
+              }
+            });
   }
 
   @Override

@@ -252,6 +252,37 @@ final class CommitTest extends ScriptedTestBase {
     assertThat(getFailureCode(outcome)).isEqualTo(FencelineException.Code.RESOURCE_EXHAUSTED);
   }
 
+  @Test
+  void returnsARecordedOutcomeWhileAParticipantIsDown() {
+    var outcome = client.commit(ID, List.of(createBranch("a", 0, 1)));
+    home.acknowledge(QUORUM);
+    cluster.scheduler.advance(1600);
+
+    Answer.Builder answer = Answer.newBuilder();
+    answer.getOutcomeBuilder().getOutcomeBuilder().setKind(OutcomeKind.COMMITTED);
+    home.answerReads(answer, 0, 1, 2, 3, 4, 5, 6);
+    home.answerBatch(lookup -> createCommitted(lookup, 0));
+
+    assertThat(getResult(outcome)).isInstanceOf(Outcome.Certified.class);
+  }
+
+  @Test
+  void keepsWaitingForAParticipantIfNoOutcomeIsRecorded() {
+    var outcome = client.commit(ID, List.of(createBranch("a", 0, 1)));
+    home.acknowledge(QUORUM);
+    cluster.scheduler.advance(1600);
+    Answer.Builder answer = Answer.newBuilder();
+    answer.getOutcomeBuilder().clear();
+    home.answerReads(answer, 0, 1, 2, 3, 4, 5, 6);
+    cluster.scheduler.advance(2000);
+    assertThat(home.takeFrames(0, Frame.KindCase.READ)).isEmpty();
+
+    remote.acknowledge(QUORUM);
+
+    assertThat(listKinds(remote.takeBatch())).containsExactly(RESERVE);
+    assertThat(outcome).isNotDone();
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"QUOTA_EXCEEDED", "INVALID_ATTEMPT"})
   void readsTheOutcomeOfAnImplicitDateBeforeAReleaseEndsTheCall(ReleaseReason reason) {

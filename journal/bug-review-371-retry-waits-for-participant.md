@@ -1,0 +1,16 @@
+# A retry of a committed decision ended as UNKNOWN while a participant was down (review/371)
+
+**Found by** a model-run tester of the APIs, by reading. On real processes, a decision committed in two groups, and 3 replicas of the
+participant were paused. The repeated commit got 504, although a lookup returned `COMMITTED`.
+
+**Cause.** A call learned an outcome only from an attempt, and no attempt starts before all its groups have acknowledged the launch.
+
+**Fix.** A call that has run for 1.5 s and waits for a participant's launch reads the outcome from the home group, once. If there is one, it
+returns that with a certificate. Otherwise, or if the read fails, it keeps waiting.
+
+**Test.** `CommitTest.returnsARecordedOutcomeWhileAParticipantIsDown` and `keepsWaitingForAParticipantIfNoOutcomeIsRecorded`. On real processes the
+retry got 200 in both certificate formats, another branch 409, and a new decision 504.
+
+**Cost.** One read in the home group for each commit that waits that long.
+
+**Limit.** A call with a shorter timeout, or whose participant fails after it has acknowledged the launch, still ends as `UNKNOWN`.
