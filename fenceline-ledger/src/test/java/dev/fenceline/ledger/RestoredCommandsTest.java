@@ -26,6 +26,7 @@ import dev.fenceline.protocol.wire.LedgerAssignment;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerRecovery;
+import dev.fenceline.protocol.wire.Outage;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Result;
 import java.io.IOException;
@@ -135,6 +136,24 @@ final class RestoredCommandsTest {
         List.of(
             BLOCKS.getFirst(), createBlock(Receipt.newBuilder().setSequence(2), createCommand(2))));
     assertThat(readStates()).startsWith(COMMAND_UNKNOWN, COMMAND_EXECUTED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the journal records an outage, so nothing shows that a copy lacks one",
+      withExceptions = AssertionError.class)
+  void executesNoCommandFromACopyThatPrecedesAnOutage() throws IOException {
+    Path emptyCopy = directory.resolveSibling("copy");
+    Journal.format(emptyCopy);
+    ledger.setOutage(Outage.newBuilder().setResource(CRANE).setIsDown(true).build());
+    ledger.close();
+    directory = emptyCopy;
+    ledger = createLedger();
+    ledger.onPositionVerified(0);
+
+    applyBlocks(BLOCKS.subList(0, 1));
+
+    assertThat(readStates().getFirst()).isNotEqualTo(COMMAND_EXECUTED);
   }
 
   @ParameterizedTest
