@@ -2,6 +2,7 @@ package dev.fenceline.cli.restore;
 
 import dev.fenceline.protocol.wire.AcceptedRestore;
 import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreResumption;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,19 @@ final class AbsentReports {
               .setMaxMissingTimestamp(Long.MAX_VALUE)
               .build());
     }
+  }
+
+  List<Restore> listRestores(int group) {
+    return resumptions.stream()
+        .map(RestoreResumption::getRestore)
+        .filter(restore -> restore.getGroup() == group)
+        .map(
+            restore ->
+                Restore.newBuilder()
+                    .setRestartEpoch(restore.getRestartEpoch())
+                    .setKeptSequence(restore.getKeptSequence())
+                    .build())
+        .toList();
   }
 
   /** Lists the restores that discarded the block of {@code group} with this epoch and sequence. */

@@ -60,7 +60,7 @@ final class EarlierAcceptances {
 
   private final Set<String> fileNames = new HashSet<>();
 
-  /** The restored group's acceptances by an earlier release, each of which may have resumed it. */
+  /** The acceptances by an earlier release, each of which may have resumed its group. */
   private final List<Resumption> legacyResumptions = new ArrayList<>();
 
   EarlierAcceptances(int group) {
@@ -86,9 +86,9 @@ final class EarlierAcceptances {
         LossReport.formatFileName(restore.getGroup(), restore.getRestartEpoch(), "accept"));
   }
 
-  /** Returns whether a report of the restored group exists, with or without a resumption. */
-  boolean hasFile(long restartEpoch) {
-    return fileNames.contains(LossReport.formatFileName(group, restartEpoch, "accept"));
+  /** Returns whether a report exists, with or without a resumption. */
+  boolean hasFile(int restoredGroup, long restartEpoch) {
+    return fileNames.contains(LossReport.formatFileName(restoredGroup, restartEpoch, "accept"));
   }
 
   /** Returns whether an acceptance of any group has given up {@code part} in the restored group. */
@@ -128,6 +128,23 @@ final class EarlierAcceptances {
     return findResumption(resumedGroup, restartEpoch)
         .map(Resumption::getKeptRestartEpoch)
         .orElse(0L);
+  }
+
+  /** An earlier release's report proves an import only for the decisions of its own group. */
+  boolean hasHomeImported(int homeGroup, long restartEpoch, DecisionOutcome outcome) {
+    return Stream.concat(resumptions.stream(), legacyResumptions.stream())
+        .anyMatch(
+            each ->
+                each.group() == homeGroup
+                    && each.restore().getRestartEpoch() == restartEpoch
+                    && each.hasImported(outcome));
+  }
+
+  List<Restore> listLegacyRestores(int restoredGroup) {
+    return legacyResumptions.stream()
+        .filter(each -> each.group() == restoredGroup)
+        .map(Resumption::restore)
+        .toList();
   }
 
   private Optional<Resumption> findResumption(int resumedGroup, long restartEpoch) {
@@ -192,9 +209,10 @@ final class EarlierAcceptances {
         }
       }
     }
-    if (isLegacy && reportGroup == group) {
+    if (isLegacy) {
       imported.addAll(listed);
-      legacyResumptions.add(new Resumption(group, restore.build(), MAPPER.missingNode(), imported));
+      legacyResumptions.add(
+          new Resumption(reportGroup, restore.build(), MAPPER.missingNode(), imported));
     }
     if (mayHaveResumed || isLegacy) {
       missingCommits.addAll(missing);

@@ -10,6 +10,7 @@ import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.ImportedOutcome;
 import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.PartReference;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ReinstatedHeads;
 import dev.fenceline.protocol.wire.ReinstatedResult;
@@ -64,6 +65,9 @@ final class LossImport {
     lost.indexSuppliedWrites();
     importRecordedBlocks(lost);
     for (Verdict verdict : lost.listOtherOutcomes()) {
+      if (lost.supersededParts.isCommitSuperseded(verdict.getDecision())) {
+        disableRemoteReservations(lost, verdict);
+      }
       addOutcome(verdict.getDecision(), verdict.getOutcome());
       if (verdict.getOutcome().getKind() == OutcomeKind.COMMITTED) {
         WinnerPart commit = Restores.describeCommit(verdict);
@@ -86,6 +90,23 @@ final class LossImport {
     session.checkStillSuspended(otherHeads);
     session.access.awaitMembership(restored.getGroup());
     runStep(createStep().setResumeAfterTimestamp(lost.getHighestTimestamp()));
+  }
+
+  /** A participant may have resumed from a backup that holds a superseded commit's reservation. */
+  private void disableRemoteReservations(LostDecisions lost, Verdict verdict) throws IOException {
+    for (PartReference part : verdict.getOutcome().getBranch().getPartsList()) {
+      Receipt head = otherHeads.getOrDefault(part.getGroup(), Receipt.getDefaultInstance());
+      if (head.getRestoresCount() > 0
+          && !head.getIsSuspended()
+          && !lost.hasRemotePart(part.getGroup(), Restores.describeCommit(verdict))) {
+        RestoreSession.awaitResult(
+            session.submitStep(
+                part.getGroup(),
+                RestoreRequest.newBuilder()
+                    .setRestartEpoch(Restores.getRestartEpoch(head))
+                    .setMarkMissingPart(verdict.getDecision())));
+      }
+    }
   }
 
   private void markMissingParts(LostDecisions lost) throws IOException {

@@ -16,6 +16,7 @@ import dev.fenceline.protocol.wire.AcceptedRestore;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CertifiedVote;
 import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.PartReference;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreAnswer;
@@ -142,7 +143,22 @@ public final class LossSurvey {
     lost.addAbsentParts();
     checkDoubtfulReservations(lost.supersedeDoubtfulParts());
     files.visitBranches(lost::addBranch);
+    addReservedEarlierParts();
     return lost;
+  }
+
+  /** A part whose commit timestamp precedes the backup can still be only reserved in it. */
+  private void addReservedEarlierParts() throws IOException {
+    List<WinnerPart> parts = lost.listEarlierParts();
+    RestoreAnswer answer = session.inspectParts(group, parts);
+    for (int index = 0; index < parts.size(); index++) {
+      for (PartReference reference : answer.getBranches(index).getPartsList()) {
+        if (reference.getGroup() == group) {
+          lost.addReservedEarlierPart(parts.get(index).toBuilder().setPart(reference).build());
+        }
+      }
+    }
+    checkDoubtfulReservations(lost.supersedeDoubtfulParts());
   }
 
   /** Requires the absent reports for those of {@code parts} whose reservations the backup holds. */
@@ -241,7 +257,7 @@ public final class LossSurvey {
     other
         .answer()
         .getVoidedRestoresList()
-        .forEach(restore -> lost.addSignedRestore(restore.getRestartEpoch()));
+        .forEach(restore -> lost.addSignedRestore(restored.receipt(), restore.getRestartEpoch()));
     completeAttempts(other);
     report.addReservations(holder, other.answer().getReservationCount());
     if (voidsLostBlocks) {
@@ -270,6 +286,7 @@ public final class LossSurvey {
           block -> {
             block.results().forEach(result -> addRemoteResult(holder, head.getGroup(), result));
             completeRecordedAttempts(holder, head.getGroup(), block);
+            lost.addSignedRestore(head, block.origin().getRestartEpoch());
           });
     } catch (IOException exception) {
       // A conflict concerns the other group's restore.
@@ -363,7 +380,7 @@ public final class LossSurvey {
     List<Long> homeEpochs = listLosingEpochs(homeGroup, outcome.getEpoch(), sequence);
     if (!homeEpochs.isEmpty()) {
       return !homeEpochs.stream()
-          .allMatch(epoch -> lost.earlierAcceptances.hasImported(homeGroup, epoch, outcome));
+          .allMatch(epoch -> lost.earlierAcceptances.hasHomeImported(homeGroup, epoch, outcome));
     }
     for (CertifiedVote vote : certificate.getParticipantVotesList()) {
       if (mayBeVoided(Receipt.parseFrom(vote.getProof().getReceipts(0)), homeGroup, outcome)) {
@@ -427,9 +444,12 @@ public final class LossSurvey {
         restoredGroup == group
             ? restored.receipt()
             : otherHeads.getOrDefault(restoredGroup, Receipt.getDefaultInstance());
-    return Stream.concat(
-            session.access.listAcceptedRestores(restoredGroup).stream(),
-            head.getRestoresList().stream())
+    return Stream.of(
+            session.access.listAcceptedRestores(restoredGroup),
+            head.getRestoresList(),
+            lost.earlierAcceptances.listLegacyRestores(restoredGroup),
+            lost.absentReports.listRestores(restoredGroup))
+        .flatMap(List::stream)
         .filter(
             restore ->
                 !head.getIsSuspended()

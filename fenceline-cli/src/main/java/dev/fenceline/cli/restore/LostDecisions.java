@@ -27,6 +27,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -110,8 +111,8 @@ final class LostDecisions {
   /** By branch id, the restores whose absent reports keep a history from supplying the part. */
   private final Map<ByteString, List<AcceptedRestore>> requiredReports = new HashMap<>();
 
-  /** The restart epochs of the signed restores that the record or another group knows. */
-  private final Set<Long> signedEpochs = new TreeSet<>();
+  /** The signed restores that a record or another group knows, without their cuts. */
+  private final Set<AcceptedRestore> signedRestores = new LinkedHashSet<>();
 
   private long highestTimestamp;
   private long recordedSequence;
@@ -136,19 +137,22 @@ final class LostDecisions {
   void readEarlierAcceptances(List<MembershipChange> changes) throws IOException {
     earlierAcceptances.readReports(report.getFile());
     absentReports.compareWithLog(changes, earlierAcceptances);
-    signedEpochs.stream()
-        .filter(epoch -> !earlierAcceptances.hasFile(epoch))
-        .forEach(epoch -> absentReports.addSignedRestore(group, epoch));
+    for (AcceptedRestore restore : signedRestores) {
+      if (!earlierAcceptances.hasFile(restore.getGroup(), restore.getRestartEpoch())) {
+        absentReports.addSignedRestore(restore.getGroup(), restore.getRestartEpoch());
+      }
+    }
   }
 
-  /**
-   * Takes a signed restore of the group, and ignores it unless it is earlier and follows the
-   * backup.
-   */
-  void addSignedRestore(long restartEpoch) {
-    if (restartEpoch > Restores.getKeptRestartEpoch(head)
-        && restartEpoch < Restores.getRestartEpoch(head)) {
-      signedEpochs.add(restartEpoch);
+  /** Takes a signed restore, if it lies between the backup and the restore of {@code suspended}. */
+  void addSignedRestore(Receipt suspended, long restartEpoch) {
+    if (restartEpoch > Restores.getKeptRestartEpoch(suspended)
+        && restartEpoch < Restores.getRestartEpoch(suspended)) {
+      signedRestores.add(
+          AcceptedRestore.newBuilder()
+              .setGroup(suspended.getGroup())
+              .setRestartEpoch(restartEpoch)
+              .build());
     }
   }
 
@@ -186,7 +190,7 @@ final class LostDecisions {
     block.results().forEach(result -> addRecordedResult(holder, result, block.isCertified()));
     if (block.isLost()) {
       recordedSequence = block.origin().getSequence();
-      addSignedRestore(block.origin().getRestartEpoch());
+      addSignedRestore(head, block.origin().getRestartEpoch());
       block.results().stream()
           .filter(Result::hasRestore)
           .forEach(result -> addRecordedStep(block.origin(), result.getRestore()));
@@ -540,6 +544,14 @@ final class LostDecisions {
   /** Returns the parts that another group's acceptance may have marked in a lost block. */
   List<WinnerPart> listEarlierParts() {
     return List.copyOf(earlierParts.values());
+  }
+
+  /** Makes one of {@link #listEarlierParts} an absent part, after the last {@link #addBranch}. */
+  void addReservedEarlierPart(WinnerPart part) {
+    earlierParts.remove(part.getDecision());
+    if (!recordedPartTimestamps.contains(part.getCommitTimestamp())) {
+      absentParts.put(part.getBranchId(), part);
+    }
   }
 
   /** Returns the commits among {@link #listOtherOutcomes} that have an unknown part. */

@@ -721,6 +721,55 @@ class RepeatedRestoreTest {
     assertThat(acceptance.summary()).contains("UNREACHABLE: " + report);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appliesNoPartOfACommitThatItsHomeResumedWithoutUnderAnEarlierRelease(boolean isReportLost)
+      throws IOException {
+    Planner.Run run = planner.commitEffects(0, false, Planner.createLine(1));
+    restoreGroup(0);
+    restoreGroup(1);
+    acceptRestore(0, List.of());
+    Path report = getFirstReport(0);
+    convertToEarlierRelease(report);
+    if (isReportLost) {
+      List<BlockResults> blocks = cluster.groups.get(0).blocks;
+      cluster.records.put(0, blocks.subList(0, blocks.size() - 1));
+      Files.delete(report);
+      cluster.ignoresUnreachable = true;
+    }
+
+    restoreGroup(0);
+    List<String> files = planner.writeHistory(directory, List.of(run), true);
+    acceptRestore(1, files);
+    assertThat(acceptRestore(0, files)).hasSize(1);
+    assertMissing(1, run);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "1, false", "1, true"})
+  void appliesNoReservedPartOfASupersededCommit(int firstGroup, boolean isBackupAfterCommit)
+      throws IOException {
+    Planner.Run run = planner.startDecision(0, false, List.of(List.of(Planner.createLease(1, 0))));
+    planner.deliverMessages(message -> !message.request().hasCertifiedResults());
+    planner.messages.clear();
+    if (isBackupAfterCommit) {
+      cluster.timeMs += 1_000;
+      planner.commitEffects(1, false, Planner.createLine(1));
+    }
+    int keptSequence = cluster.groups.get(1).blocks.size();
+    restoreGroup(0);
+    acceptRestore(0, List.of());
+    planner.resolveReservations();
+
+    restoreGroup(0);
+    cluster.restoreGroup(cluster.groups.get(1), keptSequence);
+    List<String> files = planner.writeHistory(directory, List.of(run), true);
+    acceptRestore(firstGroup, files);
+    assertThat(acceptRestore(1 - firstGroup, files)).hasSize(1);
+    planner.resolveReservations();
+    assertMissing(1, run);
+  }
+
   /** Removes the lines, the fields and the membership changes that release 0.2.0 has added. */
   private void convertToEarlierRelease(Path report) throws IOException {
     Files.write(
