@@ -36,6 +36,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commits of group 1 behind a reservation whose verdict is missing for seconds. */
 class CommitBacklogTest {
@@ -173,6 +174,19 @@ class CommitBacklogTest {
         .isSorted();
   }
 
+  @Test
+  void reservesBeyondTheQuotaAfterPromptVerdicts() {
+    commitRemotelyBehindABlocker(/* isVerdictLate= */ false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A commit stays in memory if a later one is in its resource's backlog",
+      withExceptions = AssertionError.class)
+  void reservesBeyondTheQuotaAfterLateVerdicts() {
+    commitRemotelyBehindABlocker(/* isVerdictLate= */ true);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})
   void keepsTheOrderWhileVerdictsAndCommitsArriveBetweenItsBlocks(long seed) {
@@ -294,6 +308,24 @@ class CommitBacklogTest {
 
     assertThat(restore.lostResults).hasSize(2);
     assertThat(restore.group.appliedResults).isEqualTo(restore.lostResults);
+  }
+
+  private void commitRemotelyBehindABlocker(boolean isVerdictLate) {
+    reserveEffects(postLine(ACCOUNT, 1));
+    Effect[] lines = Collections.nCopies(256, postLine(ACCOUNT, 1)).toArray(Effect[]::new);
+    for (int count = 0; count < 8; count++) {
+      Attempt attempt = cluster.createAttempt(lines);
+      TestGroup.Reply vote = cluster.reserveAttempt(1, attempt);
+      assertThat(vote.listStatuses())
+          .as("count=%d, result=%s", count, vote.result())
+          .containsExactly(CandidateStatus.RESERVED);
+      TestGroup.Reply verdict = cluster.commitAttempt(attempt, vote);
+      if (isVerdictLate) {
+        commitLocally(postLine(ACCOUNT, 1));
+      }
+      cluster.finalizeVerdict(1, verdict);
+      commitLocally(postLine(ACCOUNT, 1));
+    }
   }
 
   private Attempt reserveEffects(Effect... effects) {
