@@ -139,6 +139,7 @@ final class Database {
 
   /** Makes every written row durable, atomically across the column families. */
   synchronized void flushRows() {
+    extendOutboxKeyRange();
     flushMemtables();
     unflushedBytes = 0;
   }
@@ -158,6 +159,21 @@ final class Database {
       files.createCheckpoint(target.toString());
     } catch (RocksDBException exception) {
       throw reportFailure("clone", exception);
+    }
+  }
+
+  /**
+   * Until pruning starts, the outbox's tables do not overlap, so compactions would move them and
+   * never merge them. A tombstone below every row makes the next table overlap the earlier ones.
+   */
+  private void extendOutboxKeyRange() {
+    ColumnFamilyHandle outbox = families.get(1);
+    try {
+      if (rocks.getLongProperty(outbox, "rocksdb.num-entries-active-mem-table") > 0) {
+        rocks.delete(outbox, writeOptions, new byte[] {0});
+      }
+    } catch (RocksDBException exception) {
+      throw reportFailure("write", exception);
     }
   }
 

@@ -307,6 +307,39 @@ class RocksStateStoreTest {
         .isLessThanOrEqualTo(MIN_FREE_BYTES);
   }
 
+  /** Each table takes native memory. The state's family has up to 12 before it compacts them. */
+  @Test
+  void mergesTheOutboxTablesOfSmallFlushes() throws IOException {
+    Map<String, String> expected = new TreeMap<>();
+    try (RocksStateStore store = fixture.openStore(data, NO_TIMED_FLUSH)) {
+      for (int sequence = 1; sequence <= 40; sequence++) {
+        storeRows(store, sequence).close();
+        store.flushCheckpoints();
+        expected.putAll(listRows(sequence));
+      }
+      await()
+          .ignoreExceptions()
+          .untilAsserted(() -> assertThat(findFiles(path, ".sst").size()).isLessThan(20));
+    }
+    try (RocksStateStore store = fixture.openStore(data, NO_TIMED_FLUSH)) {
+      assertThat(readRows(store)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each flush leaves a blob file, which takes native memory until it is pruned",
+      withExceptions = AssertionError.class)
+  void boundsTheBlobFilesOfSmallFlushes() throws IOException {
+    try (RocksStateStore store = fixture.openStore(data, NO_TIMED_FLUSH)) {
+      for (int sequence = 1; sequence <= 40; sequence++) {
+        storeRows(store, sequence).close();
+        store.flushCheckpoints();
+      }
+    }
+    assertThat(findFiles(path, ".blob").size()).isLessThan(20);
+  }
+
   /** A compaction deletes its input only when its output is complete. */
   private long measureCompactionOutputBytes(long pendingWriteBytes, int valueBytes, String suffix)
       throws IOException {
