@@ -90,16 +90,17 @@ public final class Operations implements ClusterOperations {
 
   @Override
   public CompletableFuture<QueryResult> runQuery(int group, Query query) {
-    return dispatcher.startCall(createRead(group, query));
+    return dispatcher.startCall(createRead(group, query, /* hasDefaultTimeout= */ true));
   }
 
   CompletableFuture<QueryResult> runQuery(int group, Query query, Duration timeout) {
-    return dispatcher.startCall(createRead(group, query), timeout);
+    return dispatcher.startCall(createRead(group, query, /* hasDefaultTimeout= */ false), timeout);
   }
 
-  private QuorumRead createRead(int group, Query query) {
+  private QuorumRead createRead(int group, Query query, boolean hasDefaultTimeout) {
     checkGroup(group);
-    return new QuorumRead(environment, sessions, unmatchedAnswerBytes, group, query);
+    return new QuorumRead(
+        environment, sessions, unmatchedAnswerBytes, group, query, hasDefaultTimeout);
   }
 
   @Override

@@ -94,6 +94,7 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
   private final Map<ByteString, ByteString> answersByDigest = new HashMap<>();
   private final RefusalTally refusals = new RefusalTally();
   private final long id;
+  private final boolean hasDefaultTimeout;
   private int fullAnswerMask;
   private int answerCount;
 
@@ -110,7 +111,9 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
       GroupSessions sessions,
       AtomicLong unmatchedAnswerBytes,
       int group,
-      Query query) {
+      Query query,
+      boolean hasDefaultTimeout) {
+    this.hasDefaultTimeout = hasDefaultTimeout;
     this.environment = environment;
     this.sessions = sessions;
     this.unmatchedAnswerBytes = unmatchedAnswerBytes;
@@ -169,7 +172,10 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
 
   @Override
   protected void interrupt(FencelineException cause) {
-    getSession().readBacklogs.forEach(backlog -> backlog.recordExpiry(id));
+    // The latency of a link alone can exceed a shorter timeout.
+    if (hasDefaultTimeout) {
+      getSession().readBacklogs.forEach(backlog -> backlog.recordExpiry(id));
+    }
     super.interrupt(cause);
   }
 

@@ -11,6 +11,7 @@ import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.OrderedRead;
+import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.ReadResult;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.Result;
@@ -175,6 +176,31 @@ final class ReadTest extends ScriptedTestBase {
     takeReads();
 
     assertThat(startReads(1)).hasSize(1);
+  }
+
+  @Test
+  void defersNoReadAfterTheShortTimeoutOfAnExplanation() {
+    List<Frame> earlier = startReads(1);
+    for (int index : ALL) {
+      home.takeFrames(index, Frame.KindCase.READ);
+    }
+    var explanation = client.explainDecision(ScriptedCluster.ID);
+    Answer.Builder answer = Answer.newBuilder();
+    answer
+        .getOutcomeBuilder()
+        .getOutcomeBuilder()
+        .setKind(OutcomeKind.COMMITTED)
+        .getBranchBuilder()
+        .addPartsBuilder();
+    home.answerReads(answer, 0, 1, 2, 3, 4, 5);
+    home.answerBatch(lookup -> ScriptedCluster.createCommitted(lookup, 0));
+    cluster.scheduler.advance(2000);
+    assertThat(explanation).isCompleted();
+
+    sendDigest(earlier.get(0));
+    takeReads();
+
+    assertThat(startReads(10).size()).isEqualTo(10);
   }
 
   /** Returns the requests that replica 6 has received. */
