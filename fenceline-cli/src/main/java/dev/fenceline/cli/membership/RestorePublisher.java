@@ -44,7 +44,9 @@ public final class RestorePublisher {
         timeout);
   }
 
-  /** Returns a configuration whose log has {@code resumption}. It may be repeated. */
+  /**
+   * Appends {@code resumption} even if the log has it, so that an overlapping acceptance sees it.
+   */
   public static ClusterConfig publishResumption(
       ClusterDirectory directory, RestoreResumption resumption, Duration timeout)
       throws IOException {
@@ -52,10 +54,7 @@ public final class RestorePublisher {
         directory,
         resumption.getRestore().getGroup(),
         MembershipChange.newBuilder().setRestoreResumption(resumption),
-        log ->
-            log.listChangesAfter(0).stream()
-                .map(MembershipLog::parseChange)
-                .noneMatch(change -> change.getRestoreResumption().equals(resumption)),
+        _ -> true,
         timeout);
   }
 

@@ -52,6 +52,7 @@ final class EarlierAcceptances {
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   private final int group;
+  private final long keptRestartEpoch;
   private final List<Resumption> resumptions = new ArrayList<>();
   private final LongSet missingCommits = new LongOpenHashSet();
 
@@ -63,7 +64,8 @@ final class EarlierAcceptances {
   /** The acceptances by an earlier release, each of which may have resumed its group. */
   private final List<Resumption> legacyResumptions = new ArrayList<>();
 
-  EarlierAcceptances(int group) {
+  EarlierAcceptances(int group, long keptRestartEpoch) {
+    this.keptRestartEpoch = keptRestartEpoch;
     this.group = group;
   }
 
@@ -93,8 +95,20 @@ final class EarlierAcceptances {
 
   /** Returns whether an acceptance of any group has given up {@code part} in the restored group. */
   boolean isPartMissing(WinnerPart part) {
-    return missingCommits.contains(
-        computeFingerprint(part.getBranchId(), part.getCommitTimestamp()));
+    long commit = computeFingerprint(part.getBranchId(), part.getCommitTimestamp());
+    return missingCommits.contains(commit) || isUnnamedLoss(commit);
+  }
+
+  /** An earlier release named no part in a group that had resumed before the commit's import. */
+  private boolean isUnnamedLoss(long commit) {
+    return legacyResumptions.stream()
+            .anyMatch(each -> each.group() != group && each.importedCommits().contains(commit))
+        && legacyResumptions.stream()
+            .anyMatch(
+                each ->
+                    each.group() == group
+                        && each.restore().getRestartEpoch() > keptRestartEpoch
+                        && !each.importedCommits().contains(commit));
   }
 
   /** Returns whether the restored group has lost its commit {@code outcome}, and resumed so. */

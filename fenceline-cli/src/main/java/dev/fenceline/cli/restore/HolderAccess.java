@@ -46,7 +46,7 @@ interface HolderAccess {
   /** Adds {@code restore} to the membership log, unless it is there. */
   void publishRestore(int group, Restore restore) throws IOException;
 
-  /** Adds {@code resumption} to the membership log, unless it is there. */
+  /** Appends {@code resumption} to the membership log. */
   void publishResumption(RestoreResumption resumption) throws IOException;
 
   List<MembershipChange> listMembershipChanges();

@@ -126,7 +126,7 @@ final class LostDecisions {
     this.head = head;
     this.keptTimestamp = inspection.getProgress().getKeptTimestamp();
     this.report = report;
-    this.earlierAcceptances = new EarlierAcceptances(group);
+    this.earlierAcceptances = new EarlierAcceptances(group, Restores.getKeptRestartEpoch(head));
     this.supersededParts = new SupersededParts(earlierAcceptances);
     this.resumedEpoch = Restores.getKeptRestartEpoch(head);
   }

@@ -770,6 +770,39 @@ class RepeatedRestoreTest {
     assertMissing(1, run);
   }
 
+  @Test
+  void keepsAnUnknownPartMissingThatAnEarlierReleaseDidNotName() throws IOException {
+    Planner.Run run = planner.commitEffects(0, false, Planner.createLine(1), Planner.createLine(2));
+    restoreGroup(0);
+    restoreGroup(1);
+    acceptRestore(1, List.of());
+    acceptRestore(0, List.of());
+    for (Path report : List.of(getFirstReport(0), getFirstReport(1))) {
+      convertToEarlierRelease(report);
+    }
+
+    restoreGroup(1);
+    acceptRestore(1, planner.writeHistory(directory, List.of(run), true));
+    assertMissing(1, run);
+  }
+
+  @Test
+  void keepsTheCommitAfterAnAbortThatAnEarlierReleaseHasResumedWithout() throws IOException {
+    Planner.Run run = planner.startDecision(0, false, List.of(List.of(Planner.createLine(1))));
+    planner.messages.clear();
+    Planner.Run abort = planner.abortDecision(run);
+    restoreGroup(0);
+    acceptRestore(0, List.of());
+    convertToEarlierRelease(getFirstReport(0));
+    planner.retryDecision(run, false, run.branches);
+    planner.deliverMessages(_ -> true);
+
+    restoreGroup(0);
+    acceptRestore(0, planner.writeHistory(directory, List.of(abort), true));
+    assertThat(cluster.groups.get(0).readOutcome(run.getDecision()).getKind())
+        .isEqualTo(OutcomeKind.COMMITTED);
+  }
+
   /** Removes the lines, the fields and the membership changes that release 0.2.0 has added. */
   private void convertToEarlierRelease(Path report) throws IOException {
     Files.write(

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.cli.CommandResult;
 import dev.fenceline.cli.cluster.FreePorts;
 import dev.fenceline.cli.cluster.LocalCluster;
+import dev.fenceline.cli.membership.RestorePublisher;
 import dev.fenceline.cli.verify.LostReceipts;
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.ClientOptions;
@@ -25,6 +26,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateJson;
 import dev.fenceline.protocol.config.ClusterLayout;
 import dev.fenceline.protocol.config.LockFile;
+import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
@@ -102,6 +104,7 @@ class RestoreIT {
         runCommand("backup", "--group=0", "--output", getBackup(0)).getOutput();
         importFromTheExternalService();
         waitForAnotherAcceptance(directory);
+        logRepeatedResumption();
         resumeAnIntactShardWithoutADeclaration();
         importFromAnotherGroupAndFiles();
         saveReceiptsAfterAFailingGroup();
@@ -200,6 +203,17 @@ class RestoreIT {
       assertThat(exitCode).isNotDone();
     }
     assertThat(exitCode).succeedsWithin(TIMEOUT).isEqualTo(0);
+  }
+
+  /** An overlapping acceptance sees only the changes after its own start. */
+  private void logRepeatedResumption() throws IOException {
+    var directory = cluster.getDirectory().reloadFiles();
+    MembershipLog log = directory.getConfig().log();
+    var resumption =
+        MembershipLog.parseChange(log.listChangesAfter(0).getLast()).getRestoreResumption();
+    assertThat(resumption.hasRestore()).isTrue();
+    assertThat(RestorePublisher.publishResumption(directory, resumption, TIMEOUT).getGeneration())
+        .isEqualTo(log.getGeneration() + 1);
   }
 
   /** A restarted shard that has run every lost command needs no choice about them. */
