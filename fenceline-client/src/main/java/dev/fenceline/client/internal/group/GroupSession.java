@@ -66,7 +66,10 @@ public final class GroupSession {
     this.forkDetector = authenticator.forkDetector;
     this.view = new GroupView(ticker);
     this.health = new ReplicaHealth(ticker, connections);
-    this.readBacklogs = connections.stream().map(connection -> new ReadBacklog(ticker)).toList();
+    this.readBacklogs =
+        connections.stream()
+            .map(connection -> new ReadBacklog(ticker, environment.random()))
+            .toList();
     this.relay = new Relay(environment.random());
 
     this.router =

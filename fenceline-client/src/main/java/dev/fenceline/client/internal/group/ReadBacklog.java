@@ -2,6 +2,7 @@ package dev.fenceline.client.internal.group;
 
 import dev.fenceline.client.internal.call.Ticker;
 import dev.fenceline.client.internal.call.Timing;
+import java.util.random.RandomGenerator;
 
 /**
  * Infers from one replica's replies whether this client's reads are still queued there. A replica
@@ -16,11 +17,14 @@ public final class ReadBacklog {
   public record Transmission(long highestSentId, long replyCount) {}
 
   private final Ticker ticker;
+  private final RandomGenerator random;
   private long highestSentId;
   private long highestAnsweredId;
   private long highestExpiredId;
   private long replyCount;
   private int probeCount;
+  private int candidateCount;
+  private int previousCandidateCount;
 
   // These are on the clock of Ticker.getResponsiveNanos.
   private long busyUntilNanos;
@@ -28,7 +32,8 @@ public final class ReadBacklog {
   private long probeResetNanos;
   private long nextAdmissionNanos;
 
-  ReadBacklog(Ticker ticker) {
+  ReadBacklog(Ticker ticker, RandomGenerator random) {
+    this.random = random;
     this.ticker = ticker;
     busyUntilNanos = ticker.getResponsiveNanos();
     overdueUntilNanos = busyUntilNanos;
@@ -78,9 +83,17 @@ public final class ReadBacklog {
       return highestAnsweredId > previous.highestSentId() || nowNanos - busyUntilNanos >= 0;
     }
     if (nowNanos - probeResetNanos >= 0) {
+      previousCandidateCount =
+          nowNanos - probeResetNanos < Timing.MAX_TIMEOUT_NANOS ? candidateCount : 0;
+      candidateCount = 0;
       probeResetNanos = nowNanos + Timing.MAX_TIMEOUT_NANOS;
       probeCount = 0;
     }
-    return ++probeCount <= MAX_PROBE_COUNT;
+    candidateCount++;
+    // Sampling keeps the same reads from taking the probes of every interval.
+    boolean isSampled =
+        previousCandidateCount <= MAX_PROBE_COUNT
+            || random.nextInt(previousCandidateCount) < MAX_PROBE_COUNT;
+    return isSampled && ++probeCount <= MAX_PROBE_COUNT;
   }
 }

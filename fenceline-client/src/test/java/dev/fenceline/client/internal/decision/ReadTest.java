@@ -3,6 +3,7 @@ package dev.fenceline.client.internal.decision;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.TimeWindow;
 import dev.fenceline.protocol.batch.ParsedBatch;
@@ -201,6 +202,16 @@ final class ReadTest extends ScriptedTestBase {
     takeReads();
 
     assertThat(startReads(10).size()).isEqualTo(10);
+  }
+
+  @Test
+  void retransmitsEveryReadToASilentReplica() {
+    startCluster(ClientOptions.DEFAULTS.withTimeout(Duration.ofMinutes(3)));
+    List<Frame> requests = startReads(64);
+
+    cluster.scheduler.advance(120_000);
+
+    assertThat(takeReads().stream().distinct().count()).isEqualTo(requests.size());
   }
 
   /** Returns the requests that replica 6 has received. */
