@@ -5,7 +5,7 @@ participant were paused. The repeated commit got 504, although a lookup returned
 
 **Cause.** A call learned an outcome only from an attempt, and no attempt starts before all its groups have acknowledged the launch.
 
-**Fix.** A call that has run for 1.5 s and waits for a participant's launch reads the outcome from the home group, once. If there is one, it
+**Fix.** A call that has run for 1.5 s and waits for a participant's launch reads the outcome from the home group. If there is one, it
 returns that with a certificate. Otherwise, or if the read fails, it keeps waiting.
 
 **Test.** `CommitTest.returnsARecordedOutcomeWhileAParticipantIsDown` and `keepsWaitingForAParticipantIfNoOutcomeIsRecorded`. On real processes the

@@ -77,6 +77,7 @@ final class CommitCall extends PendingCall<Outcome>
   private long backoffNanos;
   private long callId;
   private long startNanos;
+  private long probeAtNanos;
   private long firstAttemptNanos;
   private int attemptCount;
   private int invalidAttemptCount;
@@ -122,6 +123,7 @@ final class CommitCall extends PendingCall<Outcome>
   @Override
   protected void onStart() {
     startNanos = attempts.getNowNanos();
+    probeAtNanos = startNanos + Timing.STALL_NANOS;
     callId = attempts.createCallId();
     decision.addCommit(this, ranking);
     startAttemptIfReady();
@@ -134,9 +136,7 @@ final class CommitCall extends PendingCall<Outcome>
     } else {
       attempt.checkExpiry(nowNanos);
     }
-    if (!isOutcomeProbed
-        && nowNanos - startNanos >= Timing.STALL_NANOS
-        && isAwaitingParticipant()) {
+    if (!isOutcomeProbed && nowNanos - probeAtNanos >= 0 && isAwaitingParticipant()) {
       probeOutcome();
     }
   }
@@ -157,9 +157,12 @@ final class CommitCall extends PendingCall<Outcome>
     isOutcomeProbed = true;
     verdicts
         .readOutcome(id)
-        .thenAccept(
-            answer -> {
-              if (answer.hasOutcome() && isAwaitingParticipant()) {
+        .whenComplete(
+            (answer, failure) -> {
+              if (failure != null) {
+                isOutcomeProbed = false;
+                probeAtNanos = attempts.getNowNanos() + Timing.STALL_NANOS;
+              } else if (answer.hasOutcome() && isAwaitingParticipant()) {
                 redirectToOutcome(Outcomes.getDecidedId(id, answer));
               }
             });

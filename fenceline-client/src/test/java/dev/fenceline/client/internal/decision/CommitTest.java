@@ -267,6 +267,22 @@ final class CommitTest extends ScriptedTestBase {
   }
 
   @Test
+  void readsTheRecordedOutcomeAgainAfterThatReadTimesOut() {
+    var outcome = client.commit(ID, List.of(createBranch("a", 0, 1)), Duration.ofSeconds(22));
+    home.acknowledge(QUORUM);
+    cluster.scheduler.advance(12_000);
+    home.acknowledge(QUORUM);
+    cluster.scheduler.advance(2000);
+
+    Answer.Builder answer = Answer.newBuilder();
+    answer.getOutcomeBuilder().getOutcomeBuilder().setKind(OutcomeKind.COMMITTED);
+    home.answerReads(answer, 0, 1, 2, 3, 4, 5, 6);
+    home.answerBatch(lookup -> createCommitted(lookup, 0));
+
+    assertThat(getResult(outcome)).isInstanceOf(Outcome.Certified.class);
+  }
+
+  @Test
   void keepsWaitingForAParticipantIfNoOutcomeIsRecorded() {
     var outcome = client.commit(ID, List.of(createBranch("a", 0, 1)));
     home.acknowledge(QUORUM);
