@@ -5,7 +5,9 @@ import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreResumption;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** What the membership log shows of the resumptions whose reports are absent or incomplete. */
 final class AbsentReports {
@@ -17,8 +19,13 @@ final class AbsentReports {
     changes.stream()
         .filter(MembershipChange::hasRestoreResumption)
         .map(MembershipChange::getRestoreResumption)
-        .filter(resumption -> !acceptances.hasReport(resumption.getRestore()))
-        .forEach(resumptions::add);
+        .collect(
+            Collectors.groupingBy(
+                RestoreResumption::getRestore, LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .filter(runs -> !acceptances.hasReport(runs.getLast()))
+        .forEach(resumptions::addAll);
   }
 
   /**

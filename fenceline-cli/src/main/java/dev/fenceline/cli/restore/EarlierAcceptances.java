@@ -10,6 +10,7 @@ import dev.fenceline.protocol.wire.AcceptedRestore;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Restore;
+import dev.fenceline.protocol.wire.RestoreResumption;
 import dev.fenceline.protocol.wire.WinnerPart;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -83,9 +84,12 @@ final class EarlierAcceptances {
     }
   }
 
-  boolean hasReport(AcceptedRestore restore) {
+  boolean hasReport(RestoreResumption logged) {
+    AcceptedRestore restore = logged.getRestore();
     return reportNames.contains(
-        LossReport.formatFileName(restore.getGroup(), restore.getRestartEpoch(), "accept"));
+            LossReport.formatFileName(restore.getGroup(), restore.getRestartEpoch(), "accept"))
+        && findResumption(restore.getGroup(), restore.getRestartEpoch()).stream()
+            .allMatch(each -> each.line().path("run_id").asInt() == logged.getRunId());
   }
 
   /** Returns whether a report exists, with or without a resumption. */

@@ -35,6 +35,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Lists in a JSON Lines file what each holder has of a restore's loss, and prints a summary. */
@@ -262,6 +263,8 @@ final class LossReport implements Closeable {
   RestoreResumption addResumption(Receipt head, Collection<Receipt> otherHeads) throws IOException {
     ObjectNode line =
         createLine(RESUMPTION_TYPE).put("kept_restart_epoch", Restores.getKeptRestartEpoch(head));
+    int runId = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+    line.put("run_id", runId);
     ObjectNode suspendedGroups = line.putObject("suspended_groups");
     for (Receipt other : otherHeads) {
       if (other.getIsSuspended()) {
@@ -278,6 +281,7 @@ final class LossReport implements Closeable {
                 .setGroup(head.getGroup())
                 .setRestartEpoch(Restores.getRestartEpoch(head))
                 .setKeptSequence(Restores.getLastRestore(head).getKeptSequence()))
+        .setRunId(runId)
         .addAllMissingPartGroups(missingPartGroups)
         .setMaxMissingTimestamp(maxMissingTimestamp)
         .build();

@@ -88,6 +88,23 @@ class RepeatedRestoreTest {
   }
 
   @Test
+  void requiresTheReportOfTheLastRunOfAnAcceptance() throws IOException {
+    Planner.Run run = planner.commitEffects(1, false, Planner.createLine(0));
+    restoreGroup(0);
+    cluster.ignoresUnreachable = true;
+    cluster.isStepLost = (group, step) -> group == 1 || step.hasResumeAfterTimestamp();
+    assertThatIOException().isThrownBy(() -> acceptRestore(0, List.of()));
+    byte[] staleReport = Files.readAllBytes(getFirstReport(0));
+    cluster.ignoresUnreachable = false;
+    cluster.isStepLost = (_, _) -> false;
+    assertThat(acceptRestore(0, List.of())).hasSize(1);
+    Files.write(getFirstReport(0), staleReport);
+
+    restoreGroup(0);
+    assertRequiresReport(0, planner.writeHistory(directory, List.of(run), true), 0);
+  }
+
+  @Test
   void requiresNoReportForAPartThatNoHolderSupplies() throws IOException {
     Planner.Run run = planner.commitEffects(1, false, Planner.createLine(0));
     restoreGroup(0);
