@@ -588,6 +588,50 @@ class RepeatedRestoreTest {
   }
 
   @Test
+  void showsNoMissingCompensationOnceItsRetryIsApplied() {
+    Planner.Run run = planner.commitEffects(1, false, Planner.createLine(0));
+    DecisionKey compensation = run.getDecision().toBuilder().setIsCompensation(true).build();
+    cluster
+        .submitStep(0, RestoreRequest.newBuilder().setMarkMissingPart(compensation).build())
+        .join();
+    Effect reversal = new Effect.PostLedgerLine("T01/z0/account", -1, Long.MIN_VALUE, "");
+    Planner.Run retry = planner.startAttempt(compensation, false, List.of(List.of(reversal)));
+    planner.deliverMessages(_ -> true);
+    assertApplied(0, retry);
+
+    Query.Builder query = Query.newBuilder().setAppliedEffects(run.getDecision());
+    var answer = cluster.groups.get(0).readAnswer(query).getAppliedEffects();
+    assertThat(answer.getAppliedList()).hasSize(1);
+    assertThat(answer.getIsCompensationMissing()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A commit counts as superseded only if its home has lost a block of it",
+      withExceptions = AssertionError.class)
+  void appliesNoLateCommitWhoseHomeHasKeptItsVote() throws IOException {
+    Planner.Run run =
+        planner.startDecision(
+            1, true, List.of(List.of(Planner.createLine(0), Planner.createLine(1))));
+    planner.deliverMessages(message -> !message.request().hasCertifiedResults());
+    planner.messages.clear();
+    int keptSequence = cluster.groups.get(1).blocks.size();
+    List<String> history = planner.writeHistory(directory, List.of(run), true);
+    for (List<String> files : List.of(List.<String>of(), history)) {
+      if (!cluster.groups.get(1).readOutcome(run.getDecision()).getBranchId().isEmpty()) {
+        throw new IllegalStateException("the home has the commit before it gets the history");
+      }
+      restoreGroup(0);
+      cluster.restoreGroup(cluster.groups.get(1), keptSequence);
+      acceptRestore(1, files);
+      acceptRestore(0, files);
+      planner.resolveReservations();
+    }
+    assertUnapplied(1, run);
+    assertUnapplied(0, run);
+  }
+
+  @Test
   void reportsOnlyTheVotedCommitsAfterTheBackup() throws IOException {
     planner.commitEffects(1, true, Planner.createLine(0));
     int keptBlockCount = cluster.groups.get(0).blocks.size();
