@@ -757,6 +757,64 @@ class RepeatedRestoreTest {
     assertApplied(0, imported);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "No report of an earlier release is required for a running group",
+      withExceptions = AssertionError.class)
+  void keepsAnUnnamedPartMissingWithoutTheEarlierReportOfItsHome() throws IOException {
+    Planner.Run run = planner.commitEffects(0, false, Planner.createLine(1), Planner.createLine(2));
+    restoreGroup(0);
+    restoreGroup(1);
+    acceptRestore(1, List.of());
+    acceptRestore(0, List.of());
+    Files.delete(getFirstReport(0));
+    convertToEarlierRelease(getFirstReport(1));
+
+    restoreGroup(1);
+    cluster.acceptRestore(1, directory, planner.writeHistory(directory, List.of(run), true));
+    assertUnapplied(1, run);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A report of an earlier release counts even if it precedes the commit",
+      withExceptions = AssertionError.class)
+  void importsAPartThatFollowsTheAcceptanceOfAnEarlierRelease() throws IOException {
+    restoreGroup(1);
+    acceptRestore(1, List.of());
+    Planner.Run run = planner.commitEffects(0, false, Planner.createLine(1));
+    restoreGroup(0);
+    restoreGroup(1);
+    List<String> files = planner.writeHistory(directory, List.of(run), true);
+    acceptRestore(0, files);
+    for (Path report : List.of(getFirstReport(0), getFirstReport(1))) {
+      convertToEarlierRelease(report);
+    }
+
+    acceptRestore(1, files);
+    assertApplied(1, run);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A mark disables a reservation only in a restored group",
+      withExceptions = AssertionError.class)
+  void appliesNoSupersededCommitInAnIgnoredParticipant() throws IOException {
+    Planner.Run run = planner.startDecision(0, false, List.of(List.of(Planner.createLease(1, 0))));
+    planner.deliverMessages(message -> !message.request().hasCertifiedResults());
+    planner.messages.clear();
+    restoreGroup(0);
+    cluster.isStepLost = (group, _) -> group == 1;
+    cluster.ignoresUnreachable = true;
+    acceptRestore(0, List.of());
+    cluster.isStepLost = (_, _) -> false;
+
+    restoreGroup(0);
+    acceptRestore(0, planner.writeHistory(directory, List.of(run), true));
+    planner.resolveReservations();
+    assertUnapplied(1, run);
+  }
+
   /** Either the record or the other groups know the first restore. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
