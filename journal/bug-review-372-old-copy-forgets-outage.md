@@ -1,13 +1,23 @@
-# An old copy of a shard's directory forgets an outage (review/372, open)
+# An old copy of a shard's directory forgot an outage (review/372)
 
 **Found by** a model-run tester of the APIs, by reading. On real processes, a shard's directory was copied, `external set-down` succeeded,
 and the shard was started on the copy. The resource's next command was `EXECUTED`.
 
-**Cause.** Only the shard's journal records an outage. The replicas' acknowledgements reveal a copy that lacks a command, but not one that
+**Cause.** Only the shard's journal records an outage. The replicas' acknowledgements revealed a copy that lacks a command, but not one that
 lacks only an outage change.
 
-**Not fixed.** No fix was attempted. The group would have to record each change before `set-down` returns, and the shard would have to compare
-that record at its start. That changes the replicated state, and makes `set-down` depend on the group's quorum.
+**Fix.** The shard syncs the change, reads the group's certified head, and replies once the group has certified its acknowledgement of a later block.
+Every copy without the change ends at or before that head, so it stops with `POSITION_ACKNOWLEDGED`. In an idle group the acknowledgement of the head is that
+later block, so `confirmPosition` now also sends one for sequence 0. The replicated state and the journal's format are unchanged.
+Storing the outages in the group would also preserve them, but needs new replicated state.
 
-**Test.** `RestoredCommandsTest.executesNoCommandFromACopyThatPrecedesAnOutage` is expected to fail. It has no replicas, so a fix must
-extend it with their record.
+**Other state,** by reading. Refusals are confirmed like executions. Leases, balances and violations are recomputed from the blocks. The assignment is in the
+membership log, and the replicas get a fork's evidence. A copy from before a recovery faces the checks that made the recovery necessary.
+
+**Test.** `OutageCopyIT`. Three tests of `ExternalServiceIT` now append blocks while they change an outage, because their scripted group appends none for an acknowledgement.
+
+**Cost.** `set-down` and `set-up` commit up to two blocks in an idle group. Without a quorum, or while delivery is stopped, they take effect but exit with 1, after up to 20 s.
+
+**Open.** A restore of the group discards the acknowledgement. If the shard also starts on an old copy that lacks no command, the outage is forgotten:
+`RestoredCommandsTest.executesNoCommandFromACopyThatPrecedesAnOutageAndARestore` is expected to fail. Nothing then distinguishes that copy from a current
+directory, so a fix would have to stop every shard that missed a restore.

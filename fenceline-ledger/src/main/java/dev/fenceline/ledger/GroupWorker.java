@@ -15,8 +15,11 @@ import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.LedgerReply;
 import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.Outage;
 import dev.fenceline.protocol.wire.Refusal;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +55,7 @@ final class GroupWorker {
   private final GroupLedger ledger;
   private final Executor executor;
   private final CompletableFuture<Void> termination;
+  private final List<OutageConfirmation> outageConfirmations = new ArrayList<>();
   private @Nullable Subscription subscription;
   private @Nullable EffectConsumer consumer;
   private @Nullable Environment environment;
@@ -114,6 +118,7 @@ final class GroupWorker {
           }
           Objects.requireNonNull(consumer).acknowledge(state.getPosition(group));
           confirmCommands(_ -> {});
+          confirmOutages();
           ledger.pruneRecord();
         });
   }
@@ -167,6 +172,27 @@ final class GroupWorker {
     }
   }
 
+  /** Applies {@code outage} at once, and replies when its {@link OutageConfirmation} ends. */
+  void setOutage(Outage outage, Consumer<LedgerReply.Builder> onReply) throws IOException {
+    ledger.setOutage(outage);
+    Position position = ledger.getDurableState().getPosition(group);
+    var confirmation = new OutageConfirmation(Objects.requireNonNull(consumer), group);
+    outageConfirmations.add(confirmation);
+    confirmation.onDurablePosition(position);
+    var _ =
+        confirmation
+            .getResult()
+            .thenAccept(
+                isConfirmed ->
+                    submitTask(
+                        _ -> {
+                          outageConfirmations.remove(confirmation);
+                          LedgerStatus.Builder status =
+                              readStatus().toBuilder().setIsOutageUnconfirmed(!isConfirmed);
+                          onReply.accept(LedgerReply.newBuilder().setStatus(status));
+                        }));
+  }
+
   void setEvidence(Evidence evidence) {
     this.evidence = evidence;
   }
@@ -179,6 +205,12 @@ final class GroupWorker {
             .setIsPositionUnverified(!isVerified);
     Evidence currentEvidence = evidence;
     return (currentEvidence == null ? status : status.setEvidence(currentEvidence)).build();
+  }
+
+  private void confirmOutages() throws IOException {
+    for (OutageConfirmation confirmation : outageConfirmations) {
+      confirmation.onDurablePosition(ledger.getDurableState().getPosition(group));
+    }
   }
 
   private void runTask(Task task) {
@@ -249,6 +281,7 @@ final class GroupWorker {
     try {
       ledger.applyDelivery(delivery);
       streamError = "";
+      confirmOutages();
     } catch (DeliveryPlan.UncertainCommandException exception) {
       stopDelivery(String.valueOf(exception.getMessage()));
     }

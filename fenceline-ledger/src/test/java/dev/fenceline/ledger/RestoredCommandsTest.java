@@ -140,20 +140,23 @@ final class RestoredCommandsTest {
 
   @Test
   @ExpectedToFail(
-      value = "Only the journal records an outage, so nothing shows that a copy lacks one",
+      value = "The restore has discarded the acknowledgement that would reveal the copy",
       withExceptions = AssertionError.class)
-  void executesNoCommandFromACopyThatPrecedesAnOutage() throws IOException {
+  void executesNoCommandFromACopyThatPrecedesAnOutageAndARestore() throws IOException {
     Path emptyCopy = directory.resolveSibling("copy");
     Journal.format(emptyCopy);
     ledger.setOutage(Outage.newBuilder().setResource(CRANE).setIsDown(true).build());
     ledger.close();
     directory = emptyCopy;
     ledger = createLedger();
-    ledger.onPositionVerified(0);
+    ledger.onPositionVerified(RESTART_EPOCH);
 
-    applyBlocks(BLOCKS.subList(0, 1));
+    applyBlocks(
+        List.of(
+            createBlock(createRestoredReceipt(1), createResumption(3)),
+            createBlock(createRestoredReceipt(2), createCommand(4))));
 
-    assertThat(readStates().getFirst()).isNotEqualTo(COMMAND_EXECUTED);
+    assertThat(readStates().getLast()).isNotEqualTo(COMMAND_EXECUTED);
   }
 
   @ParameterizedTest

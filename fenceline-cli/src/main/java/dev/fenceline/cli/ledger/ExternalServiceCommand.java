@@ -38,6 +38,9 @@ import picocli.CommandLine.Spec;
 public final class ExternalServiceCommand {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+  /** Includes the 20 s for which the shard waits for the group's confirmation. */
+  private static final Duration OUTAGE_TIMEOUT = Duration.ofSeconds(30);
+
   @Spec CommandSpec spec;
 
   @Command(name = "status", description = "Show each group's position, counters and outages.")
@@ -153,7 +156,7 @@ public final class ExternalServiceCommand {
 
   private void setOutage(
       ClusterDirectory directory, String resource, boolean isDown, String reason) {
-    try (LedgerClient client = new LedgerClient(directory, Principal.OPERATOR, TIMEOUT)) {
+    try (LedgerClient client = new LedgerClient(directory, Principal.OPERATOR, OUTAGE_TIMEOUT)) {
       LedgerStatus status = client.setOutage(resource, isDown, reason).join();
       printLine(LedgerJson.formatStatus(directory.getConfig().getGroup(resource), status));
     }

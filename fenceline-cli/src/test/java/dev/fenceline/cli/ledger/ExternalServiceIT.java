@@ -40,6 +40,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -120,30 +121,48 @@ final class ExternalServiceIT extends ScriptedGroupFixture {
 
     commitEffect(group, new Effect.ExternalCommand(resource, "move"));
     awaitDelivery();
-    assertThat(runCommand("external", "set-down", "--directory", root, resource).exitCode())
+    assertThat(
+            changeOutage(() -> runCommand("external", "set-down", "--directory", root, resource))
+                .exitCode())
         .isZero();
   }
 
   @Test
   void refusesCommandsWhileTheOperatorMarksTheResourceDown() {
-    runCommand("external", "set-down", "--directory", root, "--reason", "hoist fault", ACCOUNT)
+    changeOutage(
+            () ->
+                runCommand(
+                    "external",
+                    "set-down",
+                    "--directory",
+                    root,
+                    "--reason",
+                    "hoist fault",
+                    ACCOUNT))
         .getOutput();
     DecisionKey refused = commitEffect(group, new Effect.ExternalCommand(ACCOUNT, "move"));
     awaitDelivery();
-    runCommand("external", "set-up", "--directory", root, ACCOUNT).getOutput();
+    long refusedTimestamp = group.getHeadSequence();
+    changeOutage(() -> runCommand("external", "set-up", "--directory", root, ACCOUNT)).getOutput();
     DecisionKey executed = commitEffect(group, new Effect.ExternalCommand(ACCOUNT, "move"));
+    long executedTimestamp = group.getHeadSequence();
     awaitDelivery();
     try (LedgerClient planner = new LedgerClient(directory, Principal.ofCoordinator(0), TIMEOUT)) {
-      assertThat(planner.readCommandState(ACCOUNT, refused, 1).join().getRefusals(0).getReason())
+      assertThat(
+              planner
+                  .readCommandState(ACCOUNT, refused, refusedTimestamp)
+                  .join()
+                  .getRefusals(0)
+                  .getReason())
           .isEqualTo("hoist fault");
-      assertThat(planner.readCommandState(ACCOUNT, executed, 2).join().getState())
+      assertThat(planner.readCommandState(ACCOUNT, executed, executedTimestamp).join().getState())
           .isEqualTo(CommandState.COMMAND_EXECUTED);
       DecisionKey line = commitEffect(group, new Effect.PostLedgerLine(ACCOUNT, 1, 0, ""));
       awaitDelivery();
       assertThat(
               List.of(
-                  planner.readCommandState(ACCOUNT, line, 3),
-                  planner.readCommandState("T01/quay/other", executed, 2),
+                  planner.readCommandState(ACCOUNT, line, executedTimestamp + 1),
+                  planner.readCommandState("T01/quay/other", executed, executedTimestamp),
                   planner.readCommandState(ACCOUNT, line.toBuilder().setName("absent").build(), 1)))
           .map(answer -> answer.join().getState())
           .containsOnly(CommandState.COMMAND_NOT_FOUND);
@@ -361,14 +380,15 @@ final class ExternalServiceIT extends ScriptedGroupFixture {
   void returnsRefusalsOfReplacedBlocksThatExceedAFrame() {
     int blockCount = 40;
     int branchCount = 5;
-    operator.setOutage(ACCOUNT, true, "r".repeat(1_000)).join();
+    changeOutage(() -> operator.setOutage(ACCOUNT, true, "r".repeat(1_000)).join());
+    int lineCount = (int) group.getHeadSequence();
     for (int index = 0; index < blockCount; index++) {
-      appendCommands(index * branchCount + 1, branchCount, "m".repeat(200));
+      appendCommands(lineCount + index * branchCount + 1, branchCount, "m".repeat(200));
       awaitDelivery();
     }
     SigningGroup lost = group;
-    group = lost.createRestoredGroup(1);
-    group.reinstateBlocks(lost, blockCount);
+    group = lost.createRestoredGroup(lineCount + 1);
+    group.reinstateBlocks(lost, lineCount + blockCount);
     sources.forEach(source -> source.setGroup(group));
     awaitDelivery();
     assertThat(readRecord().filter(line -> line.get("type").asText().equals("refusal")).count())
@@ -445,6 +465,19 @@ final class ExternalServiceIT extends ScriptedGroupFixture {
     assertThat(runCommand("audit", "--directory", root, "--offline").exitCode()).isZero();
     assertThat(runCommand("audit", "--directory", root, "--offline", "--evidence", copy).output())
         .contains("sequence=1");
+  }
+
+  /** A change needs a later block, and the scripted group appends none for an acknowledgement. */
+  private <T> T changeOutage(Supplier<T> change) {
+    CompletableFuture<T> result = CompletableFuture.supplyAsync(change);
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              commitLine(group, 1);
+              return result.isDone();
+            });
+    return result.join();
   }
 
   private Stream<JsonNode> readRecord() {

@@ -220,15 +220,26 @@ public final class LedgerClient implements AutoCloseable {
         .thenApply(Answer::getAppliedEffects);
   }
 
-  /** As the operator, makes the service refuse a resource's commands, or accept them again. */
+  /**
+   * As the operator, makes the service refuse a resource's commands, or accept them again. The
+   * shard applies the change at once. The future fails unless the group then confirms it within 20
+   * s.
+   */
   public CompletableFuture<LedgerStatus> setOutage(String resource, boolean isDown, String reason) {
     Names.checkResource(resource);
     Names.checkText("reason", reason, 0, Limits.MAX_TEXT_BYTES);
     Outage.Builder outage =
         Outage.newBuilder().setResource(resource).setIsDown(isDown).setReason(reason);
-    return sendRequest(
-            getConfig().getGroup(resource), LedgerRequest.newBuilder().setSetOutage(outage))
-        .thenApply(LedgerReply::getStatus);
+    int group = getConfig().getGroup(resource);
+    return sendRequest(group, LedgerRequest.newBuilder().setSetOutage(outage))
+        .thenCompose(
+            reply ->
+                reply.getStatus().getIsOutageUnconfirmed()
+                    ? CompletableFuture.failedFuture(
+                        new IOException(
+                            "is_down=%s is in effect on the shard, but group=%d has not confirmed it, so an older copy of the shard's directory would undo it unreported. Repeat the change once the group has a quorum and `external status` shows no stream_error"
+                                .formatted(isDown, group)))
+                    : CompletableFuture.completedFuture(reply.getStatus()));
   }
 
   /** Returns a page that has all entries of its last sequence. */

@@ -41,6 +41,7 @@ final class Acknowledger {
   private long durableSequence;
   private long durableEpoch;
   private long confirmedSequence;
+  private boolean hasConfirmation;
 
   /** The last block with a result other than maintenance. */
   private long significantSequence;
@@ -84,7 +85,7 @@ final class Acknowledger {
 
   /** Completes once the group has certified a durable {@code sequence}, or a later one. */
   CompletableFuture<Void> requestConfirmation(long sequence) {
-    return sequence <= confirmedSequence
+    return hasConfirmation && sequence <= confirmedSequence
         ? CompletableFuture.completedFuture(null)
         : confirmations.computeIfAbsent(sequence, unused -> new CompletableFuture<>());
   }
@@ -154,8 +155,8 @@ final class Acknowledger {
             .filter(pending -> pending.getValue().equals(reply.getBatchDigest()))
             .mapToLong(Map.Entry::getKey)
             .findFirst()
-            .orElse(0);
-    if (sequence == 0 || reply.getResultsCount() != 1 || !awaitedReplicas.get(replicaIndex)) {
+            .orElse(-1);
+    if (sequence < 0 || reply.getResultsCount() != 1 || !awaitedReplicas.get(replicaIndex)) {
       return;
     }
     awaitedReplicas.clear(replicaIndex);
@@ -163,6 +164,7 @@ final class Acknowledger {
       return;
     }
     confirmedSequence = sequence;
+    hasConfirmation = true;
     pendingDigests.headMap(sequence, true).clear();
     retryDelayMs = FIRST_RETRY_DELAY_MS;
     nextSendTimeMs = context.getTimeMs() + INTERVAL_MS;
