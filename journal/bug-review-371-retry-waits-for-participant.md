@@ -5,12 +5,13 @@ participant were paused. The repeated commit got 504, although a lookup returned
 
 **Cause.** A call learned an outcome only from an attempt, and no attempt starts before all its groups have acknowledged the launch.
 
-**Fix.** A call that has run for 1.5 s and waits for a participant's launch reads the outcome from the home group. If there is one, it
-returns that with a certificate. Otherwise, or if the read fails, it keeps waiting.
+**Fix.** A call that has run for 1.5 s or a quarter of its timeout, and waits for a participant's launch, commit window or vote, reads the outcome from the
+home group. If there is one, it cancels its attempt and returns the outcome with a certificate. Otherwise, or if the read fails, it keeps waiting.
 
 **Test.** `CommitTest.returnsARecordedOutcomeWhileAParticipantIsDown` and `keepsWaitingForAParticipantIfNoOutcomeIsRecorded`. On real processes the
 retry got 200 in both certificate formats, another branch 409, and a new decision 504.
 
 **Cost.** One read in the home group for each commit that waits that long.
 
-**Limit.** A call with a shorter timeout, or whose participant fails after it has acknowledged the launch, still ends as `UNKNOWN`.
+**Second step.** The first fix waited a fixed 1.5 s, and only for a launch. A call with a shorter timeout, or whose participant failed after it had acknowledged
+the launch, still ended as `UNKNOWN`. `CommitTest.returnsARecordedOutcomeWithinAShortTimeout` shows both.

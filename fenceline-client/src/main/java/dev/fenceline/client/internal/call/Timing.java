@@ -118,6 +118,14 @@ public final class Timing {
         Math.min(latencyNanos - CLIENT_HOP_NANOS, MAX_FLUSH_INTERVAL_NANOS));
   }
 
+  /**
+   * Returns how long a commit waits for a participant before it reads any earlier outcome. The rest
+   * of {@code timeoutNanos} remains for that read and its certificate.
+   */
+  public static long computeOutcomeProbeDelayNanos(long timeoutNanos) {
+    return Math.min(STALL_NANOS, timeoutNanos / 4);
+  }
+
   public static long toNanos(long millis) {
     return TimeUnit.MILLISECONDS.toNanos(millis);
   }

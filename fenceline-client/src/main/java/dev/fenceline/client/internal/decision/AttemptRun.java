@@ -102,12 +102,17 @@ abstract sealed class AttemptRun permits HomeLastRun, ParallelRun {
       cancelRequests();
       return;
     }
-    if (!requests.containsKey(plan.home()) || findAwaitedParticipant() != null) {
+    if (!hasHomeRequest() || findAwaitedParticipant() != null) {
       cancel(ReleaseReason.CANCELLED, "");
     }
     // After the expiry, the groups resolve their reservations themselves.
     long remainingNanos = Math.max(0, plan.lifetimeNanos() - getElapsedNanos());
     scheduler.schedule(remainingNanos + Timing.MAX_TIMEOUT_NANOS, this::cancelRequests);
+  }
+
+  /** Returns whether the home group has been asked, so that it reports any earlier outcome. */
+  final boolean hasHomeRequest() {
+    return requests.containsKey(plan.home());
   }
 
   final String describeWait() {

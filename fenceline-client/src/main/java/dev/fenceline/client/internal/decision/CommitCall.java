@@ -77,6 +77,7 @@ final class CommitCall extends PendingCall<Outcome>
   private long backoffNanos;
   private long callId;
   private long startNanos;
+  private long probeDelayNanos;
   private long probeAtNanos;
   private long firstAttemptNanos;
   private int attemptCount;
@@ -123,7 +124,8 @@ final class CommitCall extends PendingCall<Outcome>
   @Override
   protected void onStart() {
     startNanos = attempts.getNowNanos();
-    probeAtNanos = startNanos + Timing.STALL_NANOS;
+    probeDelayNanos = Timing.computeOutcomeProbeDelayNanos(getDeadlineNanos() - startNanos);
+    probeAtNanos = startNanos + probeDelayNanos;
     callId = attempts.createCallId();
     decision.addCommit(this, ranking);
     startAttemptIfReady();
@@ -142,11 +144,16 @@ final class CommitCall extends PendingCall<Outcome>
   }
 
   private boolean isAwaitingParticipant() {
-    return !isFinished()
-        && attempt == null
-        && decidedKey == null
-        && !isReadingOutcome
-        && missingLaunch != null
+    if (isFinished() || decidedKey != null || isReadingOutcome) {
+      return false;
+    }
+    if (attempt != null) {
+      return !attempt.hasHomeRequest();
+    }
+    if (awaitedWindow != null) {
+      return lastWindowGroup != decision.homeGroup;
+    }
+    return missingLaunch != null
         && !missingLaunch.isAcknowledged()
         && missingLaunch.launcher.session.group != decision.homeGroup;
   }
@@ -159,10 +166,13 @@ final class CommitCall extends PendingCall<Outcome>
         .readOutcome(id)
         .whenComplete(
             (answer, failure) -> {
-              if (failure != null) {
+              if (failure != null || (answer.hasOutcome() && !isAwaitingParticipant())) {
                 isOutcomeProbed = false;
-                probeAtNanos = attempts.getNowNanos() + Timing.STALL_NANOS;
-              } else if (answer.hasOutcome() && isAwaitingParticipant()) {
+                probeAtNanos = attempts.getNowNanos() + probeDelayNanos;
+              } else if (answer.hasOutcome()) {
+                if (attempt != null) {
+                  takeAttempt().detach();
+                }
                 redirectToOutcome(Outcomes.getDecidedId(id, answer));
               }
             });

@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 final class CommitTest extends ScriptedTestBase {
@@ -262,6 +263,29 @@ final class CommitTest extends ScriptedTestBase {
     answer.getOutcomeBuilder().getOutcomeBuilder().setKind(OutcomeKind.COMMITTED);
     home.answerReads(answer, 0, 1, 2, 3, 4, 5, 6);
     home.answerBatch(lookup -> createCommitted(lookup, 0));
+
+    assertThat(getResult(outcome)).isInstanceOf(Outcome.Certified.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, false", "400, true", "1400, false", "2000, true"})
+  void returnsARecordedOutcomeWithinAShortTimeout(long timeoutMs, boolean isLaunchAcknowledged) {
+    var outcome = client.commit(ID, List.of(createBranch("a", 0, 1)), Duration.ofMillis(timeoutMs));
+    home.acknowledge(QUORUM);
+    if (isLaunchAcknowledged) {
+      remote.acknowledge(QUORUM);
+    }
+    cluster.scheduler.advance(timeoutMs / 2);
+
+    Answer.Builder answer = Answer.newBuilder();
+    answer.getOutcomeBuilder().getOutcomeBuilder().setKind(OutcomeKind.COMMITTED);
+    home.answerReads(answer, 0, 1, 2, 3, 4, 5, 6);
+    // Only the cancelled attempt names the participant.
+    home.answerBatch(
+        attempt ->
+            attempt.findFence(1) == null
+                ? createCommitted(attempt, 0)
+                : createReleased(attempt, ReleaseReason.CANCELLED));
 
     assertThat(getResult(outcome)).isInstanceOf(Outcome.Certified.class);
   }
