@@ -10,4 +10,5 @@ Found by a model in a review of the gateway, and by a model-run tester of the AP
 
 **Cost.** Repeated launches of one decision count against the gateway's limits like those of distinct decisions, and a request for it visits each.
 
-The status page's browser test ended a launch by 8 further ones. It now waits for the real expiry, with the same assertions, which adds 2 minutes to CI.
+The status page's browser test ended a launch by 8 further ones. Waiting for the idle timeout of 2 minutes instead needed a bound of 180 s.
+It now ends the launch by withdrawing a branch after a commit has timed out, within its original bound of 60 s. `LaunchRegistryTest` covers the idle timeout.
