@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -38,6 +39,7 @@ final class Exchange {
   private final BufferBudget.Reservation reservation;
   private final Runnable onFinish;
   private final boolean isHeadMethod;
+  private final boolean isHttp10;
   private boolean isKeepAlive;
   private boolean isContinueExpected;
   private @Nullable Upload upload;
@@ -57,6 +59,7 @@ final class Exchange {
     this.reservation = reservation;
     this.onFinish = onFinish;
     isHeadMethod = head.method().equals(HttpMethod.HEAD);
+    isHttp10 = head.protocolVersion().equals(HttpVersion.HTTP_1_0);
     isKeepAlive = HttpUtil.isKeepAlive(head);
     isContinueExpected = HttpUtil.is100ContinueExpected(head);
   }
@@ -210,7 +213,7 @@ final class Exchange {
     var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
     addCommonHeaders(head);
     head.headers().set(HttpHeaderNames.CONTENT_TYPE, "text/event-stream");
-    HttpUtil.setTransferEncodingChunked(head, true);
+    HttpUtil.setTransferEncodingChunked(head, !isHttp10);
     channel.writeAndFlush(head);
     if (isHeadMethod) {
       // The producer still runs, to release what its handler acquired.
@@ -226,6 +229,10 @@ final class Exchange {
         .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
         .set("x-content-type-options", "nosniff");
     HttpUtil.setKeepAlive(response, isKeepAlive);
+    if (isHttp10 && isKeepAlive) {
+      // Otherwise the client may wait for the end of the connection.
+      response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+    }
   }
 
   private void finishIfComplete() {

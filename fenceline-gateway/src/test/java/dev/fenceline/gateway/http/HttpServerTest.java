@@ -84,6 +84,24 @@ class HttpServerTest {
   }
 
   @Test
+  void sendsEventsWithoutChunksToAnHttp10Client() throws IOException {
+    pendingResponse.complete(
+        new Response.Events(
+            output -> output.closeWithProblem(Problem.fromCode("UNAVAILABLE", "stopping"))));
+    Socket socket = sendText("GET /pending HTTP/1.0\r\n\r\n");
+
+    assertThat(readHead(socket)).contains("connection: close").doesNotContain("chunked");
+    assertThat(readToEnd(socket)).startsWith("event: error\n").endsWith("}\n\n");
+  }
+
+  @Test
+  void confirmsKeepAliveToAnHttp10Client() throws IOException {
+    assertThat(readHead(sendText("GET /livez HTTP/1.0\r\nConnection: keep-alive\r\n\r\n")))
+        .contains("connection: keep-alive");
+    assertThat(readToEnd(sendText("GET /livez HTTP/1.0\r\n\r\n"))).contains("connection: close");
+  }
+
+  @Test
   void refusesAMissingTokenBeforeTheBodyArrives() throws IOException {
     Socket socket = sendText("POST /echo HTTP/1.1\r\nContent-Length: 1000000\r\n\r\n");
     assertThat(readHead(socket)).startsWith("HTTP/1.1 401");
