@@ -73,9 +73,9 @@ public final class DecisionRoutes {
     JsonFields body = request.parseBody();
     DecisionId id = parseDecisionId(client, body, "branches");
     List<Branch> branches = RequestJson.parseBranches(body);
+    int requestBytes = LaunchRegistry.computeRequestBytes(request.getBodyByteCount(), branches);
     Decision launch =
-        launches.addLaunch(
-            request.getBodyByteCount(), () -> client.launch(id, branches, branchLog));
+        launches.addLaunch(requestBytes, () -> client.launch(id, branches, branchLog));
     branchLog.addLaunch(launch);
     return awaitSpeculations(launch)
         .whenComplete(
@@ -92,7 +92,9 @@ public final class DecisionRoutes {
     Branch branch = RequestJson.parseBranch(body.getValue("branch"));
     Decision launch = getLaunch(id, body);
     List<BranchId> earlierIds = launch.getBranchIds();
-    BranchId branchId = launches.addBranch(launch, branch, request.getBodyByteCount());
+    int requestBytes =
+        LaunchRegistry.computeRequestBytes(request.getBodyByteCount(), List.of(branch));
+    BranchId branchId = launches.addBranch(launch, branch, requestBytes);
     String launchId = launches.getLaunchId(launch);
     return CompletableFuture.completedFuture(launch)
         .thenCompose(

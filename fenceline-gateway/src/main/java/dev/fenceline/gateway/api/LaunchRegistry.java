@@ -8,6 +8,7 @@ import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.json.EffectJson;
 import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.runtime.Scheduler;
@@ -47,8 +48,11 @@ final class LaunchRegistry {
   /** Replaces an implicit date in a key, so that a request after midnight finds the launch. */
   private static final long IMPLICIT_DATE = -1;
 
-  /** The heap that a launch needs besides its branches, which their JSON form bounds. */
+  /** The heap that a launch needs besides its branches. */
   private static final int LAUNCH_OVERHEAD_BYTES = 2048;
+
+  /** The heap for a branch's part and its run, which the JSON form of one effect does not cover. */
+  private static final int ZONE_OVERHEAD_BYTES = 256;
 
   private static final int WITHDRAWN_ID_BYTES = 128;
 
@@ -97,6 +101,19 @@ final class LaunchRegistry {
     this.scheduler = scheduler;
     this.maxBytes = maxBytes;
     scheduler.execute(this::expireIdleLaunches);
+  }
+
+  /** Returns what a request with {@code branches} counts against the budget. */
+  static int computeRequestBytes(int bodyBytes, List<Branch> branches) {
+    int zoneCount = 0;
+    for (Branch branch : branches) {
+      Set<String> zones = new HashSet<>();
+      for (Effect effect : branch.effects()) {
+        zones.add(effect.resource().substring(0, effect.resource().lastIndexOf('/')));
+      }
+      zoneCount += zones.size();
+    }
+    return bodyBytes + zoneCount * ZONE_OVERHEAD_BYTES;
   }
 
   /** Starts and keeps a launch. Throws {@link Problem} if the budget has no room for it. */

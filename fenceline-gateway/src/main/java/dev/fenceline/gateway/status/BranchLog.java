@@ -24,6 +24,9 @@ public final class BranchLog implements DecisionListener {
   private static final int MAX_RUNS_PER_DECISION = 16;
   private static final int RECENT_DECISION_COUNT = 8;
 
+  /** The limit on the texts of all runs. */
+  private static final int MAX_CHARACTERS = 32 << 20;
+
   /** As text, the branches are one object for a collection to copy, instead of about 40. */
   private record Run(long timeMs, String cause, String branchesJson) {}
 
@@ -35,6 +38,7 @@ public final class BranchLog implements DecisionListener {
 
   private final LinkedHashMap<DecisionId, Entry> entries = new LinkedHashMap<>();
   private final CommitMetrics metrics;
+  private long characterCount;
 
   /** As the listener of all launches, it also passes their commits' traces to {@code metrics}. */
   public BranchLog(CommitMetrics metrics) {
@@ -132,12 +136,15 @@ public final class BranchLog implements DecisionListener {
   private synchronized void addRun(DecisionId id, String cause, List<Speculation> speculations) {
     Entry entry = Objects.requireNonNullElseGet(entries.remove(id), Entry::new);
     if (entry.runs().size() == MAX_RUNS_PER_DECISION) {
-      entry.runs().remove(1);
+      characterCount -= entry.runs().remove(1).branchesJson().length();
     }
     entry.runs().add(new Run(System.currentTimeMillis(), cause, formatBranches(speculations)));
     entries.putLast(id, entry);
-    if (entries.size() > MAX_DECISIONS) {
-      entries.pollFirstEntry();
+    characterCount += entry.runs().getLast().branchesJson().length();
+    while (entries.size() > MAX_DECISIONS || characterCount > MAX_CHARACTERS) {
+      for (Run run : entries.pollFirstEntry().getValue().runs()) {
+        characterCount -= run.branchesJson().length();
+      }
     }
   }
 }

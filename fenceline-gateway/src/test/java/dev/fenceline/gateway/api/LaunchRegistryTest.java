@@ -20,6 +20,7 @@ import dev.fenceline.protocol.runtime.ManualScheduler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -59,6 +60,21 @@ class LaunchRegistryTest {
 
     assertThat(registry.findLaunch(refused.getId(), List.of())).isEmpty();
     assertThat(registry.findLaunch(live.getId(), List.of())).contains(live);
+    assertThatThrownBy(() -> addLaunch("excess")).hasMessageContaining("live launches");
+  }
+
+  @Test
+  void countsEachZoneOfEachBranch() {
+    List<Effect> effects = new ArrayList<>();
+    for (int zone = 0; zone < 32; zone++) {
+      effects.add(new Effect.AcquireLease("T01/quay-" + zone + "/berth", 0, 1, "call"));
+    }
+    List<Branch> branches = Collections.nCopies(16, new Branch(effects));
+    var id = new DecisionId("T01/quay", 0, "wide");
+    registry.addLaunch(
+        LaunchRegistry.computeRequestBytes(40_000, branches),
+        () -> client.launch(id, branches.subList(0, 1)));
+
     assertThatThrownBy(() -> addLaunch("excess")).hasMessageContaining("live launches");
   }
 

@@ -9,6 +9,7 @@ import dev.fenceline.client.DecisionListener.Rerun;
 import dev.fenceline.client.DecisionListener.RerunCause;
 import dev.fenceline.client.Speculation;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +33,22 @@ final class BranchLogTest {
     assertThat(formatBranch().get("state").asText()).isEqualTo("EXPIRED");
     log.addWithdrawal(ID, BRANCH_ID);
     assertThat(formatBranch().get("state").asText()).isEqualTo("WITHDRAWN");
+  }
+
+  @Test
+  void dropsTheOldestDecisionAtTheLimitOfAllTexts() {
+    var speculation =
+        new Speculation(
+            BRANCH_ID, Map.of(2, 5L), Speculation.Feasibility.FEASIBLE, Optional.empty(), 0);
+    List<Speculation> speculations = Collections.nCopies(16, speculation);
+    for (int date = 0; date <= 1_200; date++) {
+      for (int runCount = 0; runCount < 20; runCount++) {
+        log.onRerun(new Rerun(ID.withDate(date), RerunCause.EPOCH_CHANGED, 2, 4, 5, speculations));
+      }
+    }
+
+    assertThat(log.formatRuns(ID, List.of()).size()).isZero();
+    assertThat(log.formatRuns(ID.withDate(400), List.of()).size()).isEqualTo(16);
   }
 
   private JsonNode formatBranch(BranchId... liveIds) {
