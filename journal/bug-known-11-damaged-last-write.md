@@ -17,7 +17,7 @@ replicas at once, so they must vote without repair; in the second the replica mu
 
 **Test.** `IdleMarkSyncTest`, which observes the syncs and their delay with the flight recorder.
 `LogRecoveryTest.detectsDamageToTheLastSyncedRecordAfterAPowerLossBeforeTheMarkIsSynced` shows what remains, and is expected to fail.
-The tester's script puts an old mark back whatever was synced, so it is that remainder, and still shows it. A copy waits 200 ms, traces the syncs of the mark, and puts
+The tester's script puts an old mark back whatever was synced, so it is that remainder, and still shows it. A copy waits 100 ms, traces the syncs of the mark, and puts
 the old one back unless the last write was synced. It passes, and is weaker than the original by exactly the case of a power loss within that wait.
 
 **Cost.** At most 29 more syncs a second, none while writes are less than 35 ms apart, and no vote waits for one.

@@ -15,3 +15,5 @@ commit.
 
 **Cost.** Two new steps, and a request to each awaited group for each reservation. A verdict that needs a suspended or
 ignored group stays unknown, and what it blocks is reported as missing.
+
+**Open.** `ImportLimitsTest.importsACommitBehindALosingReservationOfASuspendedHome` shows that, and is expected to fail. If that home is accepted first, the commit is imported.

@@ -16,3 +16,5 @@ longer does.
 `ACTIVE` without an operator. Its replacement expects the cause, empties the directory, and then expects `ACTIVE`.
 
 **Cost.** The operator must empty the directory.
+
+**Open.** `GroupRestartTests.rejoinsWithCommitsFromTheDroppedHistory` requires a rejoin without the operator, and is expected to fail.

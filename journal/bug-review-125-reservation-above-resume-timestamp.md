@@ -41,3 +41,8 @@ Its blocks have no resume timestamp, so a recovery that replayed them used the t
 and `RestoredTimestampTest.declaresTheBoundOfARestoreUnderVersion2InTheFirstBlockUnderVersion3`.
 
 **Cost.** For a journal from before such a restore, the choice covers every command up to the upgrade, also with a lower `--through-sequence`.
+
+## What stays open
+
+The shard learns of such a commit only from the block that applies it, and tells old commands from new ones only by their timestamps. Two tests of `RestoredCommandsTest` are expected to fail:
+`reportsAnUnsettledReservationAboveTheResumeTimestampAsUnknown` and `runsANewCommandBelowARaisedBound`.

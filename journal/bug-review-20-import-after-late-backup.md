@@ -13,3 +13,5 @@ in it or in a later one may follow.
 
 **Cost.** One field in the progress. A backup from the end of an import under rules version 2 lacks it; use an earlier
 or a later one.
+
+**Open.** `RestoreTest.continuesAnImportFromABackupThatHoldsCommitsCompletedUnderVersion2` shows that refusal, and is expected to fail.

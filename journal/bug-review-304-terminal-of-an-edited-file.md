@@ -11,3 +11,6 @@ The command signed the change, and timed out with `generation=1 is signed, but t
 
 **Cost.** One more round of statuses for each `terminal add`, and one optional field in `StatusRequest` and in `ReplicaStatus`. A replica of an earlier release reports no terminal.
 Other unsigned edits of the operator's file are not compared, such as a terminal that only it has and that `member edit` then grants.
+
+**Open.** On separate processes, such a grant was signed, the replicas closed the operator's connections, and the next change from that directory failed. One from an unedited copy succeeded.
+`MembershipIT.signsNoGrantOfATerminalThatOnlyTheOperatorsFileHas` is expected to fail. No fix was tried.

@@ -10,3 +10,5 @@ After a restore, a certificate above 8 KiB could also replace a retained one.
 **Test.** `EvidenceTest.retainsFewLengthenedProofsAndStillComparesTheirSignedReceipts`. `RestoreEvidenceTest.retainsNoCertificateAbove8KiBOfTheNewHistory` fails without the size check of the replacement.
 
 **Cost.** Past the bound, a later conflict with one of a proof's ancestors is not seen.
+
+**Open.** `EvidenceTest.detectsAConflictWithAnAncestorAfterManyLengthenedProofs` shows that, and is expected to fail. It passes with 2 proofs instead of 9.

@@ -12,6 +12,7 @@ import dev.fenceline.engine.TestGroup.Reply;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.restore.Rebase;
 import dev.fenceline.protocol.restore.Restores;
@@ -45,6 +46,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestoreTest {
   private static final String BERTH = "T01/z0/berth";
@@ -315,6 +317,27 @@ class RestoreTest {
     assertThat(TestRestore.submitStep(first.group, first.createReinstatement(1)).getErrorCode())
         .isEqualTo(ErrorCode.INVALID_ARGUMENT);
     first.resumeGroup();
+    commitLines(1);
+
+    TestRestore second = new TestRestore(cluster, 0, backupSequence);
+    second.importEverything();
+    assertThat(second.group.readResource(ACCOUNT).getBalance()).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Under rules version 2, the progress names no history that has completed the commits",
+      withExceptions = AssertionError.class)
+  void continuesAnImportFromABackupThatHoldsCommitsCompletedUnderVersion2() {
+    cluster.getGroup(0).rules = RulesVersion.V2;
+    commitLines(2);
+    TestRestore first = new TestRestore(cluster, 0, 0);
+    first.acceptRestore();
+    first.reinstateResults(1);
+    first.runStep(first.createStep().setCompleteCommit(first.lostResults.get(1)));
+    int backupSequence = first.group.blockResults.size();
+    first.resumeGroup();
+    first.group.rules = RulesVersion.V3;
     commitLines(1);
 
     TestRestore second = new TestRestore(cluster, 0, backupSequence);

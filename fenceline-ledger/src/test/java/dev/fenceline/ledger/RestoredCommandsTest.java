@@ -303,6 +303,54 @@ final class RestoredCommandsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Only the block that applies such a reservation raises the bound",
+      withExceptions = AssertionError.class)
+  void reportsAnUnsettledReservationAboveTheResumeTimestampAsUnknown() throws IOException {
+    addRecovery(1, RESTART_EPOCH, true);
+    ledger.onPositionVerified(RESTART_EPOCH);
+    applyBlocks(UNBOUNDED_BLOCKS.subList(0, 3));
+    assertThat(readStates().get(2)).isEqualTo(COMMAND_UNKNOWN);
+  }
+
+  @Test
+  void runsANewCommandAboveARaisedBound() throws IOException {
+    assertThat(applyNewCommandAfterARaisedBound(11)).isEqualTo(COMMAND_EXECUTED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A skip covers every timestamp up to that of the backup's last reservation",
+      withExceptions = AssertionError.class)
+  void runsANewCommandBelowARaisedBound() throws IOException {
+    assertThat(applyNewCommandAfterARaisedBound(9)).isEqualTo(COMMAND_EXECUTED);
+  }
+
+  /** The group resumes at timestamp 2, and a reservation of another resource commits at 10. */
+  private CommandState applyNewCommandAfterARaisedBound(long commitTimestamp) throws IOException {
+    Result.Builder reserved = createCommand(1).toBuilder();
+    byte[] part =
+        PartCodec.encodePart(List.of(new Effect.ExternalCommand("T01/quay/gate", "open")));
+    reserved.getAppliedBuilder().setCommitTimestamp(10).setPart(ByteString.copyFrom(part));
+    Result.Builder command = createCommand(3).toBuilder();
+    command.getAppliedBuilder().setCommitTimestamp(commitTimestamp);
+    addRecovery(1, RESTART_EPOCH, true);
+    ledger.onPositionVerified(RESTART_EPOCH);
+    applyBlocks(UNBOUNDED_BLOCKS.subList(0, 3));
+    applyBlocks(
+        List.of(
+            createBlock(createRestoredReceipt(4).setUnboundedCommitTimestamp(10), reserved.build()),
+            createBlock(createRestoredReceipt(5), command.build())));
+    CommandQuery query =
+        CommandQuery.newBuilder()
+            .setResource(CRANE)
+            .setDecision(DECISION)
+            .setCommitTimestamp(commitTimestamp)
+            .build();
+    return ledger.getDurableState().answerQuery(query).getState();
+  }
+
+  @Test
   void needsAChoiceForAReservationThatCommitsAboveTheResumeTimestamp() throws IOException {
     applyBlocks(UNBOUNDED_BLOCKS.subList(0, 1));
     ledger.onPositionVerified(RESTART_EPOCH);

@@ -39,9 +39,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The procedures of docs/membership.md, on one group of real processes under load. */
 class MembershipIT {
@@ -95,6 +97,47 @@ class MembershipIT {
 
       assertThat(runCommand("terminal", "add", "T01", "--groups=0").getOutput())
           .contains("Every group has applied generation 1");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only `terminal add` compares the operator's file with the replicas' terminals",
+      withExceptions = AssertionError.class)
+  void signsNoGrantOfATerminalThatOnlyTheOperatorsFileHas() throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.initialize(root, 1, 1, 1, Map.of(Setting.MIN_FREE_DISK_BYTES, 0L))) {
+      ClusterConfig config = cluster.getDirectory().getConfig();
+      cluster.start(config.getPrincipals(Principal.Role.REPLICA));
+      var terminal = new ClusterConfig.Terminal(List.of(0), Map.of());
+      ClusterDirectory copy =
+          ClusterDirectory.ofConfig(
+              root.resolve("edited"),
+              new ClusterConfig(
+                  config.clusterId(),
+                  config.certificateAuthority(),
+                  config.groupCount(),
+                  config.members(),
+                  Map.of("T01", config.terminals().get("T01"), "T02", terminal),
+                  config.settings()));
+      cluster.getDirectory().copyKeys(copy, List.of(Principal.OPERATOR));
+      copy.saveClusterFile();
+
+      CommandResult edit =
+          CommandResult.runCommand(
+              "member",
+              "edit",
+              "coordinator-0",
+              "--terminals=T01,T02",
+              "--timeout-ms=5000",
+              "--directory",
+              copy.getRoot());
+
+      assertThat(ClusterDirectory.open(copy.getRoot()).getConfig().getGeneration())
+          .as(edit.errors())
+          .isZero();
+      Assumptions.assumeTrue(
+          edit.errors().contains("T02"), "the command timed out before it signed");
     }
   }
 
