@@ -120,12 +120,12 @@ def find_constant_feasibility(record: RunRecord, effects: Effects) -> str | None
     return "FEASIBLE" if is_unconditional else None
 
 
-def can_overflow(record: RunRecord, branch_id: str) -> bool:
-    """Whether a branch without conditions exceeds a 64-bit balance on some state of the run."""
+def can_overflow(record: RunRecord, branch_id: str, launch: Json) -> bool:
+    """Whether a branch without conditions exceeds a 64-bit balance at some time in `launch`."""
     return any(
-        apply_effects(state, effects) is None
+        apply_effects(record.states[resource][version], effects) is None
         for resource, effects in group_by_resource(record.branches[branch_id]).items()
-        for state in record.states[resource]
+        for version in record.list_possible_versions(resource, launch["start_us"], launch["end_us"])
     )
 
 
@@ -136,7 +136,7 @@ def check_hints(record: RunRecord) -> Iterator[str]:
             effects = record.branches.get(hint["branch_id"])
             expected = find_constant_feasibility(record, effects) if effects else None
             if expected and hint["feasibility"] not in (expected, "UNDETERMINED"):
-                if expected == "FEASIBLE" and can_overflow(record, hint["branch_id"]):
+                if expected == "FEASIBLE" and can_overflow(record, hint["branch_id"], call):
                     continue
                 yield f"the launch at {call['start_us']} has the hint {hint}, expected {expected}"
 

@@ -146,10 +146,21 @@ class CheckTests(unittest.TestCase):
         self.assert_alterations_fail(RestoredRun, RESTORED_ALTERATIONS)
 
     def test_infeasible_hint_needs_a_balance_that_overflows(self) -> None:
-        for amount, expected_count in [(2**63 - 10, 0), (2**63 - 11, 1)]:
-            run = SampleRun()
-            run.add_launch({"op": "post_ledger_line", "amount": amount}, "INFEASIBLE")
-            self.assertEqual(len(run.find_violations("P5 hints")), expected_count)
+        """The balance becomes 10 between 10 and 15 us, and 6 between 20 and 25 us."""
+        for amount, start_us, expected_count in [
+            (2**63 - 10, 0, 1),
+            (2**63 - 10, 6, 0),
+            (2**63 - 10, 24, 0),
+            (2**63 - 11, 24, 1),
+            (2**63 - 10, 26, 1),
+            (2**63 - 6, 70, 0),
+            (2**63 - 7, 70, 1),
+        ]:
+            with self.subTest(amount=amount, start_us=start_us):
+                run = SampleRun()
+                run.add_launch({"op": "post_ledger_line", "amount": amount}, "INFEASIBLE")
+                run.calls[-1].update(start_us=start_us, end_us=start_us + 5)
+                self.assertEqual(len(run.find_violations("P5 hints")), expected_count)
 
     def test_compensation_negates_lines_in_reverse_order(self) -> None:
         line = {"op": "post_ledger_line", "resource": ACCOUNT}
