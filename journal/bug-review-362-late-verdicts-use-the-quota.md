@@ -1,10 +1,15 @@
-# Commits with late verdicts use up the quota during an outage
+# Commits with late verdicts used up the quota during an outage
 
-Found by a model-run tester of the core, in the code. It is open, and shown only in the engine.
+Found by a model-run tester of the core, in the code. It was shown only in the engine.
 
-**Cause.** A resource's backlog grows only at its end. A commit whose verdict arrives after a later commit has entered it stays in memory, and counts against its coordinator's quota until the reservation in doubt is settled.
-Enough of them give `QUOTA_EXCEEDED`. The order stays right, and nothing is lost.
+**Cause.** A resource's backlog grew only at its end. A commit whose verdict arrived after a later commit had entered it stayed in memory, and counted against its coordinator's quota until the reservation in doubt was settled.
+Enough of them gave `QUOTA_EXCEEDED`. The order stayed right, and nothing was lost.
 
-**Test.** `CommitBacklogTest.reservesBeyondTheQuotaAfterLateVerdicts` is expected to fail. `reservesBeyondTheQuotaAfterPromptVerdicts` passes.
+**Fix.** Under rules version 3, a checkpoint appends such commits, and then sorts the end of each affected backlog once. The rows keep their format.
 
-**Not built.** Inserting into the backlog changes its stored rows. Keeping later commits in memory for longer only raises the delay that triggers this, and uses more of the same quota.
+**Tests.** `CommitBacklogTest.reservesBeyondTheQuotaAfterLateVerdicts` and `reservesBeyondTheQuotaAfterLateVerdictsWithinTheReorderLimit` failed before. `appliesLateVerdictsOfOneCheckpointInTimestampOrder` checks the order.
+
+**Cost.** A checkpoint reads twice, and rewrites, up to 16,384 more entries. Its time was not measured.
+
+**Still open.** A commit that would move more entries stays in memory. If they belong to several resources, it also uses up each checkpoint's limit, so later ones stay too.
+`reservesBeyondTheQuotaAfterLateVerdictsBeyondTheReorderLimit` is expected to fail. Entries that are keyed by timestamp would need no limit, but they need a new row format and a scan of unstored rows.

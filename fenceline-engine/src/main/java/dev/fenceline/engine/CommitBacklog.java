@@ -14,7 +14,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class CommitBacklog {
   /** A resource with a backlog cannot be evicted. A commit that needs one more stays in memory. */
   static final int MAX_RESOURCE_COUNT = 4096;
+
+  /** The entries that one checkpoint may move, to insert commits whose verdicts were late. */
+  private static final int MAX_REORDERED_ENTRY_COUNT = 16_384;
 
   /** The home group of a decision whose terminal the configuration no longer has. */
   private static final int UNKNOWN_GROUP = Integer.MAX_VALUE;
@@ -157,20 +162,72 @@ final class CommitBacklog {
   }
 
   /**
-   * Takes a commit out of its resources' queues in memory, in the checkpoint at {@code sequence}.
-   * Returns false, and changes nothing, if a later commit is in one of their backlogs already.
+   * Takes commits out of their resources' queues in memory, in the checkpoint at {@code sequence},
+   * and returns those that it took.
+   *
+   * @param commits in ascending order of their timestamps
    */
-  boolean tryAddCommit(Commit commit, long sequence) {
-    List<ResolvedEffect> chains = commit.listQueuedChains();
-    int resourceCount = backlogsById.size();
-    for (ResolvedEffect chain : chains) {
-      ResourceBacklog backlog = chain.resource.getOrCreateContention().queue.backlog;
-      if (backlog == null
-          ? ++resourceCount > MAX_RESOURCE_COUNT
-          : backlog.getSums().getLastTimestamp() > commit.timestamp) {
-        return false;
+  List<Commit> addCommits(List<Commit> commits, long sequence) {
+    Reordering reordering =
+        new Reordering(rules.isAtLeast(RulesVersion.V3) ? MAX_REORDERED_ENTRY_COUNT : 0);
+    List<Commit> added = new ArrayList<>();
+    for (Commit commit : commits) {
+      List<ResolvedEffect> chains = commit.listQueuedChains();
+      List<ResourceBacklog> backlogs = new ArrayList<>();
+      for (ResolvedEffect chain : chains) {
+        ResourceBacklog backlog = chain.resource.getOrCreateContention().queue.backlog;
+        if (backlog != null) {
+          backlogs.add(backlog);
+        }
+      }
+      if (backlogsById.size() + chains.size() - backlogs.size() <= MAX_RESOURCE_COUNT
+          && reordering.tryAdmitCommit(commit.timestamp, backlogs)) {
+        appendCommit(commit, chains, sequence);
+        added.add(commit);
       }
     }
+    reordering.unsortedOffsets.forEach(ResourceBacklog::sortEntries);
+    return added;
+  }
+
+  /** The backlogs to which one checkpoint appends commits out of order. */
+  private static final class Reordering {
+    /** The offset of the first commit above the lowest appended timestamp. */
+    final Map<ResourceBacklog, Long> unsortedOffsets = new LinkedHashMap<>();
+
+    private long remainingEntryCount;
+
+    Reordering(long maxEntryCount) {
+      remainingEntryCount = maxEntryCount;
+    }
+
+    /**
+     * Returns whether the entries above {@code timestamp} may be moved. Those that it reads count
+     * against the limit even if it returns false. Requires ascending timestamps.
+     */
+    boolean tryAdmitCommit(long timestamp, List<ResourceBacklog> backlogs) {
+      Map<ResourceBacklog, Long> offsets = new LinkedHashMap<>();
+      for (ResourceBacklog backlog : backlogs) {
+        if (backlog.getSums().getLastTimestamp() > timestamp
+            && !unsortedOffsets.containsKey(backlog)) {
+          if (remainingEntryCount == 0) {
+            return false;
+          }
+          if (backlog.hasMoreLaterCommits(timestamp, remainingEntryCount)) {
+            remainingEntryCount--;
+            return false;
+          }
+          long laterCount = backlog.countLaterCommits(timestamp);
+          remainingEntryCount -= laterCount;
+          offsets.put(backlog, backlog.getCommitCount() - laterCount);
+        }
+      }
+      unsortedOffsets.putAll(offsets);
+      return true;
+    }
+  }
+
+  private void appendCommit(Commit commit, List<ResolvedEffect> chains, long sequence) {
     RowKey key = createCommitKey(findHomeGroup(commit), commit.timestamp);
     commit.backlogKey = key;
     if (rules.isAtLeast(RulesVersion.V3)) {
@@ -187,7 +244,6 @@ final class CommitBacklog {
       backlog.addLast(commit, chain);
       resourceRows.putRow(backlog.getSums().getId(), backlog);
     }
-    return true;
   }
 
   /**

@@ -250,11 +250,13 @@ final class CommitOrder {
     if (rules.isAtLeast(RulesVersion.V3)) {
       maxTimestamp = Math.max(maxTimestamp, clock.takeSampleOlderThan(BACKLOG_AGE_MS));
     }
+    List<Commit> oldCommits = new ArrayList<>();
     for (Commit commit : listQueuedCommits()) {
-      if (commit.timestamp <= maxTimestamp && backlog.tryAddCommit(commit, sequence)) {
-        untrackCommit(commit);
+      if (commit.timestamp <= maxTimestamp) {
+        oldCommits.add(commit);
       }
     }
+    backlog.addCommits(oldCommits, sequence).forEach(this::untrackCommit);
   }
 
   void captureChanges(Checkpoint checkpoint) {

@@ -6,6 +6,9 @@ import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.engine.state.WriteBuffer;
 import dev.fenceline.protocol.wire.ResourceBacklogRow;
 import dev.fenceline.protocol.wire.ResourceBacklogRowOrBuilder;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 
 /** One resource's queue of the commits in the {@link CommitBacklog}, with running sums. */
@@ -48,12 +51,40 @@ final class ResourceBacklog implements ResidentRows.Source {
             rows.getRow(createEntryKey(sums.getFirstIndex() + offset)), "backlog entry"));
   }
 
-  /** Requires a timestamp above that of the last commit. */
+  /** Returns how many commits are above {@code timestamp}. It reads the entry of each. */
+  long countLaterCommits(long timestamp) {
+    long count = 0;
+    while (hasMoreLaterCommits(timestamp, count)) {
+      count++;
+    }
+    return count;
+  }
+
+  /** Returns whether more than {@code count} commits are above {@code timestamp}. */
+  boolean hasMoreLaterCommits(long timestamp, long count) {
+    return count < getCommitCount()
+        && CommitBacklog.getTimestamp(readCommitKey(getCommitCount() - 1 - count)) > timestamp;
+  }
+
+  /** Restores the timestamp order of the commits from {@code fromOffset} on. */
+  void sortEntries(long fromOffset) {
+    List<RowKey> keys = new ArrayList<>();
+    for (long offset = fromOffset; offset < getCommitCount(); offset++) {
+      keys.add(readCommitKey(offset));
+    }
+    keys.sort(Comparator.comparingLong(CommitBacklog::getTimestamp));
+    long index = sums.getFirstIndex() + fromOffset;
+    for (RowKey key : keys) {
+      rows.putRow(createEntryKey(index++), key.getBytes());
+    }
+  }
+
+  /** Unless the timestamp is above that of every other commit, {@link #sortEntries} must follow. */
   void addLast(Commit commit, ResolvedEffect chain) {
     rows.putRow(
         createEntryKey(sums.getEndIndex()), Objects.requireNonNull(commit.backlogKey).getBytes());
     sums.setEndIndex(sums.getEndIndex() + 1)
-        .setLastTimestamp(commit.timestamp)
+        .setLastTimestamp(Math.max(sums.getLastTimestamp(), commit.timestamp))
         .setOldestAdmittedTimestamp(
             Math.min(sums.getOldestAdmittedTimestamp(), commit.admittedTimestamp));
     firstTimestamp = Math.min(firstTimestamp, commit.timestamp);

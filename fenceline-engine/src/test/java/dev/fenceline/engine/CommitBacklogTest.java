@@ -180,11 +180,48 @@ class CommitBacklogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A commit stays in memory if a later one is in its resource's backlog",
-      withExceptions = AssertionError.class)
   void reservesBeyondTheQuotaAfterLateVerdicts() {
     commitRemotelyBehindABlocker(/* isVerdictLate= */ true);
+  }
+
+  @Test
+  void reservesBeyondTheQuotaAfterLateVerdictsWithinTheReorderLimit() {
+    commitWithVerdictsBehindLaterCommits(60);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A checkpoint reorders at most 16,384 entries of the backlog",
+      withExceptions = AssertionError.class)
+  void reservesBeyondTheQuotaAfterLateVerdictsBeyondTheReorderLimit() {
+    commitWithVerdictsBehindLaterCommits(65);
+  }
+
+  @Test
+  void appliesLateVerdictsOfOneCheckpointInTimestampOrder() {
+    Attempt blocker = reserveEffects(postLine(ACCOUNT, 1));
+    List<TestGroup.Reply> verdicts = new ArrayList<>();
+    for (int count = 0; count < 6; count++) {
+      Attempt late = cluster.createAttempt(postLine(ACCOUNT, 100));
+      verdicts.add(cluster.commitAttempt(late, cluster.reserveAttempt(1, late)));
+      commitLocally(postLine(ACCOUNT, 1));
+    }
+    for (int firstIndex : new int[] {1, 0}) {
+      for (int index = firstIndex; index < verdicts.size(); index += 2) {
+        cluster.finalizeVerdict(1, verdicts.get(index));
+      }
+      commitLocally(postLine(ACCOUNT, 1));
+    }
+    assertThat(group.readResource(ACCOUNT).getBalance()).isZero();
+
+    cluster.cancelAttempt(blocker);
+    group.executeBlock(List.of());
+
+    assertThat(group.readResource(ACCOUNT).getBalance()).isEqualTo(608);
+    assertThat(group.readHistory(ACCOUNT, 1, 100).getRecordsList())
+        .extracting(HistoryRecord::getCommitTimestamp)
+        .hasSize(14)
+        .isSorted();
   }
 
   @ParameterizedTest
@@ -326,6 +363,25 @@ class CommitBacklogTest {
       cluster.finalizeVerdict(1, verdict);
       commitLocally(postLine(ACCOUNT, 1));
     }
+  }
+
+  /** Each commit has an entry in the backlogs of 256 resources. */
+  private void commitWithVerdictsBehindLaterCommits(int laterCommitCount) {
+    Effect[] lines =
+        IntStream.range(0, 256)
+            .mapToObj(index -> postLine(ACCOUNT + index, 1))
+            .toArray(Effect[]::new);
+    reserveEffects(lines);
+    for (int count = 0; count < 2; count++) {
+      Attempt attempt = cluster.createAttempt(lines);
+      TestGroup.Reply verdict = cluster.commitAttempt(attempt, cluster.reserveAttempt(1, attempt));
+      for (int index = 0; index < laterCommitCount; index++) {
+        commitLocally(lines);
+      }
+      cluster.finalizeVerdict(1, verdict);
+      commitLocally(lines);
+    }
+    reserveEffects(lines);
   }
 
   private Attempt reserveEffects(Effect... effects) {
