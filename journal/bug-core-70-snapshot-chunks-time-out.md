@@ -48,3 +48,4 @@ The cost is that a liar can hold up to half of a source's free space for longer.
 
 **Open: large snapshots of a busy group.** The log's index has an entry on the heap for each retained block, an estimated 260 bytes, so free disk space alone is no sound bound.
 A transfer that outlasts both the earlier deadline and 100,000 blocks still loses its pins: for 512 MiB at 1 Mbit/s, from 24 blocks a second. `SlowLinkTest.keepsAPinFor512MiBAt1MbitInABusyGroup` is expected to fail. A fix needs that index on disk.
+The test from before this fix modelled neither space nor blocks. Its case, a pin that is not extended, is expected to fail for each cause: also in `keepsAPinFor512MiBAt1MbitWithoutAmpleSpace` and `keepsAPinFor512MiBAt1MbitInABusyGroupWithoutAmpleSpace`.

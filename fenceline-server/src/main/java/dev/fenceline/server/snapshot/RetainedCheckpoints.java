@@ -11,19 +11,27 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The views of the last few checkpoints, and of older ones that peers have pinned. */
+/**
+ * The views of the last few checkpoints, and of older ones that peers were offered or have pinned.
+ */
 final class RetainedCheckpoints {
   /** Bounds the heap for an extended pin: the log's index has an entry for each retained block. */
   private static final long MAX_EXTENDED_BLOCK_COUNT = 100_000;
+
+  /** An offered checkpoint can be pinned for this long, however many newer ones follow. */
+  private static final long OFFER_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final Scheduler scheduler;
   private final StateStore store;
   private final long recentLimit;
   private final Deque<Long> recentSequences = new ArrayDeque<>();
+  private final NavigableMap<Long, Long> offerNanosBySequence = new TreeMap<>();
   private final Map<Long, StateStore.View> views = new TreeMap<>();
   private final Map<Integer, Pin> pins = new TreeMap<>();
 
@@ -49,6 +57,7 @@ final class RetainedCheckpoints {
     boolean hasHistory = StoredHistory.isComplete(view);
     if (hasHistory && !hasLatestViewHistory) {
       recentSequences.removeIf(recent -> recent <= sequence);
+      offerNanosBySequence.headMap(sequence, true).clear();
     }
     if (!recentSequences.isEmpty() && sequence <= recentSequences.getLast()) {
       view.close();
@@ -69,6 +78,8 @@ final class RetainedCheckpoints {
   }
 
   SnapshotOffer createOffer() {
+    long nowNanos = scheduler.getMonotonicNanos();
+    recentSequences.forEach(sequence -> offerNanosBySequence.put(sequence, nowNanos));
     return SnapshotOffer.newBuilder()
         .addAllSequences(recentSequences)
         .setFirstSequence(firstStoredSequence)
@@ -77,6 +88,9 @@ final class RetainedCheckpoints {
 
   long getOldestSequence() {
     long oldest = recentSequences.isEmpty() ? Long.MAX_VALUE : recentSequences.getFirst();
+    if (!offerNanosBySequence.isEmpty()) {
+      oldest = Math.min(oldest, offerNanosBySequence.firstKey());
+    }
     for (Pin pin : pins.values()) {
       oldest = Math.min(oldest, pin.getRetainedSequence());
     }
@@ -88,13 +102,13 @@ final class RetainedCheckpoints {
   }
 
   /**
-   * Returns the requester's pin for {@code scope}. Only a recent checkpoint gets a new pin, so two
-   * requesters cannot keep an old one by taking turns.
+   * Returns the requester's pin for {@code scope}. Only a recent or offered checkpoint gets a new
+   * pin, so two requesters cannot keep an old one by taking turns.
    */
   @Nullable Pin acquirePin(int requesterIndex, SnapshotScope scope) {
     Pin pin = pins.get(requesterIndex);
     if (pin == null || !pin.getScope().equals(scope) || !pin.needsView()) {
-      if (!recentSequences.contains(scope.sequence())) {
+      if (!isPinnable(scope.sequence())) {
         return null;
       }
       pin = new Pin(scope, scheduler.getMonotonicNanos());
@@ -108,6 +122,10 @@ final class RetainedCheckpoints {
 
   StateStore.View getView(Pin pin) {
     return Objects.requireNonNull(views.get(pin.getSequence()));
+  }
+
+  private boolean isPinnable(long sequence) {
+    return recentSequences.contains(sequence) || offerNanosBySequence.containsKey(sequence);
   }
 
   /** A nearly full group writes little, and may need the requester in order to settle and prune. */
@@ -128,6 +146,7 @@ final class RetainedCheckpoints {
   /** A pin costs disk space only as checkpoints accumulate, so it needs no timer. */
   private void releaseUnused() {
     long nowNanos = scheduler.getMonotonicNanos();
+    offerNanosBySequence.values().removeIf(nanos -> nowNanos - nanos > OFFER_LIFETIME_NANOS);
     pins.entrySet()
         .removeIf(
             entry ->
@@ -135,7 +154,7 @@ final class RetainedCheckpoints {
                     && (isPinExpired(entry.getKey(), entry.getValue(), nowNanos)
                         || lacksSpaceForPin(entry.getKey())));
     for (long sequence : List.copyOf(views.keySet())) {
-      if (!recentSequences.contains(sequence)
+      if (!isPinnable(sequence)
           && pins.values().stream()
               .noneMatch(pin -> pin.needsView() && pin.getSequence() == sequence)) {
         Objects.requireNonNull(views.remove(sequence)).close();

@@ -127,6 +127,62 @@ class SlowLinkTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A pin is extended only with ample space, which bounds the log that a liar can hold",
+      withExceptions = AssertionError.class)
+  void keepsAPinFor512MiBAt1MbitWithoutAmpleSpace() {
+    assertThat(isPinKept(512, 1000, 0, 10)).isTrue();
+  }
+
+  /** The conditions of {@link #keepsAPinFor256MiBAt1Mbit}, under which no pin is extended. */
+  @Test
+  @ExpectedToFail(
+      value = "After 128 MiB a pin requires 1 MB/s, which bounds how long a liar holds the log",
+      withExceptions = AssertionError.class)
+  void keepsAPinFor512MiBAt1MbitInABusyGroupWithoutAmpleSpace() {
+    assertThat(isPinKept(512, 1000, 0, 100_000)).isTrue();
+  }
+
+  /** A source has 8 recent checkpoints, so it replaces all of them within one round trip. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6})
+  void pinsAnOfferedCheckpointThatIsNoLongerRecent(int sourceCount) {
+    group.filter =
+        (sender, recipient, message) -> {
+          if (recipient == 0 && sender <= sourceCount) {
+            group.scheduler.schedule(
+                SECOND_NANOS / 5, () -> group.transfers.getFirst().onMessage(sender, message));
+          }
+          return recipient == 0 ? null : message;
+        };
+    group.storeCheckpoint(0);
+    group.runSeconds(3);
+    group.transfers.getFirst().requestSnapshot(0);
+
+    for (int count = 0; count < 1000 && group.installedSequences.isEmpty(); count++) {
+      group.storeCheckpoint(0);
+      group.runUntil(() -> false, SECOND_NANOS / 100);
+    }
+
+    assertThat(group.installedSequences).hasSize(1);
+  }
+
+  /** Beyond the 8 recent checkpoints, repeated offers retain those of 5 s. */
+  @Test
+  void releasesAnOfferedCheckpointThatNobodyPins() {
+    MemoryStateStore store = group.stores.get(1);
+    RetainedCheckpoints checkpoints = new RetainedCheckpoints(group.createEnvironment(1), store, 0);
+    for (int count = 1; count <= 40; count++) {
+      long sequence = count;
+      store.storeCheckpoint(
+          new Checkpoint(sequence), view -> checkpoints.addCheckpoint(sequence, view));
+      group.runSeconds(1);
+      assertThat(checkpoints.createOffer().getSequencesCount()).isLessThanOrEqualTo(8);
+      assertThat(checkpoints.getOldestSequence()).isGreaterThanOrEqualTo(sequence - 7 - 5);
+    }
+  }
+
+  @Test
   void creditsTheTimeOfAnExtensionOnlyToTheExtendedCatchUpTimeout() {
     Pin pin = new Pin(PINNED_SCOPE, 0);
     pin.recordExecuted(1, 1000 * SECOND_NANOS);
