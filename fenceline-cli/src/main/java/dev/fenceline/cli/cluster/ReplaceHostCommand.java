@@ -131,14 +131,24 @@ final class ReplaceHostCommand implements Callable<Integer> {
           directory.getRoot() + " is not the directory that `cluster init --hosts` wrote");
     }
     Map<String, List<Principal>> hosts = ClusterInitializer.groupByHost(directory.getConfig());
+    if (!hosts.containsKey(oldHost)) {
+      // The bundle's directory has the cluster file's spelling.
+      oldHost =
+          hosts.keySet().stream()
+              .filter(host -> HostNames.isSameHost(host, oldHost))
+              .findFirst()
+              .orElse(oldHost);
+    }
     List<Principal> members = hosts.get(oldHost);
     if (members == null) {
       throw new ParameterException(
           spec.commandLine(), "no member has the host " + Names.quote(oldHost));
     }
-    if (!newHost.equals(oldHost) && hosts.containsKey(newHost)) {
-      throw new ParameterException(
-          spec.commandLine(), newHost + " already has members: " + hosts.get(newHost));
+    for (String host : hosts.keySet()) {
+      if (!host.equals(oldHost) && HostNames.isSameHost(host, newHost)) {
+        throw new ParameterException(
+            spec.commandLine(), newHost + " already has members: " + hosts.get(host));
+      }
     }
     return members;
   }

@@ -1,5 +1,6 @@
 package dev.fenceline.cli.membership;
 
+import dev.fenceline.cli.cluster.HostNames;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ConfigException;
@@ -26,9 +27,12 @@ final class AddressOptions {
 
   ClusterConfig.Member applyTo(
       ClusterConfig config, Principal principal, ClusterConfig.Member member) {
-    if (principal.role() == Principal.Role.REPLICA && !member.host().equals(host)) {
+    if (principal.role() == Principal.Role.REPLICA
+        && host != null
+        && !HostNames.isSameHost(member.host(), host)) {
       for (Principal peer : config.getPrincipals(Principal.Role.REPLICA)) {
-        if (peer.isReplicaOf(principal.group()) && config.getMember(peer).host().equals(host)) {
+        if (peer.isReplicaOf(principal.group())
+            && HostNames.isSameHost(config.getMember(peer).host(), host)) {
           throw new ConfigException(
               "host %s already has %s, of the same group".formatted(host, peer));
         }

@@ -256,6 +256,26 @@ class InitCommandTest {
   }
 
   @Test
+  void comparesTheHostsOfAMoveInAnySpelling() throws IOException {
+    Path hosts =
+        Files.writeString(
+            root.resolve("hosts.txt"),
+            REPLICA_HOSTS.replace("host-1", "LOCALHOST").replace("host-", "127.0.0.1")
+                + "\n127.0.0.20 coordinator\n");
+    initialize("--hosts=" + hosts, "--base-port=" + FreePorts.findRange(32)).getOutput();
+    String directory = "--directory=" + root;
+
+    assertThat(
+            runCommand("cluster", "replace-host", directory, "--old=127.0.0.10", "--new=LOCALHOST")
+                .errors())
+        .contains("already has members");
+    runCommand("cluster", "replace-host", directory, "--old=LOCALHOST", "--new=127.0.0.2")
+        .getOutput();
+    assertThat(root.resolve("hosts/127.0.0.2")).isDirectory();
+    assertThat(root.resolve("hosts/localhost")).doesNotExist();
+  }
+
+  @Test
   void retiresTheStaleBundleOfAReplacementHost() throws IOException {
     Path hosts =
         Files.writeString(root.resolve("hosts.txt"), REPLICA_HOSTS.replace("host-", "127.0.0.1"));
