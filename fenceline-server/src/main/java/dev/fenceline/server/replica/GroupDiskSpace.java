@@ -46,6 +46,11 @@ final class GroupDiskSpace {
     return isOwnDiskCritical() || isQuorumAffected(DiskReport::getIsCritical);
   }
 
+  /** Returns whether the own disk is nearly full, but has half of {@code criticalBytes} left. */
+  boolean needsPruningBlocks() {
+    return store.isNearlyFull() && store.getAvailableDiskBytes() >= criticalBytes / 2;
+  }
+
   void onReport(Principal peer, DiskReport report) {
     if (!peer.equals(self)) {
       reports[peer.index()] = report;

@@ -138,7 +138,14 @@ final class ReplicaServices {
     deliveryAudit = new DeliveryAudit(environment.scheduler(), consensus, resultForwarder);
     resolver =
         new Resolver(
-            environment, consensus, chain, submitService, groupLinks, verifier, forkDetector);
+            environment,
+            consensus,
+            chain,
+            submitService,
+            groupLinks,
+            verifier,
+            forkDetector,
+            diskSpace);
     relayService = new RelayService(environment, consensus, onRelayedFrame);
     statusService =
         new StatusService(

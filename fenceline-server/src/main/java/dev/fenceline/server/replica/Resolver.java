@@ -87,6 +87,8 @@ final class Resolver {
   private final Map<Integer, Selection> selections = new TreeMap<>();
   private final Map<Principal, Remote> remotes = new HashMap<>();
   private final TimeReporter timeReporter;
+  private final PruningTrigger pruningTrigger;
+  private final WatermarkBackoff watermarkBackoff = new WatermarkBackoff();
   private long resolvedEpoch;
   private long round;
   private long suspendedRoundCount;
@@ -99,7 +101,8 @@ final class Resolver {
       SubmitService submitService,
       GroupLinks links,
       CertificateVerifier verifier,
-      ForkDetector forkDetector) {
+      ForkDetector forkDetector,
+      GroupDiskSpace diskSpace) {
     this.environment = environment;
     this.self = environment.keyring().getPrincipal();
     this.consensus = consensus;
@@ -110,6 +113,7 @@ final class Resolver {
     this.forkDetector = forkDetector;
     this.lastRoundNanos = environment.scheduler().getMonotonicNanos();
     this.timeReporter = new TimeReporter(self.index(), submitService, lastRoundNanos);
+    this.pruningTrigger = new PruningTrigger(environment.config(), diskSpace);
   }
 
   void onTick(long nowNanos) {
@@ -126,6 +130,9 @@ final class Resolver {
     round++;
     timeReporter.reportTimeIfDue(
         chain.getEngine(), nowNanos, environment.scheduler().getWallClockMillis());
+    if (pruningTrigger.pollBlockRequest(chain.getEngine(), nowNanos)) {
+      submitService.submitOwnRequests(List.of(ADVANCE_CLOCK));
+    }
     // Only a block restarts the group clock, and with it the ages of the reservations.
     if (round % ROUNDS_PER_REPLICA == 0
         && chain.getEngine().isClockStalled(environment.scheduler().getWallClockMillis())) {
@@ -230,8 +237,9 @@ final class Resolver {
           Request.newBuilder()
               .setGetWatermark(WatermarkRequest.newBuilder().setHomeGroup(self.group()))
               .build();
-      engine
-          .listAwaitedWatermarks()
+      watermarkBackoff
+          .takeDueGroups(
+              engine.listAwaitedWatermarks(), environment.scheduler().getMonotonicNanos())
           .forEach(group -> requests.computeIfAbsent(group, _ -> new ArrayList<>()).add(request));
     }
     for (StateMachine.Reservation reservation : listReservations(minimumAgeMs)) {
@@ -324,6 +332,10 @@ final class Resolver {
         results.addVotes(included);
         byteCount += included.getSerializedSize();
       } else if (result.hasWatermark() && requests.isEmpty()) {
+        watermarkBackoff.recordWatermark(
+            receipt.getGroup(),
+            result.getWatermark().getSettledBeforeDate(),
+            environment.scheduler().getMonotonicNanos());
         // One was requested. With a liar's further ones, the leader would refuse the batch.
         requests.add(
             Request.newBuilder()

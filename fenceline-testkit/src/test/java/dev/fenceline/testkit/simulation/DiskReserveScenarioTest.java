@@ -7,6 +7,7 @@ import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Outcome;
+import dev.fenceline.engine.StoredHistory;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -47,6 +48,38 @@ final class DiskReserveScenarioTest {
     assertDiskFull(runCommit(0));
     setFreeDiskBytes(RESERVE_BYTES);
     scenario.commitCommands(1, 1, Duration.ZERO);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {RESERVE_BYTES - 1, RESERVE_BYTES / 8})
+  void prunesWithoutRequestsWhileTheDisksAreNearlyFull(int freeBytes) {
+    scenario = createShortRetentionScenario();
+    scenario.commitCommands(0, 3, Duration.ZERO);
+    long sequence = getCommittedSequence();
+
+    setFreeDiskBytes(freeBytes);
+
+    for (int minute = 0;
+        StoredHistory.readFirstRetainedSequence(scenario.cluster.getLeader(0).getStore())
+            <= sequence;
+        minute++) {
+      assertThat(minute).isLessThan(25);
+      scenario.cluster.runFor(Duration.ofMinutes(1));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {RESERVE_BYTES, RESERVE_BYTES / 8 - 1})
+  void ordersNoBlockForPruningWithAmpleOrAlmostNoSpace(int freeBytes) {
+    scenario = createShortRetentionScenario();
+    scenario.commitCommands(0, 3, Duration.ZERO);
+    setFreeDiskBytes(freeBytes);
+    scenario.cluster.runFor(Duration.ofSeconds(20));
+    long sequence = getCommittedSequence();
+
+    scenario.cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(getCommittedSequence()).isEqualTo(sequence);
   }
 
   @Test
@@ -298,6 +331,14 @@ final class DiskReserveScenarioTest {
     return new Scenario(
         ClusterPlan.createDefault(groupCount)
             .withSetting(Setting.MIN_FREE_DISK_BYTES, RESERVE_BYTES));
+  }
+
+  /** Below a retention of about 64 s, each time report would cause the next one. */
+  private static Scenario createShortRetentionScenario() {
+    return new Scenario(
+        ClusterPlan.createDefault(1)
+            .withSetting(Setting.MIN_FREE_DISK_BYTES, RESERVE_BYTES)
+            .withSetting(Setting.RETENTION_SECONDS, 600));
   }
 
   /** Uses up coordinator 0's share in group 0, with the releases of refused commits. */

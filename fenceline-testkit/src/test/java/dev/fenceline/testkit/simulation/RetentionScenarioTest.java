@@ -127,6 +127,43 @@ final class RetentionScenarioTest {
         .hasSize(1);
   }
 
+  /** Every request stores a block in the participant, which prunes nothing during its pause. */
+  @Test
+  void backsOffFromAPausedParticipantsWatermark() {
+    scenario =
+        new Scenario(
+            ClusterPlan.createDefault(2)
+                .withSetting(Setting.RETENTION_SECONDS, 200)
+                .withSetting(Setting.CLOCK_JUMP_THRESHOLD_SECONDS, 150)
+                .withSetting(Setting.DATE_GRANULARITY_SECONDS, 1));
+    SimulatedCluster cluster = scenario.cluster;
+    var id =
+        new DecisionId(ClusterPlan.getZone(0), SimulatedProcess.START_WALL_CLOCK_MS / 1000, "both");
+    scenario.awaitCommit(
+        cluster
+            .getCoordinator(0)
+            .launch(id, List.of(Scenario.createLease("vessel", 0, 1)))
+            .commit(Scenario.TIMEOUT));
+    List<Request> requests = new ArrayList<>();
+    scenario.dropFrames(
+        (sender, _, frame) -> {
+          if (sender.isReplicaOf(0)) {
+            requests.addAll(Scenario.listRequests(frame));
+          }
+          return false;
+        });
+    for (int index = 0; index < 8; index++) {
+      cluster.runFor(Duration.ofSeconds(60));
+      commitImplicitName("filler-" + index);
+    }
+    requests.clear();
+
+    cluster.runFor(Duration.ofSeconds(200));
+
+    assertThat(cluster.getLeader(1).getStatus().getPruningPausedAtSequence()).isPositive();
+    assertThat(requests.stream().filter(Request::hasGetWatermark).count()).isBetween(7L, 35L);
+  }
+
   private void checkImplicitDate(long offsetMs, boolean isRestarted, int secondsBeforeCommit) {
     scenario =
         new Scenario(
