@@ -12,3 +12,6 @@ rejected: the replicas would have evaluated a whole page for each fraction that 
 a page has 572 KiB, 200 reads take 1.4 s, and the slowest commit 0.33 s.
 
 **Cost.** Such a history takes more pages.
+
+**Second step.** JSON needs 6 bytes for a control character, so memos of those still gave pages of 3,285 KiB. Each now counts as 6 bytes:
+`ReadTest.countsTheEscapesOfControlCharactersInAHistoryPage`. The same page has 730 KiB.

@@ -41,6 +41,9 @@ final class Queries {
   /** A record holds a repeated text once, but a reader expands it for each effect. */
   private static final int MAX_HISTORY_TEXT_BYTES = 512 << 10;
 
+  /** The longest JSON form of a control character. */
+  private static final int ESCAPED_CONTROL_BYTES = 6;
+
   private final GroupState state;
 
   Queries(GroupState state) {
@@ -236,8 +239,12 @@ final class Queries {
 
   private static int countTextBytes(HistoryRecord entry) {
     int byteCount = 0;
-    for (var cursor = new EffectCursor(entry.getEffects().toByteArray()); cursor.advance(); ) {
-      byteCount += cursor.getTextLength();
+    byte[] effects = entry.getEffects().toByteArray();
+    for (var cursor = new EffectCursor(effects); cursor.advance(); ) {
+      for (int index = 0; index < cursor.getTextLength(); index++) {
+        int value = Byte.toUnsignedInt(effects[cursor.getTextOffset() + index]);
+        byteCount += value < ' ' ? ESCAPED_CONTROL_BYTES : 1;
+      }
     }
     return byteCount;
   }

@@ -333,6 +333,20 @@ class ReadTest {
   }
 
   @Test
+  void countsTheEscapesOfControlCharactersInAHistoryPage() {
+    var effects = new Effect[60];
+    Arrays.fill(effects, new Effect.PostLedgerLine(HOME_BERTH, 1, 0, "\1".repeat(1000)));
+    for (int count = 0; count < 3; count++) {
+      cluster.commitEffects(effects);
+    }
+
+    HistoryAnswer page = home.readHistory(HOME_BERTH, 1, 100);
+
+    assertThat(page.getRecordsCount()).isEqualTo(2);
+    assertThat(page.getHasMore()).isTrue();
+  }
+
+  @Test
   void answersOrderedReadAtEndOfItsBlock() {
     Query query =
         Query.newBuilder()
