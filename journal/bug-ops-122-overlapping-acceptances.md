@@ -11,5 +11,7 @@ That covers commands in separate directories, since the log orders their resumpt
 
 **Cost.** The acceptances of several groups take the sum of their times.
 
-**Open.** Two commands in separate directories can still import at the same time. If only the participant's has a commit's file, it applies a part of a decision that the home leaves undecided:
-`appliesNoPartOfACommitThatItsHomeHasResumedWithoutDuringTheImport`. The replicas' membership lock cannot exclude that, because it ends with any connection that closes.
+**Second fix.** Two commands in separate directories could still import at the same time. If only the participant's had a commit's file, it applied a part of a decision that the home left undecided.
+The replicas' membership lock cannot exclude that, because it ends with any connection that closes. Each acceptance now logs the start of its import, and exits with 1 while a group with an earlier entry is suspended.
+`RepeatedRestoreTest.resumesNoHomeDuringTheImportOfAParticipant` and `endsOverlappingImportsInTheOrderOfTheLog` show it.
+That costs one more membership change per acceptance, and an interrupted acceptance must be finished before another group's.

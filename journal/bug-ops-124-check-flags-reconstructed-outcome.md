@@ -7,6 +7,6 @@ Histories with the certificates from before and after the restore also violated 
 
 **Fix.** In a restored group, such a commit is compared by its branch and timestamp.
 
-**Test.** The step `checkReconstructedOutcome` of `RestoreIT`.
+**Test.** The step `checkReconstructedOutcome` of `RestoreIT`, which requires `check` to exit with 0.
 
 **Cost.** None.

@@ -92,6 +92,7 @@ final class RestoreRequests {
         state.authorizer.checkDecision(request.getMarkMissingPart());
         settlements.markMissingPart(request.getMarkMissingPart());
         if (state.rules.isAtLeast(RulesVersion.V3)) {
+          settlements.disableReservations(request.getMarkMissingPart());
           return encodeAnswer(
               request, RestoreAnswer.newBuilder().setMissingPart(request.getMarkMissingPart()));
         }

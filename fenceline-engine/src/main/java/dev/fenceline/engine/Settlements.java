@@ -100,14 +100,29 @@ final class Settlements {
   }
 
   /**
-   * Returns whether a backup's reserved part must stay missing: an acceptance has declared so, or a
-   * later commit on one of its resources is reinstated.
+   * Returns whether a reserved part must stay missing: an acceptance has declared so, or a later
+   * commit on one of its resources is reinstated.
    */
   private boolean isSuperseded(ReservedAttempt reserved, int candidateIndex, long commitTimestamp) {
     return state.rules.isAtLeast(RulesVersion.V3)
-        && state.restores.mayBeRestored(reserved)
         && (commitTimestamp < state.restores.getOvertakingTimestamp(reserved, candidateIndex)
-            || state.decisions.getRow(reserved.decisionId()).getIsPartMissing());
+            || (state.restores.mayBeRestored(reserved)
+                && state.decisions.getRow(reserved.decisionId()).getIsPartMissing()));
+  }
+
+  /** Keeps the current reservations of {@code decision} from committing, but no later attempt. */
+  void disableReservations(DecisionKey decision) {
+    ReservedDecision reservations =
+        state.reservations.findDecision(DecisionIndex.createDecisionId(decision));
+    if (reservations == null) {
+      return;
+    }
+    state.restores.pruneOvertakenParts(state.reservations);
+    for (ReservedAttempt reserved : reservations.attempts) {
+      for (int index = 0; index < reserved.attempt().getCandidateCount(); index++) {
+        state.restores.recordOvertakenPart(reserved, index, Long.MAX_VALUE);
+      }
+    }
   }
 
   void markMissingPart(DecisionKey decision) {

@@ -32,6 +32,20 @@ public final class RestorePublisher {
         timeout);
   }
 
+  /** Returns a configuration whose log has {@code start}, and every change before it. */
+  public static ClusterConfig publishImportStart(
+      ClusterDirectory directory, RestoreStart start, Duration timeout) throws IOException {
+    return publishChange(
+        directory,
+        start.getGroup(),
+        MembershipChange.newBuilder().setRestoreStart(start),
+        log ->
+            log.listChangesAfter(0).stream()
+                .noneMatch(
+                    change -> MembershipLog.parseChange(change).getRestoreStart().equals(start)),
+        timeout);
+  }
+
   /** Returns a configuration whose log has {@code restore} as accepted. It may be repeated. */
   public static ClusterConfig publishRestore(
       ClusterDirectory directory, int group, Restore restore, Duration timeout) throws IOException {

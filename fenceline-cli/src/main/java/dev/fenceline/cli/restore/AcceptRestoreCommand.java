@@ -91,6 +91,7 @@ public final class AcceptRestoreCommand implements Callable<Integer> {
           recordLostCertificates(
               directory, access, restored.receipt(), files, spec.commandLine().getErr());
         }
+        IgnoredGroups.markMissingParts(session, restored, directory.getRoot(), output);
         output.printf("The restore is already accepted, and group %d has resumed.%n", group);
       }
     }

@@ -26,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -34,7 +35,31 @@ import java.util.stream.Stream;
  */
 final class EarlierAcceptances {
   /** A complete import. {@code line} is its report's resumption line. */
-  private record Resumption(int group, Restore restore, JsonNode line, LongSet importedCommits) {
+  private record Resumption(
+      int group,
+      Restore restore,
+      JsonNode line,
+      LongSet importedCommits,
+      LongSet listedCommits,
+      Set<String> reservedBranchIds,
+      boolean hasIgnoredHolder) {
+    /** Returns whether nothing shows that the acceptance knew {@code commit}, or preceded it. */
+    boolean mayHaveMissed(WinnerPart commit) {
+      long timestamp = commit.getCommitTimestamp();
+      long fingerprint = computeFingerprint(commit.getBranchId(), timestamp);
+      return timestamp > line.path("kept_timestamp").asLong()
+          && timestamp <= getRestartTimestamp(restore)
+          && !importedCommits.contains(fingerprint)
+          && !listedCommits.contains(fingerprint)
+          && !reservedBranchIds.contains(Digests.formatHex(commit.getBranchId()));
+    }
+
+    /** An earlier release listed no reservation. */
+    boolean mayHaveReserved(DecisionOutcome outcome) {
+      return line.isMissingNode()
+          || reservedBranchIds.contains(Digests.formatHex(outcome.getBranchId()));
+    }
+
     boolean hasImported(DecisionOutcome outcome) {
       return importedCommits.contains(
           computeFingerprint(outcome.getBranchId(), outcome.getCommitTimestamp()));
@@ -50,12 +75,20 @@ final class EarlierAcceptances {
     }
   }
 
+  /** A commit by votes that its home had in the history with {@code homeRestartEpoch}. */
+  private record VotedCommit(long fingerprint, long homeRestartEpoch) {}
+
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   private final int group;
   private final long keptRestartEpoch;
   private final List<Resumption> resumptions = new ArrayList<>();
   private final LongSet missingCommits = new LongOpenHashSet();
+
+  private final Set<VotedCommit> votedCommits = new HashSet<>();
+
+  /** The commits for which an earlier release's report in another group has a certified outcome. */
+  private final LongSet legacyCertifiedCommits = new LongOpenHashSet();
 
   /** The file names of the current report, and of those that are intact up to a resumption. */
   private final Set<String> reportNames = new HashSet<>();
@@ -74,13 +107,28 @@ final class EarlierAcceptances {
   void readReports(Path currentReport) throws IOException {
     reportNames.add(String.valueOf(currentReport.getFileName()));
     try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(currentReport.getParent(), "group-*-accept.jsonl")) {
+        Files.newDirectoryStream(currentReport.getParent(), "group-*-{accept,repeat}.jsonl")) {
       for (Path file : files) {
         if (!file.equals(currentReport)) {
           fileNames.add(String.valueOf(file.getFileName()));
           readReport(file);
         }
       }
+    }
+  }
+
+  /** Returns whether {@code report} exists, and names no group as unreachable. */
+  static boolean hasReadEveryGroup(Path report) throws IOException {
+    if (Files.notExists(report)) {
+      return false;
+    }
+    try (Stream<String> lines = Files.lines(report, StandardCharsets.ISO_8859_1)) {
+      return lines
+          .map(EarlierAcceptances::parseLine)
+          .noneMatch(
+              fields ->
+                  fields.path("type").asText().equals("unreachable")
+                      && fields.path("holder").asText().startsWith("group="));
     }
   }
 
@@ -97,22 +145,65 @@ final class EarlierAcceptances {
     return fileNames.contains(LossReport.formatFileName(restoredGroup, restartEpoch, "accept"));
   }
 
+  /** Returns the time of {@code restore} in the unit of a commit timestamp. */
+  static long getRestartTimestamp(Restore restore) {
+    return TimeUnit.MILLISECONDS.toMicros(restore.getRestartEpoch());
+  }
+
   /** Returns whether an acceptance of any group has given up {@code part} in the restored group. */
   boolean isPartMissing(WinnerPart part) {
     long commit = computeFingerprint(part.getBranchId(), part.getCommitTimestamp());
     return missingCommits.contains(commit) || isUnnamedLoss(commit);
   }
 
-  /** An earlier release named no part in a group that had resumed before the commit's import. */
+  /**
+   * An earlier release named no part in a group that had resumed before the commit's import. A
+   * compensation omits such a part of a reconstructed outcome, so no clock decides about it.
+   */
   private boolean isUnnamedLoss(long commit) {
-    return legacyResumptions.stream()
-            .anyMatch(each -> each.group() != group && each.importedCommits().contains(commit))
+    return !legacyCertifiedCommits.contains(commit)
         && legacyResumptions.stream()
+            .anyMatch(each -> each.group() != group && each.importedCommits().contains(commit))
+        && streamLostResumptions()
             .anyMatch(
-                each ->
-                    each.group() == group
-                        && each.restore().getRestartEpoch() > keptRestartEpoch
-                        && !each.importedCommits().contains(commit));
+                each -> each.line().isMissingNode() && !each.importedCommits().contains(commit));
+  }
+
+  /**
+   * Returns whether the restored group may have resumed after {@code commit} without knowing it.
+   */
+  boolean mayHaveMissed(WinnerPart commit) {
+    return streamLostResumptions().anyMatch(each -> each.mayHaveMissed(commit));
+  }
+
+  /** The same for a commit that a holder knows, which only an incomplete survey can miss. */
+  boolean mayHaveIgnored(WinnerPart commit) {
+    return streamLostResumptions()
+        .anyMatch(each -> each.hasIgnoredHolder() && each.mayHaveMissed(commit));
+  }
+
+  /**
+   * Lists the restart epochs with which a home has resumed while its vote for {@code outcome} had
+   * no verdict, unless a report shows the commit in that history. It may have released the attempt.
+   */
+  List<Long> listUndecidedEpochs(int homeGroup, DecisionOutcome outcome) {
+    long commit = computeFingerprint(outcome.getBranchId(), outcome.getCommitTimestamp());
+    return Stream.concat(resumptions.stream(), legacyResumptions.stream())
+        .filter(
+            each ->
+                each.group() == homeGroup
+                    && each.mayHaveReserved(outcome)
+                    && !each.hasImported(outcome))
+        .map(each -> each.restore().getRestartEpoch())
+        .filter(restartEpoch -> !votedCommits.contains(new VotedCommit(commit, restartEpoch)))
+        .toList();
+  }
+
+  /** Streams the restored group's resumptions that its backup lacks. */
+  private Stream<Resumption> streamLostResumptions() {
+    return Stream.concat(resumptions.stream(), legacyResumptions.stream())
+        .filter(
+            each -> each.group() == group && each.restore().getRestartEpoch() > keptRestartEpoch);
   }
 
   /** Returns whether the restored group has lost its commit {@code outcome}, and resumed so. */
@@ -183,6 +274,8 @@ final class EarlierAcceptances {
     boolean isIntact = true;
     boolean isLegacy = false;
     LongSet listed = new LongOpenHashSet();
+    Set<String> reservedBranchIds = new HashSet<>();
+    boolean hasIgnoredHolder = false;
     try (var reader =
         new BufferedReader(
             new InputStreamReader(Files.newInputStream(file), StandardCharsets.UTF_8))) {
@@ -200,11 +293,24 @@ final class EarlierAcceptances {
                 .setRestartEpoch(fields.path("restart_epoch").asLong())
                 .setKeptSequence(fields.path("kept_sequence").asLong());
           }
-          case "unreachable", "conflict" -> mayHaveResumed = false;
+          case "unreachable", "conflict" -> {
+            mayHaveResumed = false;
+            hasIgnoredHolder = true;
+          }
+          case "kept_reservation" ->
+              fields.path("branch_ids").forEach(id -> reservedBranchIds.add(id.asText()));
           case LossReport.RESUMPTION_TYPE -> {
             mayHaveResumed = true;
             isLegacy = false;
-            resumptions.add(new Resumption(reportGroup, restore.build(), fields, imported));
+            resumptions.add(
+                new Resumption(
+                    reportGroup,
+                    restore.build(),
+                    fields,
+                    imported,
+                    listed,
+                    reservedBranchIds,
+                    hasIgnoredHolder));
             if (isIntact) {
               reportNames.add(String.valueOf(file.getFileName()));
             }
@@ -215,12 +321,22 @@ final class EarlierAcceptances {
             }
           }
           case "superseded_commit" -> missing.add(commit);
-          case "imported_commit", "voted_commit" -> imported.add(commit);
+          case "imported_commit" -> imported.add(commit);
+          case "voted_commit" -> {
+            imported.add(commit);
+            long homeRestartEpoch = fields.path("home_restart_epoch").asLong();
+            if (homeRestartEpoch != 0) {
+              votedCommits.add(new VotedCommit(commit, homeRestartEpoch));
+            }
+          }
           case "outcome", "effects", "uncertified_effects" -> {
             if (fields.path("holder").asText().equals(LossSurvey.LEDGER)) {
               imported.add(commit);
-            } else if (isLegacy) {
+            } else {
               listed.add(commit);
+            }
+            if (isLegacy && reportGroup != group && fields.has("outcome")) {
+              legacyCertifiedCommits.add(commit);
             }
           }
           default -> {}
@@ -230,7 +346,14 @@ final class EarlierAcceptances {
     if (isLegacy) {
       imported.addAll(listed);
       legacyResumptions.add(
-          new Resumption(reportGroup, restore.build(), MAPPER.missingNode(), imported));
+          new Resumption(
+              reportGroup,
+              restore.build(),
+              MAPPER.missingNode(),
+              imported,
+              listed,
+              reservedBranchIds,
+              hasIgnoredHolder));
     }
     if (mayHaveResumed || isLegacy) {
       missingCommits.addAll(missing);

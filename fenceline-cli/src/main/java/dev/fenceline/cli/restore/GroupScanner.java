@@ -8,10 +8,13 @@ import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Vote;
 import java.io.IOException;
-import java.util.function.Consumer;
 
 /** Reads every certified result that a group retains. */
 final class GroupScanner {
+  interface ResultVisitor {
+    void visitResult(Result result) throws IOException;
+  }
+
   private GroupScanner() {}
 
   /**
@@ -23,7 +26,7 @@ final class GroupScanner {
       Receipt head,
       long afterSequence,
       long timestamp,
-      Consumer<Result> visitor)
+      ResultVisitor visitor)
       throws IOException {
     int group = head.getGroup();
     long prunedSequence = 0;
@@ -39,7 +42,7 @@ final class GroupScanner {
         for (ByteString bytes : block.results()) {
           Result result = StreamBlock.parseResult(bytes);
           isComplete = isComplete || getIssuedTimestamp(block.receipt(), result) <= timestamp;
-          visitor.accept(result);
+          visitor.visitResult(result);
         }
       }
     }

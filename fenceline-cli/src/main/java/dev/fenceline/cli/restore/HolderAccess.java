@@ -12,6 +12,7 @@ import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.RestoreResumption;
+import dev.fenceline.protocol.wire.RestoreStart;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -45,6 +46,9 @@ interface HolderAccess {
 
   /** Adds {@code restore} to the membership log, unless it is there. */
   void publishRestore(int group, Restore restore) throws IOException;
+
+  /** Adds {@code start} to the membership log, unless it is there. */
+  void publishImportStart(RestoreStart start) throws IOException;
 
   /** Appends {@code resumption} to the membership log. */
   void publishResumption(RestoreResumption resumption) throws IOException;

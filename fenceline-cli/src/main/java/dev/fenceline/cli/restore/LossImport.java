@@ -3,12 +3,14 @@ package dev.fenceline.cli.restore;
 import dev.fenceline.cli.restore.RestoreSession.Inspection;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.AttemptSettlement;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.ImportedOutcome;
+import dev.fenceline.protocol.wire.InspectedReservation;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.PartReference;
 import dev.fenceline.protocol.wire.Receipt;
@@ -61,7 +63,10 @@ final class LossImport {
   }
 
   void runImport(LostDecisions lost) throws IOException {
-    session.checkStillSuspended(otherHeads);
+    for (InspectedReservation reservation : session.listReservations(restored.getGroup())) {
+      report.addKeptReservation(
+          ParsedAttempt.parseAttempt(session.config, reservation.getAttempt()));
+    }
     lost.indexSuppliedWrites();
     importRecordedBlocks(lost);
     for (Verdict verdict : lost.listOtherOutcomes()) {
@@ -86,17 +91,23 @@ final class LossImport {
     recordHeads();
     completeCommits(lost);
     markMissingParts(lost);
-    session.access.publishResumption(report.addResumption(restored.receipt(), otherHeads.values()));
+    session.access.publishResumption(
+        report.addResumption(
+            restored.receipt(),
+            restored.answer().getProgress().getKeptTimestamp(),
+            otherHeads.values()));
     session.checkStillSuspended(otherHeads);
     session.access.awaitMembership(restored.getGroup());
     runStep(createStep().setResumeAfterTimestamp(lost.getHighestTimestamp()));
   }
 
-  /** A participant may have resumed from a backup that holds a superseded commit's reservation. */
+  /**
+   * A participant that was ignored or restored may still hold a superseded commit's reservation.
+   */
   private void disableRemoteReservations(LostDecisions lost, Verdict verdict) throws IOException {
     for (PartReference part : verdict.getOutcome().getBranch().getPartsList()) {
-      Receipt head = otherHeads.getOrDefault(part.getGroup(), Receipt.getDefaultInstance());
-      if (head.getRestoresCount() > 0
+      Receipt head = otherHeads.get(part.getGroup());
+      if (head != null
           && !head.getIsSuspended()
           && !lost.hasRemotePart(part.getGroup(), Restores.describeCommit(verdict))) {
         RestoreSession.awaitResult(

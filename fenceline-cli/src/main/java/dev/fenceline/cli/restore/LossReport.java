@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import dev.fenceline.cli.verify.LostReceipts;
 import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.AcceptedRestore;
@@ -25,6 +26,7 @@ import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
@@ -53,9 +55,15 @@ final class LossReport implements Closeable {
     /** A commit of another home stands, even if the restored group has lost its vote. */
     VOTED_COMMIT,
     /** The home had resumed without an imported commit, so no group may apply a part of it. */
-    SUPERSEDED_COMMIT
+    SUPERSEDED_COMMIT,
+    /**
+     * A file has an outcome that its home has lost in an earlier restore, and does not get back.
+     */
+    UNIMPORTED_OUTCOME,
+    KEPT_RESERVATION
   }
 
+  static final String REPEAT_COMMAND = "repeat";
   static final String RESUMPTION_TYPE = "resumption";
 
   private static final int FORMAT_VERSION = 1;
@@ -73,15 +81,19 @@ final class LossReport implements Closeable {
   private final Set<String> unreachableNotes = new HashSet<>();
   private final Set<DecisionKey> missingDecisions = new HashSet<>();
   private final Set<Integer> missingPartGroups = new TreeSet<>();
+  private int unimportedCount;
   private long maxMissingTimestamp;
   private boolean hasConflict;
 
-  /** Replaces the file of {@code command} for this restore. */
+  /** Replaces the file of {@code command} for this restore, or extends that of a repetition. */
   LossReport(Path clusterRoot, String command, int group, Restore restore) throws IOException {
     file =
         Files.createDirectories(clusterRoot.resolve("restores"))
             .resolve(formatFileName(group, restore.getRestartEpoch(), command));
-    writer = Files.newBufferedWriter(file);
+    writer =
+        command.equals(REPEAT_COMMAND)
+            ? Files.newBufferedWriter(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)
+            : Files.newBufferedWriter(file);
     lostReceipts = new LostReceipts(clusterRoot, group);
     writeLine(
         createLine("restore")
@@ -123,6 +135,16 @@ final class LossReport implements Closeable {
             finding, commit.getDecision(), commit.getBranchId(), commit.getCommitTimestamp()));
   }
 
+  void addVotedCommit(WinnerPart commit, long homeRestartEpoch) {
+    writeLine(
+        createLine(
+                Finding.VOTED_COMMIT,
+                commit.getDecision(),
+                commit.getBranchId(),
+                commit.getCommitTimestamp())
+            .put("home_restart_epoch", homeRestartEpoch));
+  }
+
   void addSupersededCommit(Verdict verdict) {
     WinnerPart commit = Restores.describeCommit(verdict);
     addCommit(Finding.SUPERSEDED_COMMIT, commit);
@@ -151,14 +173,45 @@ final class LossReport implements Closeable {
     missingDecisions.add(decision);
     if (missingDecisions.size() <= MAX_PRINTED_DECISIONS) {
       notes.add(
-          "MISSING EFFECTS: %s home=%s date=%d name=%s has committed, but %s"
-              .formatted(
-                  decision.getIsCompensation() ? "the compensation of" : "the decision",
-                  Names.quote(decision.getHome()),
-                  decision.getDate(),
-                  Names.quote(decision.getName()),
-                  cause));
+          "MISSING EFFECTS: %s has committed, but %s".formatted(describeDecision(decision), cause));
     }
+  }
+
+  /** Records an outcome of a file that the acceptance leaves out. */
+  void addUnimportedOutcome(String holder, Verdict verdict, String cause) {
+    DecisionKey decision = verdict.getDecision();
+    DecisionOutcome outcome = verdict.getOutcome();
+    writeLine(
+        createLine(
+                Finding.UNIMPORTED_OUTCOME,
+                decision,
+                outcome.getBranchId(),
+                outcome.getCommitTimestamp())
+            .put("outcome", outcome.getKind().name())
+            .put("holder", holder)
+            .put("cause", cause));
+    if (++unimportedCount <= MAX_PRINTED_DECISIONS) {
+      notes.add(
+          "NOT IMPORTED: %s is %s in %s, but %s"
+              .formatted(describeDecision(decision), outcome.getKind(), holder, cause));
+    }
+  }
+
+  private static String describeDecision(DecisionKey decision) {
+    return "%s home=%s date=%d name=%s"
+        .formatted(
+            decision.getIsCompensation() ? "the compensation of" : "the decision",
+            Names.quote(decision.getHome()),
+            decision.getDate(),
+            Names.quote(decision.getName()));
+  }
+
+  /** Records an attempt that the backup holds without a verdict. */
+  void addKeptReservation(ParsedAttempt attempt) {
+    ObjectNode line =
+        createLine(Finding.KEPT_RESERVATION, attempt.attempt().getDecision(), ByteString.EMPTY, 0);
+    attempt.branchIds().stream().map(Digests::formatHex).forEach(line.putArray("branch_ids")::add);
+    writeLine(line);
   }
 
   void addReservations(String holder, int reservationCount) {
@@ -238,9 +291,16 @@ final class LossReport implements Closeable {
                       + uncertifiedCount
                       + " without a certificate");
         });
+    printNotes(output);
+  }
+
+  void printNotes(PrintWriter output) {
     notes.forEach(note -> output.println("  " + note));
     if (missingDecisions.size() > MAX_PRINTED_DECISIONS) {
       output.printf("  MISSING EFFECTS: %d decisions in all%n", missingDecisions.size());
+    }
+    if (unimportedCount > MAX_PRINTED_DECISIONS) {
+      output.printf("  NOT IMPORTED: %d outcomes in all%n", unimportedCount);
     }
     output.println("  Each decision is listed in " + file);
   }
@@ -252,6 +312,11 @@ final class LossReport implements Closeable {
     }
   }
 
+  void syncFile() throws IOException {
+    writer.flush();
+    DurableFiles.syncFile(file);
+  }
+
   Path getFile() {
     return file;
   }
@@ -260,11 +325,12 @@ final class LossReport implements Closeable {
    * Records that the group resumes with the missing effects so far, and makes the file durable.
    * Returns the summary for the membership log.
    */
-  RestoreResumption addResumption(Receipt head, Collection<Receipt> otherHeads) throws IOException {
+  RestoreResumption addResumption(Receipt head, long keptTimestamp, Collection<Receipt> otherHeads)
+      throws IOException {
     ObjectNode line =
         createLine(RESUMPTION_TYPE).put("kept_restart_epoch", Restores.getKeptRestartEpoch(head));
     int runId = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
-    line.put("run_id", runId);
+    line.put("run_id", runId).put("kept_timestamp", keptTimestamp);
     ObjectNode suspendedGroups = line.putObject("suspended_groups");
     for (Receipt other : otherHeads) {
       if (other.getIsSuspended()) {
@@ -272,9 +338,16 @@ final class LossReport implements Closeable {
       }
     }
     writeLine(line);
-    writer.flush();
-    DurableFiles.syncFile(file);
+    syncFile();
     lostReceipts.syncFile();
+    if (!isComplete()) {
+      // An ignored holder may know any lost commit, whose part the group resumes without.
+      missingPartGroups.add(head.getGroup());
+      maxMissingTimestamp =
+          Math.max(
+              maxMissingTimestamp,
+              EarlierAcceptances.getRestartTimestamp(Restores.getLastRestore(head)));
+    }
     return RestoreResumption.newBuilder()
         .setRestore(
             AcceptedRestore.newBuilder()

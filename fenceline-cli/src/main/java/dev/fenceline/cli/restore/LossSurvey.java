@@ -16,6 +16,7 @@ import dev.fenceline.protocol.wire.AcceptedRestore;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CertifiedVote;
 import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.PartReference;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Restore;
@@ -53,6 +54,7 @@ public final class LossSurvey {
 
   private final LossReport report;
   private final LostDecisions lost;
+  private final UnimportedOutcomes unimportedOutcomes;
   private final RestoreLineage lineage;
 
   /** The receipt of an inspection of each other group that has answered. */
@@ -77,6 +79,7 @@ public final class LossSurvey {
             .filter(proposal -> proposal != 0)
             .map(proposal -> proposal - 1)
             .reduce(progress.getKeptTimestamp(), Math::min);
+    unimportedOutcomes = new UnimportedOutcomes(session, report);
     lost = new LostDecisions(session.config, restored.receipt(), restored.answer(), report);
   }
 
@@ -140,10 +143,18 @@ public final class LossSurvey {
         lost::addImportedResult);
     lost.removeReplacedOutcomes(findResumedEpoch(group));
     completeBranches();
-    lost.addAbsentParts();
+    lost.addAbsentParts(otherHeads::containsKey);
     checkDoubtfulReservations(lost.supersedeDoubtfulParts());
     files.visitBranches(lost::addBranch);
     addReservedEarlierParts();
+    unimportedOutcomes.reportOutcomes(group);
+    for (int otherGroup : scannedGroups) {
+      try {
+        unimportedOutcomes.reportOutcomes(otherGroup);
+      } catch (IOException exception) {
+        report.addUnreachable(describeGroup(otherGroup), exception);
+      }
+    }
     return lost;
   }
 
@@ -180,6 +191,7 @@ public final class LossSurvey {
       } catch (IOException exception) {
         report.addUnreachable(describeGroup(otherGroup), exception);
         otherHeads.remove(otherGroup);
+        scannedGroups.remove(otherGroup);
       }
     }
   }
@@ -333,7 +345,7 @@ public final class LossSurvey {
 
   private void completeAttempt(String holder, WinnerPart commit) {
     if (lostVotes != null) {
-      lostVotes.completeAttempt(commit).ifPresent(verdict -> lost.addVerdict(holder, verdict));
+      lostVotes.completeAttempt(commit).ifPresent(verdict -> addVerdict(holder, verdict));
     }
   }
 
@@ -356,8 +368,24 @@ public final class LossSurvey {
     if (result.hasApplied()) {
       lost.addRemotePart(holder, LostDecisions.describePart(otherGroup, result.getApplied()));
     } else if (result.getVerdict().hasOutcome()) {
-      lost.addVerdict(holder, result.getVerdict());
+      addVerdict(holder, result.getVerdict());
     }
+  }
+
+  private void addVerdict(String holder, Verdict verdict) {
+    Receipt head = getHead(getHomeGroup(verdict));
+    lost.addVerdict(holder, verdict, head.getIsSuspended() ? 0 : Restores.getRestartEpoch(head));
+  }
+
+  private int getHomeGroup(Verdict verdict) {
+    return session.config.getGroup(verdict.getDecision().getHome());
+  }
+
+  /** Returns the default instance if {@code anyGroup} has not answered. */
+  private Receipt getHead(int anyGroup) {
+    return anyGroup == group
+        ? restored.receipt()
+        : otherHeads.getOrDefault(anyGroup, Receipt.getDefaultInstance());
   }
 
   /**
@@ -366,28 +394,55 @@ public final class LossSurvey {
    * later. Only an acceptance has a running home record the votes that it awaits.
    */
   private boolean isLeftToHome(Certificate certificate, Verdict verdict) throws IOException {
-    int homeGroup = session.config.getGroup(verdict.getDecision().getHome());
-    Receipt head = otherHeads.get(homeGroup);
-    if (head == null || !scannedGroups.contains(homeGroup)) {
+    int homeGroup = getHomeGroup(verdict);
+    if (homeGroup == group) {
       return false;
     }
-    if (!head.getIsSuspended()) {
+    if (scannedGroups.contains(homeGroup) && !getHead(homeGroup).getIsSuspended()) {
       return lostVotes != null || !verdict.getOutcome().getIsVoted();
     }
     DecisionOutcome outcome = verdict.getOutcome();
     // A reconstructed outcome names no block.
     long sequence = outcome.getSequence() == 0 ? Long.MAX_VALUE : outcome.getSequence();
-    List<Long> homeEpochs = listLosingEpochs(homeGroup, outcome.getEpoch(), sequence);
-    if (!homeEpochs.isEmpty()) {
-      return !homeEpochs.stream()
-          .allMatch(epoch -> lost.earlierAcceptances.hasHomeImported(homeGroup, epoch, outcome));
+    return listLosingEpochs(homeGroup, outcome.getEpoch(), sequence).stream()
+            .anyMatch(epoch -> !lost.earlierAcceptances.hasHomeImported(homeGroup, epoch, outcome))
+        || mayBeReleased(certificate, verdict);
+  }
+
+  /**
+   * Returns whether the home may have released the attempt of a commit by votes after a restore,
+   * even if it has kept its own vote.
+   */
+  private boolean mayBeReleased(Certificate certificate, Verdict verdict) throws IOException {
+    DecisionOutcome outcome = verdict.getOutcome();
+    if (!outcome.getIsVoted() || outcome.getKind() != OutcomeKind.COMMITTED) {
+      return false;
     }
+    int homeGroup = getHomeGroup(verdict);
+    Receipt head = getHead(homeGroup);
+    // A running home that still awaits the votes has not released the attempt in its own history.
+    long runningEpoch = head.getIsSuspended() ? 0 : Restores.getRestartEpoch(head);
+    long certifiedEpoch = Receipt.parseFrom(certificate.getProof().getReceipts(0)).getEpoch();
+    return Stream.concat(
+                lost.earlierAcceptances.listUndecidedEpochs(homeGroup, outcome).stream(),
+                listUnreportedHomeLosses(certificate, verdict).stream()
+                    .map(AcceptedRestore::getRestartEpoch))
+            .anyMatch(epoch -> epoch > certifiedEpoch && epoch != runningEpoch)
+        || listVoteReceipts(certificate).stream()
+            .anyMatch(vote -> mayBeVoided(vote, homeGroup, outcome));
+  }
+
+  /** Each has the sequence of the vote itself, which a later block may have repeated. */
+  private static List<Receipt> listVoteReceipts(Certificate certificate) throws IOException {
+    List<Receipt> receipts = new ArrayList<>();
     for (CertifiedVote vote : certificate.getParticipantVotesList()) {
-      if (mayBeVoided(Receipt.parseFrom(vote.getProof().getReceipts(0)), homeGroup, outcome)) {
-        return true;
-      }
+      long sequence = Result.parseFrom(vote.getIncluded().getResult()).getVote().getSequence();
+      receipts.add(
+          Receipt.parseFrom(vote.getProof().getReceipts(0)).toBuilder()
+              .setSequence(sequence)
+              .build());
     }
-    return false;
+    return receipts;
   }
 
   /**
@@ -411,13 +466,16 @@ public final class LossSurvey {
 
   /**
    * Returns false only if the restore with {@code suspendedEpoch} follows {@code outcome}, and each
-   * resumption of the home from that restore on has imported the commit.
+   * resumption of the home from that restore on has imported or kept the commit.
    */
   private boolean mayHaveRunWithout(int homeGroup, long suspendedEpoch, DecisionOutcome outcome) {
     return suspendedEpoch <= outcome.getEpoch()
         || streamResumedRestores(homeGroup)
             .map(Restore::getRestartEpoch)
             .filter(epoch -> epoch >= suspendedEpoch)
+            .filter(
+                epoch ->
+                    lost.earlierAcceptances.findKeptRestartEpoch(homeGroup, epoch) < suspendedEpoch)
             .anyMatch(epoch -> !lost.earlierAcceptances.hasImported(homeGroup, epoch, outcome));
   }
 
@@ -440,10 +498,7 @@ public final class LossSurvey {
   }
 
   private Stream<Restore> streamResumedRestores(int restoredGroup) {
-    Receipt head =
-        restoredGroup == group
-            ? restored.receipt()
-            : otherHeads.getOrDefault(restoredGroup, Receipt.getDefaultInstance());
+    Receipt head = getHead(restoredGroup);
     return Stream.of(
             session.access.listAcceptedRestores(restoredGroup),
             head.getRestoresList(),
@@ -462,22 +517,36 @@ public final class LossSurvey {
    */
   private List<AcceptedRestore> listUnreportedLosses(Certificate certificate, Verdict verdict)
       throws IOException {
-    int homeGroup = session.config.getGroup(verdict.getDecision().getHome());
-    if (!otherHeads.getOrDefault(homeGroup, Receipt.getDefaultInstance()).getIsSuspended()) {
+    int homeGroup = getHomeGroup(verdict);
+    if (!getHead(homeGroup).getIsSuspended()) {
       return List.of();
     }
-    DecisionOutcome outcome = verdict.getOutcome();
     List<AcceptedRestore> restores =
-        new ArrayList<>(
-            lost.absentReports.listLosingRestores(
-                homeGroup, outcome.getEpoch(), outcome.getSequence()));
-    for (CertifiedVote vote : certificate.getParticipantVotesList()) {
-      Receipt receipt = Receipt.parseFrom(vote.getProof().getReceipts(0));
+        new ArrayList<>(listUnreportedHomeLosses(certificate, verdict));
+    for (Receipt receipt : listVoteReceipts(certificate)) {
       restores.addAll(
           lost.absentReports.listLosingRestores(
               receipt.getGroup(), receipt.getEpoch(), receipt.getSequence()));
     }
     return restores;
+  }
+
+  /**
+   * A commit by votes names the block of the home's vote, and any later one can have its verdict.
+   */
+  private List<AcceptedRestore> listUnreportedHomeLosses(Certificate certificate, Verdict verdict)
+      throws IOException {
+    DecisionOutcome outcome = verdict.getOutcome();
+    long certifiedEpoch = Receipt.parseFrom(certificate.getProof().getReceipts(0)).getEpoch();
+    return lost
+        .absentReports
+        .listLosingRestores(getHomeGroup(verdict), outcome.getEpoch(), Long.MAX_VALUE)
+        .stream()
+        .filter(
+            restore ->
+                outcome.getSequence() > restore.getKeptSequence()
+                    || (outcome.getIsVoted() && restore.getRestartEpoch() > certifiedEpoch))
+        .toList();
   }
 
   private void addCertificate(String source, Certificate certificate) throws IOException {
@@ -497,17 +566,70 @@ public final class LossSurvey {
         receipt.getGroup() != group
             || Restores.awaitsAcceptance(receipt)
             || checkLineage(source, receipt);
-    if (verdict.hasOutcome() && isLeftToHome(certificate, verdict)) {
+    if (!verdict.hasOutcome()) {
+      return;
+    }
+    int homeGroup = getHomeGroup(verdict);
+    if (isLeftToHome(certificate, verdict)) {
       if (lost.reportRemoteCommit(source, verdict)) {
         lost.addDeferredCommit(verdict.getOutcome(), listUnreportedLosses(certificate, verdict));
       }
-    } else if (verdict.hasOutcome() && isSharedHistory) {
+      addOmittedOutcome(source, certificate, verdict);
+    } else if (isSharedHistory) {
       lost.addSavedVerdict(source, verdict);
-    } else if (verdict.hasOutcome()) {
+      if (homeGroup == group && !lost.isLostOutcome(verdict)) {
+        addOmittedOutcome(source, certificate, verdict);
+      }
+    } else {
       lost.addLostOutcome(source, verdict);
     }
-    if (certificate.getFormatVersion() == VoteCertificates.FORMAT_VERSION) {
-      completeAttempt(source, Restores.describeCommit(verdict));
+    if (homeGroup == group) {
+      if (mayBeReleased(certificate, verdict)) {
+        lost.addReleasedCommit(verdict, listUnreportedLosses(certificate, verdict));
+      }
+    } else if (certificate.getFormatVersion() == VoteCertificates.FORMAT_VERSION) {
+      // Only a restore makes a home await the votes of an attempt that it has released.
+      boolean isHomeRestored = Restores.getRestartEpoch(getHead(homeGroup)) > receipt.getEpoch();
+      if (!isHomeRestored || !mayBeReleased(certificate, verdict)) {
+        completeAttempt(source, Restores.describeCommit(verdict));
+      }
+    }
+  }
+
+  /** Takes a saved outcome that is not imported, unless no restore can have lost it. */
+  private void addOmittedOutcome(String source, Certificate certificate, Verdict verdict)
+      throws IOException {
+    int homeGroup = getHomeGroup(verdict);
+    DecisionOutcome outcome = verdict.getOutcome();
+    if (homeGroup != group && !scannedGroups.contains(homeGroup)) {
+      report.addUnimportedOutcome(
+          source, verdict, "its unreachable home may have resumed without it");
+      return;
+    }
+    List<Restore> restores =
+        streamResumedRestores(homeGroup)
+            .filter(
+                restore ->
+                    Restores.isLost(
+                        restore,
+                        outcome.getEpoch(),
+                        outcome.getIsVoted() ? Long.MAX_VALUE : outcome.getSequence()))
+            .toList();
+    boolean hasLostVote =
+        listVoteReceipts(certificate).stream()
+            .anyMatch(
+                vote ->
+                    Restores.findLoss(getHead(vote.getGroup()), vote.getEpoch(), vote.getSequence())
+                        != null);
+    // Another suspended home takes the file in its own acceptance.
+    if ((hasLostVote || !restores.isEmpty())
+        && (homeGroup == group || !getHead(homeGroup).getIsSuspended())) {
+      unimportedOutcomes.addOutcome(
+          source,
+          verdict,
+          restores.stream()
+              .mapToLong(Restore::getKeptSequence)
+              .reduce(outcome.getSequence() - 1, Math::min));
     }
   }
 }

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,6 +36,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -113,6 +115,12 @@ final class LostDecisions {
 
   /** The signed restores that a record or another group knows, without their cuts. */
   private final Set<AcceptedRestore> signedRestores = new LinkedHashSet<>();
+
+  /** The commits by votes in the files whose attempts the restored group may have released. */
+  private final Set<DecisionOutcome> releasedCommits = new HashSet<>();
+
+  /** The decisions that an unfinished import has given an outcome. */
+  private final Set<DecisionKey> importedDecisions = new HashSet<>();
 
   private long highestTimestamp;
   private long recordedSequence;
@@ -226,13 +234,17 @@ final class LostDecisions {
     }
   }
 
-  /** Takes a verdict that its home has recorded, and ignores it unless the restore affects it. */
-  void addVerdict(String holder, Verdict verdict) {
+  /**
+   * Takes a verdict that its home has recorded, and ignores it unless the restore affects it.
+   *
+   * @param homeRestartEpoch that of the home's history if the home is running, and otherwise 0
+   */
+  void addVerdict(String holder, Verdict verdict, long homeRestartEpoch) {
     DecisionOutcome outcome = verdict.getOutcome();
     if (!isHome(verdict.getDecision())
         && outcome.getIsVoted()
         && outcome.getCommitTimestamp() > keptTimestamp) {
-      report.addCommit(LossReport.Finding.VOTED_COMMIT, Restores.describeCommit(verdict));
+      report.addVotedCommit(Restores.describeCommit(verdict), homeRestartEpoch);
     }
     addSavedVerdict(holder, verdict);
   }
@@ -287,6 +299,7 @@ final class LostDecisions {
         || recordedOutcomes.contains(Restores.computeFingerprint(verdict.getDecision()))) {
       return;
     }
+    importedDecisions.add(verdict.getDecision());
     if (outcome.getKind() == OutcomeKind.COMMITTED && outcome.getAttemptId().isEmpty()) {
       addWinner(Restores.describeCommit(verdict), outcome.getBranch().getPartsList());
     } else {
@@ -336,18 +349,64 @@ final class LostDecisions {
     }
   }
 
-  /** Adds the absent parts of {@link #listOtherOutcomes}, after every holder. */
-  void addAbsentParts() {
-    outcomes.forEach(
-        (decision, outcome) -> {
-          // The group has resumed without this outcome, and later commits have ignored its effects.
-          if (checkUnreportedLoss(outcome) || earlierAcceptances.hasResumedWithout(outcome)) {
-            supersededParts.addSupersededCommit(decision);
-          } else if (outcome.getEpoch() < resumedEpoch) {
-            supersededParts.addDecision(decision);
-          }
-        });
+  /**
+   * Takes a saved commit by votes whose attempt the restored group may have released, and the
+   * absent reports that concern it.
+   */
+  void addReleasedCommit(Verdict verdict, List<AcceptedRestore> restores) {
+    if (verdict.getOutcome().equals(outcomes.get(verdict.getDecision()))) {
+      releasedCommits.add(verdict.getOutcome());
+      restores.forEach(report::addAbsentReport);
+    }
+  }
+
+  /**
+   * Adds the absent parts of {@link #listOtherOutcomes}, after every holder.
+   *
+   * @param isReachable selects the other groups that have answered
+   */
+  void addAbsentParts(IntPredicate isReachable) {
+    for (Verdict verdict : listOtherOutcomes()) {
+      DecisionKey decision = verdict.getDecision();
+      DecisionOutcome certified = outcomes.get(decision);
+      // The group has resumed without this outcome, and later commits have ignored its effects.
+      if (certified == null
+          ? earlierAcceptances.mayHaveIgnored(Restores.describeCommit(verdict))
+          : checkUnreportedLoss(certified)
+              || earlierAcceptances.hasResumedWithout(certified)
+              || releasedCommits.contains(certified)) {
+        supersededParts.addSupersededCommit(decision);
+        omitIfParticipantIsUnreachable(verdict, isReachable);
+      } else if (certified != null && certified.getEpoch() < resumedEpoch) {
+        supersededParts.addDecision(decision);
+      }
+    }
     listOtherOutcomes().forEach(this::addAbsentPart);
+  }
+
+  /**
+   * Leaves out a superseded commit that only a file has, if its outcome could commit a reservation
+   * that the import cannot disable.
+   */
+  private void omitIfParticipantIsUnreachable(Verdict verdict, IntPredicate isReachable) {
+    DecisionKey decision = verdict.getDecision();
+    if (winners.containsKey(decision)
+        || importedDecisions.contains(decision)
+        || isBound(decision)
+        || earlierAcceptances.isPartMissing(Restores.describeCommit(verdict))) {
+      return;
+    }
+    for (PartReference part : verdict.getOutcome().getBranch().getPartsList()) {
+      if (part.getGroup() != group && !isReachable.test(part.getGroup())) {
+        outcomes.remove(decision);
+        report.addUnimportedOutcome(
+            "a file",
+            verdict,
+            "its home may have resumed without it, and the unreachable group=%d could still apply a part"
+                .formatted(part.getGroup()));
+        return;
+      }
+    }
   }
 
   /**
@@ -465,7 +524,7 @@ final class LostDecisions {
       absentParts.remove(branchId);
       if (parts.containsKey(group)
           && !recordedPartTimestamps.contains(winner.getCommitTimestamp())) {
-        if (supersededParts.containsPart(winner)) {
+        if (supersededParts.containsPart(winner) || earlierAcceptances.mayHaveMissed(winner)) {
           absentParts.put(
               branchId,
               winner.toBuilder().setPart(describePart(group, parts.get(group)).getPart()).build());

@@ -66,6 +66,11 @@ final class MissingEffects {
       return "an absent report may already name its effects in group=%d as missing"
           .formatted(group);
     }
+    if (lost.supersededParts.isCommitSuperseded(part.getDecision())
+        || lost.earlierAcceptances.mayHaveMissed(part)) {
+      return "its effects in group=%d are not applied, because a new decision may have replaced them after an earlier restore"
+          .formatted(group);
+    }
     return lost.supersededParts.containsPart(part)
         ? describeEarlierLoss(group)
         : "no holder has its effects in group=" + group;
@@ -104,7 +109,7 @@ final class MissingEffects {
     return decisions;
   }
 
-  private static String describeUnknownPart(int partGroup) {
+  static String describeUnknownPart(int partGroup) {
     return "no holder has all of its parts, so it may have had effects in group=" + partGroup;
   }
 

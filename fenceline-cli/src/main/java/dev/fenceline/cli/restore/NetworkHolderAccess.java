@@ -32,6 +32,7 @@ import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.RestoreResumption;
+import dev.fenceline.protocol.wire.RestoreStart;
 import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.transport.NettyNode;
 import java.io.IOException;
@@ -125,6 +126,11 @@ final class NetworkHolderAccess implements HolderAccess, AutoCloseable {
   @Override
   public void publishRestore(int group, Restore restore) throws IOException {
     adoptChanges(RestorePublisher.publishRestore(directory, group, restore, timeout));
+  }
+
+  @Override
+  public void publishImportStart(RestoreStart start) throws IOException {
+    adoptChanges(RestorePublisher.publishImportStart(directory, start, timeout));
   }
 
   @Override

@@ -8,7 +8,6 @@ import dev.fenceline.protocol.wire.AttemptSettlement;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.InspectedReservation;
 import dev.fenceline.protocol.wire.Receipt;
-import dev.fenceline.protocol.wire.RestoreInspection;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
@@ -41,16 +40,9 @@ final class ReservationVerdicts {
    */
   List<AttemptSettlement> listSettlements() throws IOException {
     List<AttemptSettlement> settlements = new ArrayList<>();
-    RestoreInspection.Builder request =
-        RestoreInspection.newBuilder().setHomeGroup(group).setListsReservations(true);
-    List<InspectedReservation> page;
-    do {
-      page = session.inspectGroup(group, request).answer().getReservationsList();
-      for (InspectedReservation reservation : page) {
-        findSettlement(reservation).ifPresent(settlements::add);
-        request.setAfterTimestamp(reservation.getProposedTimestamp());
-      }
-    } while (!page.isEmpty());
+    for (InspectedReservation reservation : session.listReservations(group)) {
+      findSettlement(reservation).ifPresent(settlements::add);
+    }
     return settlements;
   }
 

@@ -7,6 +7,7 @@ import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreRequest;
+import dev.fenceline.protocol.wire.RestoreStart;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Collection;
@@ -41,9 +42,13 @@ final class RestoreAcceptance {
       new MissingEffects(session, group, report).reportMissingParts(lost, otherHeads);
       return false;
     }
+    RestoreStart importStart = RestoreSession.createImportStart(restored.receipt());
+    session.checkImportOrder(importStart, otherHeads);
     report.lostReceipts.addRestore(restored.getRestore().getRestartEpoch());
     publishSurveyedCuts(otherHeads.values());
     signAndAnnounce(otherHeads.keySet());
+    session.access.publishImportStart(importStart);
+    session.checkImportOrder(importStart, otherHeads);
     progress.println("Importing the lost decisions...");
     new LossImport(session, restored, report, otherHeads).runImport(lost);
     return true;

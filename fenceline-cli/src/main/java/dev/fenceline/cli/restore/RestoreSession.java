@@ -9,15 +9,18 @@ import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.AcceptedRestore;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.InspectedReservation;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.protocol.wire.RestoreInspection;
 import dev.fenceline.protocol.wire.RestoreRequest;
+import dev.fenceline.protocol.wire.RestoreStart;
 import dev.fenceline.protocol.wire.WinnerPart;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -136,6 +139,45 @@ final class RestoreSession {
                 .formatted(restore.getGroup()));
       }
     }
+  }
+
+  /**
+   * Throws if a group that is suspended in {@code otherHeads} has logged its import before {@code
+   * start}. That import may still apply parts which this acceptance's survey has not seen.
+   */
+  void checkImportOrder(RestoreStart start, Map<Integer, Receipt> otherHeads) throws IOException {
+    checkStillSuspended(otherHeads);
+    for (MembershipChange change : access.listMembershipChanges()) {
+      RestoreStart logged = change.getRestoreStart();
+      if (logged.equals(start)) {
+        return;
+      }
+      Receipt head = otherHeads.getOrDefault(logged.getGroup(), Receipt.getDefaultInstance());
+      if (head.getIsSuspended() && logged.equals(createImportStart(head))) {
+        throw new IOException(
+            "the acceptance of group=%d has started its import and has not ended; wait for it, or repeat `fenceline group accept-restore --group %1$d` if it was interrupted, and then run this command again"
+                .formatted(logged.getGroup()));
+      }
+    }
+  }
+
+  static RestoreStart createImportStart(Receipt head) {
+    return RestoreStart.newBuilder()
+        .setGroup(head.getGroup())
+        .setRestartEpoch(Restores.getRestartEpoch(head))
+        .setStartsImport(true)
+        .build();
+  }
+
+  /** Lists the reservations of {@code group}, in ascending order of their proposals. */
+  List<InspectedReservation> listReservations(int group) throws IOException {
+    List<InspectedReservation> reservations = new ArrayList<>();
+    RestoreInspection.Builder request =
+        RestoreInspection.newBuilder().setHomeGroup(group).setListsReservations(true);
+    while (reservations.addAll(inspectGroup(group, request).answer().getReservationsList())) {
+      request.setAfterTimestamp(reservations.getLast().getProposedTimestamp());
+    }
+    return reservations;
   }
 
   CompletableFuture<Certificate> submitStep(int group, RestoreRequest.Builder step) {

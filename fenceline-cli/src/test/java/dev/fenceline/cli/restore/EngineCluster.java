@@ -31,6 +31,7 @@ import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreInspection;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.RestoreResumption;
+import dev.fenceline.protocol.wire.RestoreStart;
 import dev.fenceline.protocol.wire.Result;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -259,6 +260,11 @@ final class EngineCluster implements HolderAccess {
         MembershipChanges.createRestoreChange(
                 group, restore.getRestartEpoch(), restore.getKeptSequence())
             .build());
+  }
+
+  @Override
+  public void publishImportStart(RestoreStart start) {
+    membershipChanges.add(MembershipChange.newBuilder().setRestoreStart(start).build());
   }
 
   @Override

@@ -182,9 +182,7 @@ class RandomRestoreTest {
   private void collectUndecidedParts() {
     for (Planner.Run run : planner.runs.stream().skip(firstRetainedRunIndex).toList()) {
       DecisionKey decision = run.getDecision();
-      // A backup that holds the home's vote holds its reservation, which no certificate supplies.
       if (run.certificate.isPresent()
-          && !run.attempt.isParallel()
           && readOutcome(decision).getKind() == OutcomeKind.OUTCOME_KIND_UNSPECIFIED) {
         long timestamp = Planner.parseOutcome(run.certificate.get()).getCommitTimestamp();
         cluster.groups.forEach(

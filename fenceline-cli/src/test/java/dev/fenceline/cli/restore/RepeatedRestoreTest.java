@@ -11,10 +11,13 @@ import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -25,6 +28,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
 /** An acceptance applies no effect that an earlier one has resumed without. */
 class RepeatedRestoreTest {
@@ -571,9 +576,6 @@ class RepeatedRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A repeated acceptance surveys no holder",
-      withExceptions = AssertionError.class)
   void marksTheMissingPartOfAnIgnoredHomeOnceItReturns() throws IOException {
     Planner.Run run = planner.commitEffects(1, false, Planner.createLine(0));
     restoreGroup(0);
@@ -582,9 +584,153 @@ class RepeatedRestoreTest {
     acceptRestore(0, List.of());
     cluster.isStepLost = (_, _) -> false;
 
-    RestoreSession session = new RestoreSession(cluster);
-    new RestoreAcceptance(session, session.inspectGroup(0)).repeatAcceptance();
+    Planner.Run later = planner.commitEffects(1, false, Planner.createLine(0));
+    Planner.Run reserved = planner.startDecision(1, false, List.of(List.of(Planner.createLine(0))));
+    planner.deliverMessages(message -> !message.request().hasCertifiedResults());
+    planner.commitEffects(
+        1, true, new Effect.ExpectVersion("T01/z0/other", 0), Planner.createLine(1));
+
+    assertThat(repeatAcceptance(0))
+        .containsOnlyOnce("MISSING EFFECTS")
+        .contains(run.getDecision().getName());
     assertMissing(0, run);
+    planner.resolveReservations();
+    assertApplied(0, later);
+    assertApplied(0, reserved);
+  }
+
+  @Test
+  void marksTheMissingPartOfAnIgnoredParticipantOnceItReturns() throws IOException {
+    Planner.Run run = planner.commitEffects(0, false, Planner.createLine(1));
+    restoreGroup(0);
+    restoreGroup(1);
+    acceptRestore(1, List.of());
+    acceptWithoutGroup(0, 1, planner.writeHistory(directory, List.of(run), true));
+
+    assertThat(repeatAcceptance(0)).containsOnlyOnce("MISSING EFFECTS");
+    assertMissing(1, run);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAPartOfAnIgnoredHomeMissing(boolean isReportLost) throws IOException {
+    Planner.Run run = planner.commitEffects(1, false, Planner.createLine(0));
+    List<String> files = planner.writeHistory(directory, List.of(run), true);
+    restoreGroup(0);
+    acceptWithoutGroup(0, 1, List.of());
+
+    restoreGroup(0);
+    if (isReportLost) {
+      replaceDirectory();
+      assertRequiresReport(0, files, 0);
+      cluster.ignoresUnreachable = true;
+    }
+    assertThat(acceptRestore(0, files)).hasSize(1);
+    assertMissing(0, run);
+  }
+
+  @Test
+  void appliesNoPartOfACommitThatAnUnreachableHomeHasResumedWithout() throws IOException {
+    Planner.Run run = planner.commitEffects(1, false, Planner.createLine(0));
+    restoreGroup(0);
+    restoreGroup(1);
+    acceptRestore(1, List.of());
+
+    assertThat(acceptWithoutGroup(0, 1, planner.writeHistory(directory, List.of(run), true)))
+        .contains("NOT IMPORTED");
+    assertUnapplied(0, run);
+  }
+
+  @Test
+  void importsNoSupersededCommitWhileAParticipantIsUnreachable() throws IOException {
+    Planner.Run run = planner.startDecision(0, false, List.of(List.of(Planner.createLease(1, 0))));
+    planner.deliverMessages(message -> !message.request().hasCertifiedResults());
+    restoreGroup(0);
+    acceptWithoutGroup(0, 1, List.of());
+
+    restoreGroup(0);
+    String summary = acceptWithoutGroup(0, 1, planner.writeHistory(directory, List.of(run), true));
+    planner.resolveReservations();
+    assertUnapplied(1, run);
+    assertThat(summary).contains("NOT IMPORTED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void namesALateOutcomeThatItsHomeDoesNotGetBack(int restoredGroup) throws IOException {
+    Planner.Run imported = planner.commitEffects(0, false, Planner.createLine(0));
+    Planner.Run late = planner.commitEffects(0, false, Planner.createLine(0));
+    restoreGroup(0);
+    acceptRestore(0, planner.writeHistory(directory, List.of(imported), true));
+    planner.commitEffects(0, false, Planner.createLine(0));
+
+    EngineGroup source = cluster.groups.get(restoredGroup);
+    cluster.restoreGroup(source, source.blocks.size());
+    List<String> files = planner.writeHistory(directory, planner.runs, true);
+    assertThat(cluster.acceptRestore(restoredGroup, directory, files).summary().lines())
+        .filteredOn(line -> line.contains("NOT IMPORTED"))
+        .singleElement()
+        .asString()
+        .contains(late.getDecision().getName());
+    assertUnapplied(0, late);
+  }
+
+  /** Returns the summary. */
+  private String acceptWithoutGroup(int group, int ignoredGroup, List<String> files)
+      throws IOException {
+    cluster.isStepLost = (recipient, _) -> recipient == ignoredGroup;
+    cluster.ignoresUnreachable = true;
+    EngineCluster.Acceptance acceptance = cluster.acceptRestore(group, directory, files);
+    assertThat(acceptance.hasResumed()).isTrue();
+    cluster.isStepLost = (_, _) -> false;
+    cluster.ignoresUnreachable = false;
+    return acceptance.summary();
+  }
+
+  /** Returns the output. */
+  private String repeatAcceptance(int group) throws IOException {
+    RestoreSession session = new RestoreSession(cluster);
+    RestoreSession.Inspection resumed = session.inspectGroup(group);
+    new RestoreAcceptance(session, resumed).repeatAcceptance();
+    StringWriter output = new StringWriter();
+    IgnoredGroups.markMissingParts(session, resumed, directory, new PrintWriter(output));
+    return output.toString();
+  }
+
+  /** The planner has the votes, or with {@code hasVerdict} the home's verdict from a lost block. */
+  @CartesianTest
+  void appliesNoPartOfAReleasedAttempt(
+      @Values(ints = {0, 1}) int firstGroup,
+      @Values(strings = {"0", "1", "01"}) String groupsWithFile,
+      @Values(booleans = {false, true}) boolean hasVerdict,
+      @Values(booleans = {false, true}) boolean isReportLost)
+      throws IOException {
+    Planner.Run run =
+        planner.startDecision(
+            1, true, List.of(List.of(Planner.createLine(0), Planner.createLine(1))));
+    planner.deliverMessages(message -> !message.request().hasCertifiedResults());
+    int keptSequence = cluster.groups.get(1).blocks.size();
+    if (hasVerdict) {
+      run.certificate = Optional.empty();
+      planner.deliverMessages(_ -> true);
+    }
+    List<String> history = planner.writeHistory(directory, List.of(run), true);
+    for (String recipients : List.of("", groupsWithFile, "01")) {
+      restoreGroup(0);
+      cluster.restoreGroup(cluster.groups.get(1), keptSequence);
+      for (int group : List.of(firstGroup, 1 - firstGroup)) {
+        acceptRestore(group, recipients.contains(String.valueOf(group)) ? history : List.of());
+      }
+      planner.resolveReservations();
+      assertUnapplied(0, run);
+      assertUnapplied(1, run);
+      if (isReportLost) {
+        replaceDirectory();
+        cluster.ignoresUnreachable = true;
+      }
+    }
+    assertMissing(0, run);
+    assertMissing(1, run);
   }
 
   @Test
@@ -606,9 +752,6 @@ class RepeatedRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A commit counts as superseded only if its home has lost a block of it",
-      withExceptions = AssertionError.class)
   void appliesNoLateCommitWhoseHomeHasKeptItsVote() throws IOException {
     Planner.Run run =
         planner.startDecision(
@@ -693,28 +836,60 @@ class RepeatedRestoreTest {
 
   @Test
   void appliesNoPartOfACommitThatItsHomeHasResumedWithoutDuringTheSurvey() throws IOException {
-    checkOverlapWithDifferentFiles(RestoreRequest::hasAccept);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Only acceptances in one directory exclude each other",
-      withExceptions = AssertionError.class)
-  void appliesNoPartOfACommitThatItsHomeHasResumedWithoutDuringTheImport() throws IOException {
-    checkOverlapWithDifferentFiles(RestoreRequest::hasCompleteCommit);
-  }
-
-  private void checkOverlapWithDifferentFiles(Predicate<RestoreRequest> isDelayed)
-      throws IOException {
     Planner.Run run = planner.commitEffects(0, false, Planner.createLine(1));
     restoreGroup(0);
     restoreGroup(1);
     List<String> files = planner.writeHistory(directory, List.of(run), true);
-    acceptBeforeStep(isDelayed, 0, List.of());
+    acceptBeforeStep(RestoreRequest::hasAccept, 0, List.of());
 
     assertThatIOException().isThrownBy(() -> acceptRestore(1, files));
     acceptRestore(1, files);
     assertUnapplied(1, run);
+  }
+
+  @Test
+  void resumesNoHomeDuringTheImportOfAParticipant() throws IOException {
+    Planner.Run run = planner.commitEffects(0, false, Planner.createLine(1));
+    restoreGroup(0);
+    restoreGroup(1);
+    cluster.isStepLost =
+        (_, step) -> {
+          if (step.hasCompleteCommit()) {
+            assertThatIOException()
+                .isThrownBy(() -> acceptRestore(0, List.of()))
+                .withMessageContaining("group=1 has started its import");
+          }
+          return false;
+        };
+
+    acceptRestore(1, planner.writeHistory(directory, List.of(run), true));
+    acceptRestore(0, List.of());
+    assertApplied(1, run);
+    assertThat(cluster.groups.get(0).readOutcome(run.getDecision()).getKind())
+        .isEqualTo(OutcomeKind.COMMITTED);
+  }
+
+  /**
+   * Both acceptances pass the first check, and the one that logs its import first is interrupted.
+   */
+  @Test
+  void endsOverlappingImportsInTheOrderOfTheLog() throws IOException {
+    restoreGroup(0);
+    restoreGroup(1);
+    cluster.isStepLost =
+        (group, step) -> {
+          if (group == 0 && step.hasAccept()) {
+            assertThatIOException().isThrownBy(() -> acceptRestore(1, List.of()));
+          }
+          return group == 1 && step.hasRecordHeads();
+        };
+    assertThatIOException()
+        .isThrownBy(() -> acceptRestore(0, List.of()))
+        .withMessageContaining("group=1 has started its import");
+
+    cluster.isStepLost = (_, _) -> false;
+    acceptRestore(1, List.of());
+    acceptRestore(0, List.of());
   }
 
   /**
@@ -758,9 +933,6 @@ class RepeatedRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No report of an earlier release is required for a running group",
-      withExceptions = AssertionError.class)
   void keepsAnUnnamedPartMissingWithoutTheEarlierReportOfItsHome() throws IOException {
     Planner.Run run = planner.commitEffects(0, false, Planner.createLine(1), Planner.createLine(2));
     restoreGroup(0);
@@ -776,9 +948,6 @@ class RepeatedRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A report of an earlier release counts even if it precedes the commit",
-      withExceptions = AssertionError.class)
   void importsAPartThatFollowsTheAcceptanceOfAnEarlierRelease() throws IOException {
     restoreGroup(1);
     acceptRestore(1, List.of());
@@ -796,9 +965,6 @@ class RepeatedRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A mark disables a reservation only in a restored group",
-      withExceptions = AssertionError.class)
   void appliesNoSupersededCommitInAnIgnoredParticipant() throws IOException {
     Planner.Run run = planner.startDecision(0, false, List.of(List.of(Planner.createLease(1, 0))));
     planner.deliverMessages(message -> !message.request().hasCertifiedResults());

@@ -319,7 +319,7 @@ class RestoreIT {
             "--history",
             writeHistory(original, effect),
             writeHistory(reconstructed, effect));
-    assertThat(check.output())
+    assertThat(check.getOutput())
         .contains("P2", "P6")
         .doesNotContain("outcome other than", "two outcomes");
   }

@@ -117,9 +117,11 @@ public final class MembershipChanges {
           "accept the restore of group %d in epoch %d"
               .formatted(change.getRestore().getGroup(), change.getRestore().getRestartEpoch());
       case RESTORE_START ->
-          "start the restore of group %d in epoch %d"
+          "start the %s of group %d in epoch %d"
               .formatted(
-                  change.getRestoreStart().getGroup(), change.getRestoreStart().getRestartEpoch());
+                  change.getRestoreStart().getStartsImport() ? "import" : "restore",
+                  change.getRestoreStart().getGroup(),
+                  change.getRestoreStart().getRestartEpoch());
       case RESTORE_RESUMPTION ->
           "resume group %d after its restore in epoch %d"
               .formatted(
