@@ -24,3 +24,6 @@ Valid ones were ordered, so each follower verified up to 1,024 in a block. Water
 **Still open.** A faulty member of another group can send its own group's old proofs to the leader, which orders them all: `limitsTheProofsOfAnotherGroupsMemberInABlock` is expected to fail.
 The same limit would drop an honest leader's verdicts after any short stall, because their sender gets no acknowledgement and so cannot stay below it.
 Queuing the excess and taking 32 in each block was rejected on paper. An honest leader sends one proof for each of its blocks, so its queue would overflow in any group whose blocks take 32 times as long, as on slow disks. The leader would also still verify each proof on arrival.
+
+A limit of 32 queued proofs for each such sender was tried. The expected failure then passes, as does the rest of its class. It was not merged: it drops honest verdicts during a stall,
+which each cost 500 ms and a `Resolve`, and that was not measured under load. The leader still verified every proof.

@@ -23,6 +23,8 @@ a second through a gateway. None of those failed. All shared 10 cores of a machi
 The last case stays slow, and deposes leaders. A page costs the same units whether or not it is cached, so a lower limit would also
 refuse the blocks of a saturated group. Pacing at admission would not shorten the single block that causes the change. Neither was built.
 `SharedCostTest.loadsAtMostASecondOfPagesForOneSenderInABlock` is expected to fail: one block loads 6,912 pages. It shows the cause, and no leader change.
+Tripling a page's cost was tried, and passes that test. It was not merged: it cuts every sender's lease effects in a block from about 9,800 to 3,800, also when their pages are cached,
+and that many loads still take about a second at `page_load_rate`, well above the leader timeout.
 
 ## Fixes
 

@@ -24,3 +24,7 @@ No flush rewrote the manifest. Merging all tables at once took 21 s. A backup of
 
 **Still open.** The blob files remain, and their memory is outside the replica's budget: `boundsTheBlobFilesOfSmallFlushes` is expected to fail. Storing a small flush's values in its table was not built.
 Compactions would then rewrite results, and nothing limits a compaction's tables to the free space.
+Keeping results below 64 KiB in tables was tried, and passes that test. It was not merged: compactions would rewrite most results of a lightly loaded group, and larger blocks still leave a file for each flush.
+
+**An attempt to limit compactions.** RocksDB's `SstFileManager` was given the free space at each flush, so that it defers a compaction that does not fit. With 4 MiB free and 11 MB of tables whose rows were all deleted,
+the compaction never ran, since it is judged by its input. The store's 36th flush had not finished after 40 s. That replaces an exit with a hang and keeps pruning from freeing space, so it was not merged.

@@ -44,3 +44,4 @@ It passed 4 of 4 runs on the fixed code: one on `bbbead5b`, and 3 on `8c877bd7`.
 ## One unexplained run
 
 In the first run of known/12's first copy, no member became ready within 90 s, before any step of the scenario. The machine's load average was about 130, and no logs were kept. Later runs started normally.
+A reading of the recovery code found no state that a replica cannot leave: it repeats its probes every 3 ticks, and a connection's setup ends after 20 s of silence.

@@ -47,6 +47,9 @@ public interface Application {
   /** Takes the next block's requests. The payload is empty if none is pending. */
   Content createContent(long epoch);
 
+  /** Returns the content of a block without requests. The pending ones stay pending. */
+  Content createEmptyContent();
+
   /**
    * Validates a block independently of the replicated state.
    *

@@ -135,6 +135,13 @@ final class NodeContext {
     return holdsForMostPeers(peer -> peer.hasSkewedClock);
   }
 
+  /** Returns whether a peer's clock is skewed, and fewer than 4 agree with this replica's. */
+  boolean lacksQuorumOfClocks() {
+    List<Peer> heardPeers = listHeardPeers();
+    long skewedCount = heardPeers.stream().filter(peer -> peer.hasSkewedClock).count();
+    return skewedCount > 0 && heardPeers.size() - skewedCount < Quorums.QUORUM - 1;
+  }
+
   /** Returns whether it refuses most leaders' blocks, because of its clock or its links. */
   boolean receivesUntimelyStatuses() {
     return holdsForMostPeers(peer -> peer.hasUntimelyStatus);

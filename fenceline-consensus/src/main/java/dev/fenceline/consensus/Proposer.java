@@ -195,7 +195,11 @@ final class Proposer {
             .limit(Quorums.QUORUM)
             .toList();
     if (justification.size() == Quorums.QUORUM && !isStopped) {
-      sendRound(context.application.createContent(context.getEpoch()));
+      // Each failed epoch's block stays in every log until the group commits again.
+      sendRound(
+          context.lacksQuorumOfClocks()
+              ? context.application.createEmptyContent()
+              : context.application.createContent(context.getEpoch()));
     }
   }
 

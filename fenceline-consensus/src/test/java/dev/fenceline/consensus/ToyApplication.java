@@ -111,6 +111,11 @@ final class ToyApplication implements Application {
   }
 
   @Override
+  public Content createEmptyContent() {
+    return new ToyContent(List.of(), replica.group.attachmentPadding);
+  }
+
+  @Override
   public Validation validateBlock(Block block, List<ByteString> attachments, boolean isTrusted) {
     validationCount++;
     ToyContent content =

@@ -49,6 +49,14 @@ final class ConsensusListener implements Application {
   }
 
   @Override
+  public Content createEmptyContent() {
+    services.synchronizeEpoch();
+    services.configService.synchronizeConfig();
+    return RequestPool.createEmptyContent(
+        services.configService.getBlockConfig(), services.restoreStatus.getRestartEpoch());
+  }
+
+  @Override
   public Validation validateBlock(
       Block block, @Nullable List<ByteString> attachments, boolean isTrusted) {
     services.configService.synchronizeConfig();

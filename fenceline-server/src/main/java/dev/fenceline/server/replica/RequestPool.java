@@ -193,13 +193,7 @@ final class RequestPool {
   BlockContent takeContent(@Nullable GroupConfig config, long restartEpoch) {
     hasUrgentBatch = false;
     nextFlushDelayNanos = 0;
-    BlockPayload.Builder payload =
-        BlockPayload.newBuilder()
-            .setRulesVersion(RulesVersion.CURRENT.getCode())
-            .setRestartEpoch(restartEpoch);
-    if (config != null) {
-      payload.setConfig(config);
-    }
+    BlockPayload.Builder payload = startPayload(config, restartEpoch);
     List<ParsedBatch> batches = new ArrayList<>();
     List<byte[]> parts = new ArrayList<>();
     BlockSize size = new BlockSize();
@@ -224,6 +218,28 @@ final class RequestPool {
         config,
         RulesVersion.CURRENT,
         restartEpoch);
+  }
+
+  static BlockContent createEmptyContent(@Nullable GroupConfig config, long restartEpoch) {
+    return new BlockContent(
+        startPayload(config, restartEpoch).build().toByteString(),
+        List::of,
+        List.of(),
+        config,
+        RulesVersion.CURRENT,
+        restartEpoch);
+  }
+
+  private static BlockPayload.Builder startPayload(
+      @Nullable GroupConfig config, long restartEpoch) {
+    BlockPayload.Builder payload =
+        BlockPayload.newBuilder()
+            .setRulesVersion(RulesVersion.CURRENT.getCode())
+            .setRestartEpoch(restartEpoch);
+    if (config != null) {
+      payload.setConfig(config);
+    }
+    return payload;
   }
 
   int countQueuedProofs(Principal source) {
