@@ -1,0 +1,39 @@
+package dev.fenceline.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.protocol.effect.Effect;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+final class SlowDiskScenarioTest {
+  /** The two rounds of one attempt need 8 s. */
+  @Test
+  @ExpectedToFail(
+      value = "Each decision starts with the shortest lifetime and timestamp window",
+      withExceptions = AssertionError.class)
+  void commitsAcrossGroupsWithinAMinuteWhileEachSyncTakes2Seconds() {
+    Scenario scenario = new Scenario(ClusterPlan.createDefault(2));
+    for (int group = 0; group < 2; group++) {
+      for (ReplicaNode replica : scenario.cluster.listReplicas(group)) {
+        replica.addSyncDelay(Duration.ofSeconds(2).toNanos());
+      }
+    }
+    Branch branch =
+        Branch.of(
+            new Effect.ExternalCommand(Scenario.getBerth(0), "clear"),
+            new Effect.ExternalCommand(Scenario.getBerth(1), "clear"));
+    // The groups adapt their timeouts during this decision.
+    CompletableFuture<Outcome> first = scenario.startCommit(0, "first", branch);
+    scenario.cluster.runUntil(Duration.ofMinutes(6), "the first call completes", first::isDone);
+
+    CompletableFuture<Outcome> second = scenario.startCommit(0, "second", branch);
+    scenario.cluster.runFor(Duration.ofMinutes(1));
+
+    assertThat(second).isCompletedWithValueMatching(Outcome.Committed.class::isInstance);
+  }
+}
