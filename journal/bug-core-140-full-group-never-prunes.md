@@ -14,4 +14,4 @@ The tester's script passed too, with a retention of 240 s: commits resumed 251 s
 
 **Cost.** An idle, nearly full group stores about 585 blocks a day at the defaults, and their time reports.
 
-**Limit.** Below an eighth of `min_free_disk_bytes` and 128 MiB, a replica requests no block, since a failed write would stop it. Such a group needs more space.
+**Limit.** Below an eighth of `min_free_disk_bytes` and 128 MiB, a replica requests no block, since a failed write would stop it. Such a group needs more space: `prunesWithoutRequestsBelowAnEighthOfTheReserve` is expected to fail.

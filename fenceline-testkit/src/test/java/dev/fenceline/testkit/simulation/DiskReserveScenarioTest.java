@@ -68,6 +68,14 @@ final class DiskReserveScenarioTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The blocks that pruning needs could fill the disk, which would stop the replica",
+      withExceptions = AssertionError.class)
+  void prunesWithoutRequestsBelowAnEighthOfTheReserve() {
+    prunesWithoutRequestsWhileTheDisksAreNearlyFull(RESERVE_BYTES / 8 - 1);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {RESERVE_BYTES, RESERVE_BYTES / 8 - 1})
   void ordersNoBlockForPruningWithAmpleOrAlmostNoSpace(int freeBytes) {
