@@ -7,6 +7,6 @@ Histories with the certificates from before and after the restore also violated 
 
 **Fix.** In a restored group, such a commit is compared by its branch and timestamp.
 
-**Test.** The step `checkReconstructedOutcome` of `RestoreIT`, which requires `check` to exit with 0.
+**Test.** The step `checkReconstructedOutcome` of `RestoreIT`. That cluster has 2 missing parts, so `check` must report exactly those, and pass P2 to P6.
 
 **Cost.** None.

@@ -13,4 +13,4 @@ Found by a model that read the fix of [ops/101](bug-ops-101-three-groups-drop-su
 **Cost.** The commit timestamp does not cover the proposal of a voter without a winning part. If such a vote is lost and the timestamp is not above the backup's,
 a later acceptance beside a suspended home can name a part as missing instead of applying it. The report still grows with the whole cluster's format 2 commits since the backup.
 
-**Open.** `ImportLimitsTest.importsAPartBelowTheBackupOfAVoterWithoutAPart` shows the missing part, and is expected to fail. With an earlier backup of the voter, the part is imported.
+**Second fix.** For a voter without a part, the bound is lower by `max_attempt_lifetime_ms` and `clock_tolerance_ms`, 32 s by default. `ImportLimitsTest.importsAPartBelowTheBackupOfAVoterWithoutAPart` shows it.

@@ -78,8 +78,8 @@ final class GroupRestart {
     return backup.certifiedSequence();
   }
 
-  /** Checks the restart, and durably records its epoch so that {@code replicas} never reuse it. */
-  long claimEpoch(ClusterDirectory directory, BackupManifest backup, List<Principal> replicas)
+  /** Checks the restart, and returns its epoch. */
+  long selectEpoch(ClusterDirectory directory, BackupManifest backup, List<Principal> replicas)
       throws IOException {
     checkGroupIsStopped(directory.getConfig(), backup.group());
     long nowMs = System.currentTimeMillis();
@@ -107,15 +107,28 @@ final class GroupRestart {
               .formatted(epoch, keyEpoch, Instant.ofEpochMilli(keyEpoch)));
     }
     for (Principal replica : replicas) {
-      Path file = RestartMarker.getClaimPath(directory.getDataRoot(), replica);
-      if (RestartMarker.readClaimedEpoch(file) >= epoch) {
-        throw new IOException(
-            "%s was already restored with epoch=%d or later; restore all 7 replicas again with a new epoch"
-                .formatted(replica, epoch));
-      }
-      DurableFiles.replaceFile(file, Long.toString(epoch).getBytes(StandardCharsets.UTF_8));
+      checkUnclaimed(directory, replica, epoch);
     }
     return epoch;
+  }
+
+  /** Durably records {@code epoch}, so that {@code replica} never reuses it. */
+  static void claimEpoch(ClusterDirectory directory, Principal replica, long epoch)
+      throws IOException {
+    checkUnclaimed(directory, replica, epoch);
+    DurableFiles.replaceFile(
+        RestartMarker.getClaimPath(directory.getDataRoot(), replica),
+        Long.toString(epoch).getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static void checkUnclaimed(ClusterDirectory directory, Principal replica, long epoch)
+      throws IOException {
+    Path file = RestartMarker.getClaimPath(directory.getDataRoot(), replica);
+    if (RestartMarker.readClaimedEpoch(file) >= epoch) {
+      throw new IOException(
+          "%s was already restored with epoch=%d or later; restore all 7 replicas again with a new epoch"
+              .formatted(replica, epoch));
+    }
   }
 
   private static void checkGroupIsStopped(ClusterConfig config, int group) throws IOException {

@@ -66,11 +66,20 @@ public final class RestoreCommand implements Callable<Integer> {
     OptionalLong epoch =
         restart == null
             ? OptionalLong.empty()
-            : OptionalLong.of(restart.claimEpoch(directory, backup, replicas));
+            : OptionalLong.of(restart.selectEpoch(directory, backup, replicas));
     for (Principal replica : replicas) {
       try (DataDirectory data = openData(directory, replica)) {
         Backups.restoreBackup(
-            input, backup, data, epoch, restart == null || restart.keepsPreparedBlocks);
+            input,
+            backup,
+            data,
+            epoch,
+            restart == null || restart.keepsPreparedBlocks,
+            () -> {
+              if (epoch.isPresent()) {
+                GroupRestart.claimEpoch(directory, replica, epoch.getAsLong());
+              }
+            });
       }
       spec.commandLine()
           .getOut()

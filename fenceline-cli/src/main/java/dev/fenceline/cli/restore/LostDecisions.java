@@ -2,6 +2,7 @@ package dev.fenceline.cli.restore;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
@@ -35,6 +36,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -241,9 +243,16 @@ final class LostDecisions {
    */
   void addVerdict(String holder, Verdict verdict, long homeRestartEpoch) {
     DecisionOutcome outcome = verdict.getOutcome();
+    // A group without a part can vote until the attempt expires, long after the commit timestamp.
+    long maxVoteDelayMs =
+        mayHavePart(verdict)
+            ? 0
+            : config.getSetting(Setting.MAX_ATTEMPT_LIFETIME_MS)
+                + config.getSetting(Setting.CLOCK_TOLERANCE_MS);
     if (!isHome(verdict.getDecision())
         && outcome.getIsVoted()
-        && outcome.getCommitTimestamp() > keptTimestamp) {
+        && outcome.getCommitTimestamp() + TimeUnit.MILLISECONDS.toMicros(maxVoteDelayMs)
+            > keptTimestamp) {
       report.addVotedCommit(Restores.describeCommit(verdict), homeRestartEpoch);
     }
     addSavedVerdict(holder, verdict);

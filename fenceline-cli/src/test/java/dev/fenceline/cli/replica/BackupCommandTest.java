@@ -19,6 +19,7 @@ import dev.fenceline.server.storage.StateStore;
 import dev.fenceline.server.storage.log.FileLog;
 import dev.fenceline.server.storage.rocks.RocksStateStore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -89,6 +90,31 @@ class BackupCommandTest {
             "--accept-loss-after=0");
 
     assertThat(result.errors()).contains("of the group's last key replacement");
+  }
+
+  @Test
+  void claimsNoRestartEpochForADamagedBackup() throws IOException {
+    writeState(0, StoredHistory.COMPLETE);
+    runBackup().getOutput();
+    Path unlistedFile = Files.createFile(root.resolve("backup/state/unlisted"));
+    Path claim = root.resolve("cluster/data/replica-0-2.restart-epoch");
+    long epoch = System.currentTimeMillis();
+    Object[] arguments = {
+      "restore",
+      "--directory=" + root.resolve("cluster"),
+      "--group=0",
+      "--index=2",
+      "--input=" + root.resolve("backup"),
+      "--restart-group",
+      "--accept-loss-after=0",
+      "--epoch=" + epoch
+    };
+
+    assertThat(runCommand(arguments).errors()).contains("is damaged");
+    assertThat(claim).doesNotExist();
+    Files.delete(unlistedFile);
+    runCommand(arguments).getOutput();
+    assertThat(claim).hasContent(String.valueOf(epoch));
   }
 
   private CommandResult runBackup() {

@@ -19,6 +19,8 @@ import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
@@ -205,9 +207,25 @@ final class EngineCluster implements HolderAccess {
       JsonNode fields = mapper.readTree(line);
       if (fields.path("type").asText().equals("missing_effects")) {
         missingNames.add(fields.path("name").asText());
+      } else if (fields.path("type").asText().equals("unimported_outcome")) {
+        assertHomeLacksOutcome(fields);
       }
     }
     return new Acceptance(hasResumed, summary.toString(), missingNames);
+  }
+
+  private void assertHomeLacksOutcome(JsonNode line) {
+    DecisionKey decision =
+        DecisionKey.newBuilder()
+            .setHome(line.path("home").asText())
+            .setDate(line.path("date").asLong())
+            .setName(line.path("name").asText())
+            .build();
+    DecisionOutcome outcome = groups.get(config.getGroup(decision.getHome())).readOutcome(decision);
+    assertThat(List.of(outcome.getKind().name(), outcome.getCommitTimestamp()))
+        .as("%s", line)
+        .isNotEqualTo(
+            List.of(line.path("outcome").asText(), line.path("commit_timestamp").asLong()));
   }
 
   @Override

@@ -40,9 +40,6 @@ class ImportLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A report lists only the voted commits above the timestamp of its backup",
-      withExceptions = AssertionError.class)
   void importsAPartBelowTheBackupOfAVoterWithoutAPart() throws IOException {
     assertThat(importAfterALostVote(/* keptSequence= */ 1)).isEmpty();
   }

@@ -306,10 +306,13 @@ class RestoreIT {
     commitTransfers(4);
     assertHealthy();
     recordLostCertificateAfterResumption(withheld);
-    checkReconstructedOutcome(remote, createCommand(1, "first"));
+    checkReconstructedOutcome(
+        remote, createCommand(1, "first"), List.of(certified, (Outcome.Committed) reversal));
   }
 
-  private void checkReconstructedOutcome(Outcome.Committed original, Effect effect)
+  /** The missing parts of {@code incompleteCommits} must be the only violations. */
+  private void checkReconstructedOutcome(
+      Outcome.Committed original, Effect effect, List<Outcome.Committed> incompleteCommits)
       throws IOException {
     var reconstructed =
         (Outcome.Committed) client.readOutcome(original.decision()).join().orElseThrow();
@@ -319,9 +322,15 @@ class RestoreIT {
             "--history",
             writeHistory(original, effect),
             writeHistory(reconstructed, effect));
-    assertThat(check.getOutput())
-        .contains("P2", "P6")
-        .doesNotContain("outcome other than", "two outcomes");
+    assertThat(check.output().lines()).filteredOn(line -> line.matches("P[2-6] .*: ok")).hasSize(5);
+    assertThat(check.output())
+        .containsOnlyOnce("VIOLATED")
+        .contains("VIOLATED, count=" + incompleteCommits.size() + "\n");
+    for (Outcome.Committed commit : incompleteCommits) {
+      assertThat(check.output())
+          .contains(
+              "commit_timestamp=" + commit.commitTimestamp() + ", which group=0 has not applied");
+    }
   }
 
   /** Group 1 now refuses the new blocks of that history, although no loss is accepted. */

@@ -41,6 +41,11 @@ import java.util.TreeSet;
  * replica starts on it, and its log is marked as having lost records, so no replica votes from it.
  */
 public final class Backups {
+  /** An exception cancels the restore. */
+  public interface VerificationListener {
+    void onCopyVerified() throws IOException;
+  }
+
   private static final int MAX_CAPTURE_ATTEMPTS = 20;
   private static final String STAGING_DIRECTORY = "staging";
 
@@ -146,6 +151,18 @@ public final class Backups {
       OptionalLong restartEpoch,
       boolean keepsPreparedBlocks)
       throws IOException {
+    restoreBackup(input, manifest, data, restartEpoch, keepsPreparedBlocks, () -> {});
+  }
+
+  /** The same, and calls {@code listener} before the verified copy becomes the replica's data. */
+  public static void restoreBackup(
+      Path input,
+      BackupManifest manifest,
+      DataDirectory data,
+      OptionalLong restartEpoch,
+      boolean keepsPreparedBlocks,
+      VerificationListener listener)
+      throws IOException {
     checkEmpty(data);
     data.markUsed();
     Path staging = data.getPath().resolve(STAGING_DIRECTORY);
@@ -156,6 +173,7 @@ public final class Backups {
       if (!keepsPreparedBlocks) {
         PreparedBlocks.removeCertificates(staging.resolve(DataDirectory.LOG_DIRECTORY));
       }
+      listener.onCopyVerified();
       RestartMarker.writeEpoch(data, restartEpoch.orElse(0));
       Files.move(staging.resolve(DataDirectory.STATE_DIRECTORY), data.getStatePath());
       DurableFiles.renameFile(staging.resolve(DataDirectory.LOG_DIRECTORY), data.getLogPath());
