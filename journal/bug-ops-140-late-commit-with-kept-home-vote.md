@@ -8,7 +8,7 @@ If only the participant gets the file, `LossSurvey.addCertificate` has the runni
 
 The engine also ignored a mark on a home's own reservation, because the resumption settles it between the end of the suspension and the record of its timestamp.
 
-**Fix.** A report lists the backup's reservations. `LossSurvey.mayBeReleased` takes a commit by votes for released unless the reports show that its home had it after each resumption that lost a vote or the verdict.
+**Fix.** A report lists the backup's reservations. `ResumedHistories.mayBeReleased` takes a commit by votes for released unless the reports show that its home had it after each resumption that lost a vote or the verdict.
 The home's import, a participant's import and the completion in a running home all ask it. A mark disables the reservations that exist when it arrives.
 
 **Test.** `RepeatedRestoreTest.appliesNoLateCommitWhoseHomeHasKeptItsVote` and `appliesNoPartOfAReleasedAttempt`. The oracle of `RandomRestoreTest` no longer exempts commits by votes.

@@ -77,8 +77,21 @@ final class Settlements {
       if (verdict.hasOutcome()) {
         settleDecision(decisionId, identifyAttempt(decisionId, verdict.getOutcome()), owner);
       } else {
+        checkReleaseAllowed(decisionId, verdict);
         releaseAttempt(decisionId, verdict, owner);
       }
+    }
+  }
+
+  /**
+   * A lost block's watermark can have let the home prune a commit that the backup still reserves.
+   * The acceptance finds that verdict in the home's blocks.
+   */
+  private void checkReleaseAllowed(RowKey decisionId, Verdict verdict) throws RefusalException {
+    if (verdict.getRelease().getReason() == ReleaseReason.OUT_OF_RETENTION
+        && state.rules.isAtLeast(RulesVersion.V3)
+        && state.reservations.findAttempt(decisionId, verdict.getAttemptId()) != null) {
+      state.restores.checkNotSuspended();
     }
   }
 

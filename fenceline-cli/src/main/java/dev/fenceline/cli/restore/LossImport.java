@@ -140,15 +140,20 @@ final class LossImport {
     flushSteps();
   }
 
-  /** Commits the incomplete parts and the reserved winners before them, in commit order. */
+  /**
+   * Commits the incomplete parts, the expired winners, and the reserved winners before them, in
+   * commit order.
+   */
   private void completeCommits(LostDecisions lost) throws IOException {
     Collection<Applied> parts = lost.listIncompleteParts();
     Queue<AttemptSettlement> winners =
         new PriorityQueue<>(
             Comparator.comparingLong(winner -> winner.getOutcome().getCommitTimestamp()));
-    if (!parts.isEmpty()) {
+    var expiredCommits = lost.expiredReservations.getCommitsByAttemptId();
+    if (!parts.isEmpty() || !expiredCommits.isEmpty()) {
       for (AttemptSettlement settlement :
-          new ReservationVerdicts(session, restored.getGroup(), otherHeads).listSettlements()) {
+          new ReservationVerdicts(session, restored.getGroup(), otherHeads, expiredCommits)
+              .listSettlements()) {
         if (mayCommitPart(settlement)) {
           winners.add(settlement);
         } else {
@@ -167,6 +172,15 @@ final class LossImport {
       } else {
         completeCommit(part);
       }
+    }
+    long maxExpiredTimestamp =
+        expiredCommits.values().stream()
+            .mapToLong(DecisionOutcome::getCommitTimestamp)
+            .max()
+            .orElse(0);
+    while (!winners.isEmpty()
+        && winners.element().getOutcome().getCommitTimestamp() <= maxExpiredTimestamp) {
+      settleAttempt(winners.remove());
     }
   }
 

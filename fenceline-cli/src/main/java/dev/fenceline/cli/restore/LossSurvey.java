@@ -12,11 +12,8 @@ import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.GroupConfigs;
 import dev.fenceline.protocol.restore.Restores;
-import dev.fenceline.protocol.wire.AcceptedRestore;
 import dev.fenceline.protocol.wire.Certificate;
-import dev.fenceline.protocol.wire.CertifiedVote;
 import dev.fenceline.protocol.wire.DecisionOutcome;
-import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.PartReference;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Restore;
@@ -29,7 +26,6 @@ import dev.fenceline.protocol.wire.WinnerPart;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,7 +34,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Asks every holder what it has of the blocks that a suspended group has lost. */
@@ -55,6 +50,7 @@ public final class LossSurvey {
   private final LossReport report;
   private final LostDecisions lost;
   private final UnimportedOutcomes unimportedOutcomes;
+  private final ResumedHistories resumedHistories;
   private final RestoreLineage lineage;
 
   /** The receipt of an inspection of each other group that has answered. */
@@ -81,6 +77,7 @@ public final class LossSurvey {
             .reduce(progress.getKeptTimestamp(), Math::min);
     unimportedOutcomes = new UnimportedOutcomes(session, report);
     lost = new LostDecisions(session.config, restored.receipt(), restored.answer(), report);
+    resumedHistories = new ResumedHistories(session, lost, this::getHead);
   }
 
   /** Prints what survives of the loss of a suspended group. It needs the operator's keys. */
@@ -115,6 +112,7 @@ public final class LossSurvey {
    */
   LostDecisions collectLoss(CertificateFiles files, boolean voidsLostBlocks) throws IOException {
     lostVotes = voidsLostBlocks ? new LostVotes(session, restored, report) : null;
+    lost.expiredReservations.readReservations(session, restored);
     searchLedger();
     reportWithdrawnShards(restored);
     completeAttempts(
@@ -141,7 +139,7 @@ public final class LossSurvey {
         restored.getRestore().getKeptSequence(),
         lossTimestamp,
         lost::addImportedResult);
-    lost.removeReplacedOutcomes(findResumedEpoch(group));
+    lost.removeReplacedOutcomes(resumedHistories.findResumedEpoch(group));
     completeBranches();
     lost.addAbsentParts(otherHeads::containsKey);
     checkDoubtfulReservations(lost.supersedeDoubtfulParts());
@@ -373,6 +371,7 @@ public final class LossSurvey {
   }
 
   private void addVerdict(String holder, Verdict verdict) {
+    lost.expiredReservations.addOutcome(verdict.getOutcome());
     Receipt head = getHead(getHomeGroup(verdict));
     lost.addVerdict(holder, verdict, head.getIsSuspended() ? 0 : Restores.getRestartEpoch(head));
   }
@@ -401,152 +400,7 @@ public final class LossSurvey {
     if (scannedGroups.contains(homeGroup) && !getHead(homeGroup).getIsSuspended()) {
       return lostVotes != null || !verdict.getOutcome().getIsVoted();
     }
-    DecisionOutcome outcome = verdict.getOutcome();
-    // A reconstructed outcome names no block.
-    long sequence = outcome.getSequence() == 0 ? Long.MAX_VALUE : outcome.getSequence();
-    return listLosingEpochs(homeGroup, outcome.getEpoch(), sequence).stream()
-            .anyMatch(epoch -> !lost.earlierAcceptances.hasHomeImported(homeGroup, epoch, outcome))
-        || mayBeReleased(certificate, verdict);
-  }
-
-  /**
-   * Returns whether the home may have released the attempt of a commit by votes after a restore,
-   * even if it has kept its own vote.
-   */
-  private boolean mayBeReleased(Certificate certificate, Verdict verdict) throws IOException {
-    DecisionOutcome outcome = verdict.getOutcome();
-    if (!outcome.getIsVoted() || outcome.getKind() != OutcomeKind.COMMITTED) {
-      return false;
-    }
-    int homeGroup = getHomeGroup(verdict);
-    Receipt head = getHead(homeGroup);
-    // A running home that still awaits the votes has not released the attempt in its own history.
-    long runningEpoch = head.getIsSuspended() ? 0 : Restores.getRestartEpoch(head);
-    long certifiedEpoch = Receipt.parseFrom(certificate.getProof().getReceipts(0)).getEpoch();
-    return Stream.concat(
-                lost.earlierAcceptances.listUndecidedEpochs(homeGroup, outcome).stream(),
-                listUnreportedHomeLosses(certificate, verdict).stream()
-                    .map(AcceptedRestore::getRestartEpoch))
-            .anyMatch(epoch -> epoch > certifiedEpoch && epoch != runningEpoch)
-        || listVoteReceipts(certificate).stream()
-            .anyMatch(vote -> mayBeVoided(vote, homeGroup, outcome));
-  }
-
-  /** Each has the sequence of the vote itself, which a later block may have repeated. */
-  private static List<Receipt> listVoteReceipts(Certificate certificate) throws IOException {
-    List<Receipt> receipts = new ArrayList<>();
-    for (CertifiedVote vote : certificate.getParticipantVotesList()) {
-      long sequence = Result.parseFrom(vote.getIncluded().getResult()).getVote().getSequence();
-      receipts.add(
-          Receipt.parseFrom(vote.getProof().getReceipts(0)).toBuilder()
-              .setSequence(sequence)
-              .build());
-    }
-    return receipts;
-  }
-
-  /**
-   * Returns whether a group may have resumed without its {@code vote} while the home ran. A home
-   * that has been suspended ever since has given the decision no other outcome.
-   */
-  private boolean mayBeVoided(Receipt vote, int homeGroup, DecisionOutcome outcome) {
-    EarlierAcceptances acceptances = lost.earlierAcceptances;
-    int voter = vote.getGroup();
-    return listLosingEpochs(voter, vote.getEpoch(), vote.getSequence()).stream()
-        .anyMatch(
-            epoch ->
-                !acceptances.hasImported(voter, epoch, outcome)
-                    && mayHaveRunWithout(
-                        homeGroup,
-                        Math.max(
-                            acceptances.findSuspendedEpoch(voter, epoch, homeGroup),
-                            lost.absentReports.findPrecedingEpoch(voter, epoch, homeGroup)),
-                        outcome));
-  }
-
-  /**
-   * Returns false only if the restore with {@code suspendedEpoch} follows {@code outcome}, and each
-   * resumption of the home from that restore on has imported or kept the commit.
-   */
-  private boolean mayHaveRunWithout(int homeGroup, long suspendedEpoch, DecisionOutcome outcome) {
-    return suspendedEpoch <= outcome.getEpoch()
-        || streamResumedRestores(homeGroup)
-            .map(Restore::getRestartEpoch)
-            .filter(epoch -> epoch >= suspendedEpoch)
-            .filter(
-                epoch ->
-                    lost.earlierAcceptances.findKeptRestartEpoch(homeGroup, epoch) < suspendedEpoch)
-            .anyMatch(epoch -> !lost.earlierAcceptances.hasImported(homeGroup, epoch, outcome));
-  }
-
-  /**
-   * Returns the restart epochs with which {@code restoredGroup} may have resumed without a block.
-   */
-  private List<Long> listLosingEpochs(int restoredGroup, long epoch, long sequence) {
-    return streamResumedRestores(restoredGroup)
-        .filter(restore -> Restores.isLost(restore, epoch, sequence))
-        .map(Restore::getRestartEpoch)
-        .filter(
-            restartEpoch ->
-                epoch >= lost.earlierAcceptances.findKeptRestartEpoch(restoredGroup, restartEpoch))
-        .toList();
-  }
-
-  /** Returns the last restart epoch with which {@code restoredGroup} may have resumed, or 0. */
-  private long findResumedEpoch(int restoredGroup) {
-    return streamResumedRestores(restoredGroup).mapToLong(Restore::getRestartEpoch).max().orElse(0);
-  }
-
-  private Stream<Restore> streamResumedRestores(int restoredGroup) {
-    Receipt head = getHead(restoredGroup);
-    return Stream.of(
-            session.access.listAcceptedRestores(restoredGroup),
-            head.getRestoresList(),
-            lost.earlierAcceptances.listLegacyRestores(restoredGroup),
-            lost.absentReports.listRestores(restoredGroup))
-        .flatMap(List::stream)
-        .filter(
-            restore ->
-                !head.getIsSuspended()
-                    || restore.getRestartEpoch() < Restores.getRestartEpoch(head));
-  }
-
-  /**
-   * Lists the restores without a report that have lost the outcome in {@code verdict} or one of its
-   * votes. A running home's own verdicts replace those reports.
-   */
-  private List<AcceptedRestore> listUnreportedLosses(Certificate certificate, Verdict verdict)
-      throws IOException {
-    int homeGroup = getHomeGroup(verdict);
-    if (!getHead(homeGroup).getIsSuspended()) {
-      return List.of();
-    }
-    List<AcceptedRestore> restores =
-        new ArrayList<>(listUnreportedHomeLosses(certificate, verdict));
-    for (Receipt receipt : listVoteReceipts(certificate)) {
-      restores.addAll(
-          lost.absentReports.listLosingRestores(
-              receipt.getGroup(), receipt.getEpoch(), receipt.getSequence()));
-    }
-    return restores;
-  }
-
-  /**
-   * A commit by votes names the block of the home's vote, and any later one can have its verdict.
-   */
-  private List<AcceptedRestore> listUnreportedHomeLosses(Certificate certificate, Verdict verdict)
-      throws IOException {
-    DecisionOutcome outcome = verdict.getOutcome();
-    long certifiedEpoch = Receipt.parseFrom(certificate.getProof().getReceipts(0)).getEpoch();
-    return lost
-        .absentReports
-        .listLosingRestores(getHomeGroup(verdict), outcome.getEpoch(), Long.MAX_VALUE)
-        .stream()
-        .filter(
-            restore ->
-                outcome.getSequence() > restore.getKeptSequence()
-                    || (outcome.getIsVoted() && restore.getRestartEpoch() > certifiedEpoch))
-        .toList();
+    return resumedHistories.mayBeUndecided(certificate, verdict);
   }
 
   private void addCertificate(String source, Certificate certificate) throws IOException {
@@ -572,7 +426,8 @@ public final class LossSurvey {
     int homeGroup = getHomeGroup(verdict);
     if (isLeftToHome(certificate, verdict)) {
       if (lost.reportRemoteCommit(source, verdict)) {
-        lost.addDeferredCommit(verdict.getOutcome(), listUnreportedLosses(certificate, verdict));
+        lost.addDeferredCommit(
+            verdict.getOutcome(), resumedHistories.listUnreportedLosses(certificate, verdict));
       }
       addOmittedOutcome(source, certificate, verdict);
     } else if (isSharedHistory) {
@@ -584,13 +439,14 @@ public final class LossSurvey {
       lost.addLostOutcome(source, verdict);
     }
     if (homeGroup == group) {
-      if (mayBeReleased(certificate, verdict)) {
-        lost.addReleasedCommit(verdict, listUnreportedLosses(certificate, verdict));
+      if (resumedHistories.mayBeReleased(certificate, verdict)) {
+        lost.addReleasedCommit(
+            verdict, resumedHistories.listUnreportedLosses(certificate, verdict));
       }
     } else if (certificate.getFormatVersion() == VoteCertificates.FORMAT_VERSION) {
       // Only a restore makes a home await the votes of an attempt that it has released.
       boolean isHomeRestored = Restores.getRestartEpoch(getHead(homeGroup)) > receipt.getEpoch();
-      if (!isHomeRestored || !mayBeReleased(certificate, verdict)) {
+      if (!isHomeRestored || !resumedHistories.mayBeReleased(certificate, verdict)) {
         completeAttempt(source, Restores.describeCommit(verdict));
       }
     }
@@ -607,7 +463,8 @@ public final class LossSurvey {
       return;
     }
     List<Restore> restores =
-        streamResumedRestores(homeGroup)
+        resumedHistories
+            .streamResumedRestores(homeGroup)
             .filter(
                 restore ->
                     Restores.isLost(
@@ -616,7 +473,7 @@ public final class LossSurvey {
                         outcome.getIsVoted() ? Long.MAX_VALUE : outcome.getSequence()))
             .toList();
     boolean hasLostVote =
-        listVoteReceipts(certificate).stream()
+        ResumedHistories.listVoteReceipts(certificate).stream()
             .anyMatch(
                 vote ->
                     Restores.findLoss(getHead(vote.getGroup()), vote.getEpoch(), vote.getSequence())

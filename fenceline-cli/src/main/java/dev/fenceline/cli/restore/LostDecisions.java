@@ -67,6 +67,7 @@ final class LostDecisions {
 
   final EarlierAcceptances earlierAcceptances;
   final AbsentReports absentReports = new AbsentReports();
+  final ExpiredReservations expiredReservations = new ExpiredReservations();
   final SupersededParts supersededParts;
 
   private final ClusterConfig config;

@@ -1,5 +1,6 @@
 package dev.fenceline.cli.restore;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.VoteTally;
@@ -27,8 +28,15 @@ final class ReservationVerdicts {
   private final RestoreSession session;
   private final int group;
   private final Map<Integer, Receipt> otherHeads;
+  private final Map<ByteString, DecisionOutcome> expiredCommits;
 
-  ReservationVerdicts(RestoreSession session, int group, Map<Integer, Receipt> otherHeads) {
+  /** {@code expiredCommits} has by attempt id the outcomes that their homes may have pruned. */
+  ReservationVerdicts(
+      RestoreSession session,
+      int group,
+      Map<Integer, Receipt> otherHeads,
+      Map<ByteString, DecisionOutcome> expiredCommits) {
+    this.expiredCommits = expiredCommits;
     this.session = session;
     this.group = group;
     this.otherHeads = otherHeads;
@@ -50,10 +58,7 @@ final class ReservationVerdicts {
       throws IOException {
     ParsedAttempt attempt = ParsedAttempt.parseAttempt(session.config, reservation.getAttempt());
     boolean isHome = attempt.homeGroup() == group;
-    Verdict verdict =
-        isHome
-            ? deriveVerdict(attempt, reservation)
-            : resolveAttempt(attempt.homeGroup(), attempt).getVerdict();
+    Verdict verdict = isHome ? deriveVerdict(attempt, reservation) : findRemoteVerdict(attempt);
     if (!verdict.hasOutcome() && !verdict.hasRelease()) {
       return Optional.empty();
     }
@@ -69,6 +74,13 @@ final class ReservationVerdicts {
       settlement.setOutcome(outcome);
     }
     return Optional.of(settlement.build());
+  }
+
+  private Verdict findRemoteVerdict(ParsedAttempt attempt) throws IOException {
+    DecisionOutcome commit = expiredCommits.get(attempt.id());
+    return commit == null
+        ? resolveAttempt(attempt.homeGroup(), attempt).getVerdict()
+        : Verdict.newBuilder().setOutcome(commit).build();
   }
 
   private Verdict deriveVerdict(ParsedAttempt attempt, InspectedReservation reservation)
