@@ -6,7 +6,7 @@ and the shard was started on the copy. The resource's next command was `EXECUTED
 **Cause.** Only the shard's journal records an outage. The replicas' acknowledgements revealed a copy that lacks a command, but not one that
 lacks only an outage change.
 
-**Fix.** The shard syncs the change, reads the group's certified head, and replies once the group has certified its acknowledgement of a later block.
+**Fix.** The shard syncs the change. For [a second request](bug-api-150-resent-outage-change.md) it reads the group's certified head, and replies once the group has certified its acknowledgement of a later block.
 Every copy without the change ends at or before that head, so it stops with `POSITION_ACKNOWLEDGED`. In an idle group the acknowledgement of the head is that
 later block, so `confirmPosition` now also sends one for sequence 0. The replicated state and the journal's format are unchanged.
 Storing the outages in the group would also preserve them, but needs new replicated state.

@@ -15,7 +15,6 @@ import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.LedgerReply;
 import dev.fenceline.protocol.wire.LedgerStatus;
-import dev.fenceline.protocol.wire.Outage;
 import dev.fenceline.protocol.wire.Refusal;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -172,9 +171,8 @@ final class GroupWorker {
     }
   }
 
-  /** Applies {@code outage} at once, and replies when its {@link OutageConfirmation} ends. */
-  void setOutage(Outage outage, Consumer<LedgerReply.Builder> onReply) throws IOException {
-    ledger.setOutage(outage);
+  /** Replies when the {@link OutageConfirmation} of the changes so far ends. */
+  void startOutageConfirmation(Consumer<LedgerReply.Builder> onReply) throws IOException {
     Position position = ledger.getDurableState().getPosition(group);
     var confirmation = new OutageConfirmation(Objects.requireNonNull(consumer), group);
     outageConfirmations.add(confirmation);

@@ -31,6 +31,7 @@ final class RequestAuthorizer {
                   "reason", request.getSetOutage().getReason(), 0, Limits.MAX_TEXT_BYTES);
               yield false;
             }
+            case CONFIRM_OUTAGES -> false;
             case KIND_NOT_SET -> throw new IllegalArgumentException("the request is empty");
           };
       if (!isGranted && !sender.equals(Principal.OPERATOR)) {

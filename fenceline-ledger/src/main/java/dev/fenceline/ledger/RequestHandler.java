@@ -102,7 +102,11 @@ final class RequestHandler {
           onReply.accept(
               reply.setResource(ledger.getDurableState().answerQuery(request.getResource())));
       case COMMAND -> worker.answerQuery(request.getCommand(), onReply);
-      case SET_OUTAGE -> worker.setOutage(request.getSetOutage(), onReply);
+      case SET_OUTAGE -> {
+        ledger.setOutage(request.getSetOutage());
+        onReply.accept(reply.setStatus(worker.readStatus()));
+      }
+      case CONFIRM_OUTAGES -> worker.startOutageConfirmation(onReply);
       default -> onReply.accept(reply.setStatus(worker.readStatus()));
     }
   }

@@ -186,6 +186,23 @@ final class ExternalServiceIT extends ScriptedGroupFixture {
   }
 
   @Test
+  void repeatsNoUnconfirmedOutageChangeAfterARestart() throws Exception {
+    var replaced = operator.setOutage(ACCOUNT, false, "");
+    var latest = operator.setOutage(ACCOUNT, true, "hoist fault");
+    await().atMost(TIMEOUT).until(() -> operator.readStatus(0).join().getOutagesCount() == 1);
+
+    cluster.killMember(SHARD);
+    cluster.start(List.of(SHARD));
+    changeOutage(() -> CompletableFuture.allOf(replaced, latest).exceptionally(_ -> null).join());
+
+    assertThat(readRecord().filter(line -> line.get("type").asText().equals("outage")))
+        .map(line -> line.get("is_down").asBoolean())
+        .containsExactly(false, true);
+    assertThat(latest.join().getOutagesCount()).isOne();
+    assertThatThrownBy(replaced::join).hasMessageContaining("no longer in effect");
+  }
+
+  @Test
   void repeatsNoCommandAfterItsDiskIsLost() throws Exception {
     DecisionKey earlier = commitEffect(group, new Effect.ExternalCommand(ACCOUNT, "earlier"));
     commitLine(group, 5);

@@ -231,15 +231,31 @@ public final class LedgerClient implements AutoCloseable {
     Outage.Builder outage =
         Outage.newBuilder().setResource(resource).setIsDown(isDown).setReason(reason);
     int group = getConfig().getGroup(resource);
+    LedgerRequest.Builder confirmation =
+        LedgerRequest.newBuilder().setConfirmOutages(LedgerStatusQuery.getDefaultInstance());
     return sendRequest(group, LedgerRequest.newBuilder().setSetOutage(outage))
-        .thenCompose(
-            reply ->
-                reply.getStatus().getIsOutageUnconfirmed()
-                    ? CompletableFuture.failedFuture(
-                        new IOException(
-                            "is_down=%s is in effect on the shard, but group=%d has not confirmed it, so an older copy of the shard's directory would undo it unreported. Repeat the change once the group has a quorum and `external status` shows no stream_error"
-                                .formatted(isDown, group)))
-                    : CompletableFuture.completedFuture(reply.getStatus()));
+        .thenCompose(unused -> sendRequest(group, confirmation))
+        .thenCompose(reply -> checkConfirmation(group, outage.build(), reply.getStatus()));
+  }
+
+  private static CompletableFuture<LedgerStatus> checkConfirmation(
+      int group, Outage change, LedgerStatus status) {
+    boolean isDown =
+        status.getOutagesList().stream()
+            .anyMatch(outage -> outage.getResource().equals(change.getResource()));
+    if (isDown != change.getIsDown()) {
+      return CompletableFuture.failedFuture(
+          new IOException(
+              "is_down=%s is no longer in effect: a later change has replaced it, or the shard has restarted on an older copy of its directory"
+                  .formatted(change.getIsDown())));
+    }
+    if (status.getIsOutageUnconfirmed()) {
+      return CompletableFuture.failedFuture(
+          new IOException(
+              "is_down=%s is in effect on the shard, but group=%d has not confirmed it, so an older copy of the shard's directory would undo it unreported. Repeat the change once the group has a quorum and `external status` shows no stream_error"
+                  .formatted(isDown, group)));
+    }
+    return CompletableFuture.completedFuture(status);
   }
 
   /** Returns a page that has all entries of its last sequence. */
