@@ -15,3 +15,6 @@ retry got 200 in both certificate formats, another branch 409, and a new decisio
 
 **Second step.** The first fix waited a fixed 1.5 s, and only for a launch. A call with a shorter timeout, or whose participant failed after it had acknowledged
 the launch, still ended as `UNKNOWN`. `CommitTest.returnsARecordedOutcomeWithinAShortTimeout` shows both.
+
+**Third step.** A read that found no outcome was never repeated, so the call missed a later abort. It is now repeated at doubling intervals:
+`CommitTest.returnsAnOutcomeThatIsRecordedAfterTheFirstRead`. That makes two reads in a call of 10 s. An outcome that follows the last read still leaves the call `UNKNOWN`.

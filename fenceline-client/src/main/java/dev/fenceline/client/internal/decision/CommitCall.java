@@ -174,6 +174,11 @@ final class CommitCall extends PendingCall<Outcome>
                   takeAttempt().detach();
                 }
                 redirectToOutcome(Outcomes.getDecidedId(id, answer));
+              } else {
+                // Another call can still decide without the participant.
+                isOutcomeProbed = false;
+                probeDelayNanos *= 2;
+                probeAtNanos = attempts.getNowNanos() + probeDelayNanos;
               }
             });
   }

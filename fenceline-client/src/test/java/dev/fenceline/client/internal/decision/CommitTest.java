@@ -307,6 +307,23 @@ final class CommitTest extends ScriptedTestBase {
   }
 
   @Test
+  void returnsAnOutcomeThatIsRecordedAfterTheFirstRead() {
+    var outcome = client.commit(ID, List.of(createBranch("a", 0, 1)));
+    home.acknowledge(QUORUM);
+    cluster.scheduler.advance(1600);
+    Answer.Builder answer = Answer.newBuilder();
+    answer.getOutcomeBuilder().clear();
+    home.answerReads(answer, 0, 1, 2, 3, 4, 5, 6);
+    cluster.scheduler.advance(3100);
+
+    answer.getOutcomeBuilder().getOutcomeBuilder().setKind(OutcomeKind.COMMITTED);
+    home.answerReads(answer, 0, 1, 2, 3, 4, 5, 6);
+    home.answerBatch(lookup -> createCommitted(lookup, 0));
+
+    assertThat(getResult(outcome)).isInstanceOf(Outcome.Certified.class);
+  }
+
+  @Test
   void keepsWaitingForAParticipantIfNoOutcomeIsRecorded() {
     var outcome = client.commit(ID, List.of(createBranch("a", 0, 1)));
     home.acknowledge(QUORUM);
