@@ -30,9 +30,11 @@ public final class BoundedStream {
       return start;
     }
     CompletableFuture<Subscription> opened = new CompletableFuture<>();
+    // The range is not a stored position, so another process's acknowledgements do not outdate it.
     Subscription subscription =
-        consumer.subscribe(
+        consumer.subscribeForReplay(
             start,
+            Long.MAX_VALUE,
             delivery -> {
               handler.handleDelivery(delivery);
               if (!end.isAfter(delivery.position())) {
