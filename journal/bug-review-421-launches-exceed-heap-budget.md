@@ -5,7 +5,7 @@ still had room. The gateway did not exit in that run.
 
 **Cause.** A launch counted as its JSON plus 2 KiB, but each part has objects that exceed a small effect's JSON. The status page's log of runs had no limit in bytes.
 
-**Fix.** Each zone of each branch counts as 256 more bytes. The log drops its oldest decisions above 32 MiB of text. The same load now gets 429 after 27,329 launches,
+**Fix.** Each zone of each branch counts as 256 more bytes. The log drops its oldest decisions above 33 million characters. The same load now gets 429 after 27,329 launches,
 with 305 MB live in the whole process. The count remains an estimate.
 
 **Test.** `LaunchRegistryTest.countsEachZoneOfEachBranch` and `BranchLogTest.dropsTheOldestDecisionAtTheLimitOfAllTexts`.

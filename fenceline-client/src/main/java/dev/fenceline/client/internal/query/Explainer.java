@@ -233,8 +233,8 @@ public final class Explainer {
         statuses.stream().filter(status -> status.getState() == ReplicaState.ACTIVE).count();
     if (activeCount < Quorums.QUORUM) {
       reasons.add(
-          "Group %d has no quorum that this client can reach: %d of its 7 replicas answered as active."
-              .formatted(group, activeCount));
+          "Group %d has no quorum that this client can reach within %d ms: %d of its 7 replicas answered as active."
+              .formatted(group, Duration.ofNanos(Timing.STALL_NANOS).toMillis(), activeCount));
     }
     if (statuses.stream().filter(Explainer::isListTruncated).count() >= Quorums.WEAK_QUORUM) {
       hasUnlistedReservations = true;

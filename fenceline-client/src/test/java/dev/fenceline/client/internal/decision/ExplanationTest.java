@@ -26,7 +26,7 @@ final class ExplanationTest extends ScriptedTestBase {
 
     assertThat(getResult(explanation).isUnknown()).isTrue();
     assertThat(String.join(" ", getResult(explanation).reasons()))
-        .contains("The outcome is unknown", "Group 0 has no quorum")
+        .contains("The outcome is unknown", "Group 0 has no quorum", "reach within 1500 ms")
         .doesNotContain("no outcome yet");
   }
 
