@@ -16,11 +16,16 @@ import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -48,11 +53,27 @@ public final class ExternalServiceCommand {
     ClusterDirectory directory = directoryOption.open();
     boolean isHealthy = true;
     try (LedgerClient client = openClient(directory, principalOption)) {
+      Map<Integer, CompletableFuture<LedgerStatus>> requests = new TreeMap<>();
       for (int group = 0; group < directory.getConfig().groupCount(); group++) {
         if (client.isConsumed(group)) {
-          LedgerStatus status = client.readStatus(group).join();
-          printLine(LedgerJson.formatStatus(group, status));
+          requests.put(group, client.readStatus(group));
+        } else {
+          spec.commandLine().getErr().println("group=" + group + " has no ledger shard.");
+        }
+      }
+      for (var request : requests.entrySet()) {
+        try {
+          LedgerStatus status = request.getValue().join();
+          printLine(LedgerJson.formatStatus(request.getKey(), status));
           isHealthy &= status.getViolationCount() == 0 && status.getStreamError().isEmpty();
+        } catch (CompletionException exception) {
+          if (!(exception.getCause() instanceof IOException cause)) {
+            throw exception;
+          }
+          spec.commandLine()
+              .getErr()
+              .println("fenceline: group=" + request.getKey() + ": " + cause.getMessage());
+          isHealthy = false;
         }
       }
     }
