@@ -117,18 +117,15 @@ final class EarlierAcceptances {
     }
   }
 
-  /** Returns whether {@code report} exists, and names no group as unreachable. */
-  static boolean hasReadEveryGroup(Path report) throws IOException {
+  /** Returns whether {@code report} exists, and names no holder as unreachable. */
+  static boolean hasReadEveryHolder(Path report) throws IOException {
     if (Files.notExists(report)) {
       return false;
     }
     try (Stream<String> lines = Files.lines(report, StandardCharsets.ISO_8859_1)) {
       return lines
           .map(EarlierAcceptances::parseLine)
-          .noneMatch(
-              fields ->
-                  fields.path("type").asText().equals("unreachable")
-                      && fields.path("holder").asText().startsWith("group="));
+          .noneMatch(fields -> fields.path("type").asText().equals("unreachable"));
     }
   }
 

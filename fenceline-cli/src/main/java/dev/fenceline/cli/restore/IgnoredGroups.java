@@ -3,7 +3,9 @@ package dev.fenceline.cli.restore;
 import dev.fenceline.cli.restore.RestoreSession.Inspection;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.protocol.wire.RestoreRequest;
@@ -14,9 +16,11 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Names and marks, after a group has resumed, the missing parts that its acceptance could not see:
@@ -33,7 +37,7 @@ final class IgnoredGroups {
     this.report = report;
   }
 
-  /** Does nothing if the acceptance's report shows that it has read every group. */
+  /** Does nothing if the acceptance's report shows that it has read every holder. */
   static void markMissingParts(
       RestoreSession session, Inspection resumed, Path clusterRoot, PrintWriter output)
       throws IOException {
@@ -43,7 +47,7 @@ final class IgnoredGroups {
             .resolve("restores")
             .resolve(
                 LossReport.formatFileName(group, resumed.getRestore().getRestartEpoch(), "accept"));
-    if (EarlierAcceptances.hasReadEveryGroup(acceptanceReport)) {
+    if (EarlierAcceptances.hasReadEveryHolder(acceptanceReport)) {
       return;
     }
     try (var report =
@@ -65,6 +69,8 @@ final class IgnoredGroups {
         if (otherHead.getIsSuspended()) {
           throw new IOException("it is suspended; accept its restore, and run this command again");
         }
+        reportPartsWithoutOutcome(resumed.receipt(), otherHead);
+        reportPartsWithoutOutcome(otherHead, resumed.receipt());
         markParts(
             resumed.receipt(), resumed.getRestore().getKeptSequence(), Long.MAX_VALUE, otherHead);
         markParts(
@@ -79,6 +85,61 @@ final class IgnoredGroups {
     }
     if (!failures.isEmpty()) {
       throw failures.getFirst();
+    }
+  }
+
+  /**
+   * Names each commit from before the restore that {@code participant} has applied and {@code home}
+   * lacks, unless the home still awaits its votes, and now records it.
+   */
+  private void reportPartsWithoutOutcome(Receipt participant, Receipt home) throws IOException {
+    boolean isHomeRestored = home.getGroup() == resumed.getGroup();
+    long keptSequence = resumed.getRestore().getKeptSequence();
+    long keptTimestamp = resumed.answer().getProgress().getKeptTimestamp();
+    long restartTimestamp = EarlierAcceptances.getRestartTimestamp(resumed.getRestore());
+    Set<WinnerPart> commits = new LinkedHashSet<>();
+    GroupScanner.scanResults(
+        session,
+        participant,
+        isHomeRestored ? 0 : keptSequence,
+        Long.MAX_VALUE,
+        result -> {
+          Applied applied = result.getApplied();
+          if (applied.getCommitTimestamp() > keptTimestamp
+              && applied.getCommitTimestamp() <= restartTimestamp
+              && session.config.getGroup(applied.getDecision().getHome()) == home.getGroup()) {
+            commits.add(
+                LostDecisions.describePart(participant.getGroup(), applied).toBuilder()
+                    .clearPart()
+                    .build());
+          }
+        });
+    if (commits.isEmpty()) {
+      return;
+    }
+    GroupScanner.scanResults(
+        session,
+        home,
+        isHomeRestored ? keptSequence : 0,
+        Long.MAX_VALUE,
+        result ->
+            commits.remove(
+                Restores.describeCommit(result.getVerdict()).toBuilder().clearAttemptId().build()));
+    LostVotes lostVotes = new LostVotes(session, resumed, report);
+    for (WinnerPart commit : commits) {
+      if (lostVotes.completeAttempt(commit).isEmpty()) {
+        Verdict.Builder verdict = Verdict.newBuilder().setDecision(commit.getDecision());
+        verdict
+            .getOutcomeBuilder()
+            .setKind(OutcomeKind.COMMITTED)
+            .setBranchId(commit.getBranchId())
+            .setCommitTimestamp(commit.getCommitTimestamp());
+        report.addUnimportedOutcome(
+            LossReport.describeGroup(participant.getGroup()),
+            verdict.build(),
+            "no retained block of its home group=%d has that outcome. Its part in group=%d is applied, and a retry of an undecided decision applies it again"
+                .formatted(home.getGroup(), participant.getGroup()));
+      }
     }
   }
 

@@ -83,6 +83,7 @@ final class EngineCluster implements HolderAccess {
   /** Whether the record of a group's original history has only effects, as release 0.1.0's does. */
   boolean hasLegacyRecords;
 
+  boolean isLedgerDown;
   boolean ignoresUnreachable;
 
   /** By group, the restores in the membership log of the operator's cluster file. */
@@ -207,7 +208,9 @@ final class EngineCluster implements HolderAccess {
       JsonNode fields = mapper.readTree(line);
       if (fields.path("type").asText().equals("missing_effects")) {
         missingNames.add(fields.path("name").asText());
-      } else if (fields.path("type").asText().equals("unimported_outcome")) {
+      } else if (fields.path("type").asText().equals("unimported_outcome")
+          && fields.has("commit_timestamp")) {
+        // A line does not distinguish a rejection from that of a later attempt.
         assertHomeLacksOutcome(fields);
       }
     }
@@ -223,7 +226,7 @@ final class EngineCluster implements HolderAccess {
             .build();
     DecisionOutcome outcome = groups.get(config.getGroup(decision.getHome())).readOutcome(decision);
     assertThat(List.of(outcome.getKind().name(), outcome.getCommitTimestamp()))
-        .as("%s", line)
+        .as("%s; the home has %s", line, outcome)
         .isNotEqualTo(
             List.of(line.path("outcome").asText(), line.path("commit_timestamp").asLong()));
   }
@@ -317,7 +320,10 @@ final class EngineCluster implements HolderAccess {
   }
 
   @Override
-  public Optional<LedgerStatus> readLedgerStatus(int group) {
+  public Optional<LedgerStatus> readLedgerStatus(int group) throws IOException {
+    if (isLedgerDown) {
+      throw new IOException("timeout");
+    }
     if (verifier.getConfig().listLedgerShards().isEmpty()) {
       return Optional.empty();
     }

@@ -675,6 +675,76 @@ class RepeatedRestoreTest {
     assertUnapplied(0, late);
   }
 
+  @Test
+  void marksAMissingPartThatOnlyTheRecordOfAnIgnoredShardShowed() throws IOException {
+    Planner.Run run = planner.commitEffects(1, false, Planner.createLine(0), Planner.createLine(1));
+    cluster.recordBlocks(1);
+    restoreGroup(0);
+    restoreGroup(1);
+    cluster.isLedgerDown = true;
+    cluster.ignoresUnreachable = true;
+    acceptRestore(0, List.of());
+    cluster.isLedgerDown = false;
+    acceptRestore(1, List.of());
+
+    assertThat(repeatAcceptance(0)).containsOnlyOnce("MISSING EFFECTS");
+    assertMissing(0, run);
+  }
+
+  @Test
+  void namesALostCommitThatOnlyAnIgnoredParticipantHasApplied() throws IOException {
+    planner.commitEffects(0, false, Planner.createLine(1));
+    int keptSequence = cluster.groups.get(0).blocks.size();
+    Planner.Run run = planner.commitEffects(0, false, Planner.createLine(1));
+    planner.commitEffects(0, false, Planner.createLine(1), Planner.createLine(2));
+    cluster.restoreGroup(cluster.groups.get(0), keptSequence);
+    acceptWithoutGroup(0, 1, List.of());
+    planner.commitEffects(0, true, Planner.createLine(1));
+
+    assertThat(repeatAcceptance(0))
+        .containsOnlyOnce("NOT IMPORTED")
+        .contains(run.getDecision().getName());
+  }
+
+  @Test
+  void namesACommitThatAnIgnoredHomeHasReleased() throws IOException {
+    Planner.Run run = importPartWithoutItsHome();
+    planner.resolveReservations();
+    assertThat(repeatAcceptance(0))
+        .containsOnlyOnce("NOT IMPORTED")
+        .contains(run.getDecision().getName());
+  }
+
+  @Test
+  void completesACommitWhoseVotesAnIgnoredHomeStillAwaits() throws IOException {
+    Planner.Run run = importPartWithoutItsHome();
+    assertThat(repeatAcceptance(0)).doesNotContain("NOT IMPORTED");
+    planner.resolveReservations();
+    assertApplied(1, run);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The restored group declines the attempt, although it has applied its part",
+      withExceptions = AssertionError.class)
+  void keepsACommitWhoseIgnoredHomeAsksForTheLostVote() throws IOException {
+    Planner.Run run = importPartWithoutItsHome();
+    planner.resolveReservations();
+    repeatAcceptance(0);
+    assertApplied(1, run);
+  }
+
+  /** Home 1 has voted, and is ignored while group 0 imports its part from a history. */
+  private Planner.Run importPartWithoutItsHome() throws IOException {
+    Planner.Run run =
+        planner.startDecision(
+            1, true, List.of(List.of(Planner.createLine(0), Planner.createLine(1))));
+    planner.deliverMessages(message -> !message.request().hasCertifiedResults());
+    restoreGroup(0);
+    acceptWithoutGroup(0, 1, planner.writeHistory(directory, List.of(run), true));
+    return run;
+  }
+
   /** Returns the summary. */
   private String acceptWithoutGroup(int group, int ignoredGroup, List<String> files)
       throws IOException {
