@@ -42,7 +42,7 @@ final class EarlierAcceptances {
       LongSet importedCommits,
       LongSet listedCommits,
       Set<String> reservedBranchIds,
-      boolean hasIgnoredHolder) {
+      Set<String> ignoredHolders) {
     /** Returns whether nothing shows that the acceptance knew {@code commit}, or preceded it. */
     boolean mayHaveMissed(WinnerPart commit) {
       long timestamp = commit.getCommitTimestamp();
@@ -83,6 +83,7 @@ final class EarlierAcceptances {
   private final int group;
   private final long keptRestartEpoch;
   private final List<Resumption> resumptions = new ArrayList<>();
+  private final LongSet unimportedCommits = new LongOpenHashSet();
   private final LongSet missingCommits = new LongOpenHashSet();
 
   private final Set<VotedCommit> votedCommits = new HashSet<>();
@@ -176,7 +177,7 @@ final class EarlierAcceptances {
   /** The same for a commit that a holder knows, which only an incomplete survey can miss. */
   boolean mayHaveIgnored(WinnerPart commit) {
     return streamLostResumptions()
-        .anyMatch(each -> each.hasIgnoredHolder() && each.mayHaveMissed(commit));
+        .anyMatch(each -> !each.ignoredHolders().isEmpty() && each.mayHaveMissed(commit));
   }
 
   /**
@@ -217,6 +218,22 @@ final class EarlierAcceptances {
     return findResumption(resumedGroup, restartEpoch)
         .filter(resumption -> resumption.hasImported(outcome))
         .isPresent();
+  }
+
+  /**
+   * Returns whether that resumption took {@code outcome} from a file while it ignored the home, and
+   * no report says that the home lacks it.
+   */
+  boolean hasImportedWithoutHome(
+      int resumedGroup, long restartEpoch, int homeGroup, DecisionOutcome outcome) {
+    long commit = computeFingerprint(outcome.getBranchId(), outcome.getCommitTimestamp());
+    return !unimportedCommits.contains(commit)
+        && findResumption(resumedGroup, restartEpoch)
+            .filter(
+                each ->
+                    each.ignoredHolders().contains(LossReport.describeGroup(homeGroup))
+                        && each.listedCommits().contains(commit))
+            .isPresent();
   }
 
   /**
@@ -272,7 +289,7 @@ final class EarlierAcceptances {
     boolean isLegacy = false;
     LongSet listed = new LongOpenHashSet();
     Set<String> reservedBranchIds = new HashSet<>();
-    boolean hasIgnoredHolder = false;
+    Set<String> ignoredHolders = new HashSet<>();
     try (var reader =
         new BufferedReader(
             new InputStreamReader(Files.newInputStream(file), StandardCharsets.UTF_8))) {
@@ -292,7 +309,7 @@ final class EarlierAcceptances {
           }
           case "unreachable", "conflict" -> {
             mayHaveResumed = false;
-            hasIgnoredHolder = true;
+            ignoredHolders.add(fields.path("holder").asText());
           }
           case "kept_reservation" ->
               fields.path("branch_ids").forEach(id -> reservedBranchIds.add(id.asText()));
@@ -307,7 +324,7 @@ final class EarlierAcceptances {
                     imported,
                     listed,
                     reservedBranchIds,
-                    hasIgnoredHolder));
+                    ignoredHolders));
             if (isIntact) {
               reportNames.add(String.valueOf(file.getFileName()));
             }
@@ -318,6 +335,7 @@ final class EarlierAcceptances {
             }
           }
           case "superseded_commit" -> missing.add(commit);
+          case "unimported_outcome" -> unimportedCommits.add(commit);
           case "imported_commit" -> imported.add(commit);
           case "voted_commit" -> {
             imported.add(commit);
@@ -350,7 +368,7 @@ final class EarlierAcceptances {
               imported,
               listed,
               reservedBranchIds,
-              hasIgnoredHolder));
+              ignoredHolders));
     }
     if (mayHaveResumed || isLegacy) {
       missingCommits.addAll(missing);

@@ -77,6 +77,7 @@ final class LostDecisions {
   private final LongOpenHashSet boundDecisions;
   private final LossReport report;
   private final LongOpenHashSet recordedOutcomes = new LongOpenHashSet();
+  private final LongOpenHashSet recordedReleases = new LongOpenHashSet();
   private final LongOpenHashSet recordedPartTimestamps = new LongOpenHashSet();
   private final Map<Long, PartialPart> partialParts = new HashMap<>();
 
@@ -224,10 +225,23 @@ final class LostDecisions {
     return recordedSequence;
   }
 
+  /**
+   * Returns whether the external service's record has a release of the attempt of {@code outcome}.
+   */
+  boolean hasRecordedRelease(DecisionOutcome outcome) {
+    return recordedReleases.contains(computeAttemptFingerprint(outcome.getAttemptId()));
+  }
+
+  private static long computeAttemptFingerprint(ByteString attemptId) {
+    return attemptId.size() < Long.BYTES ? 0 : attemptId.asReadOnlyByteBuffer().getLong();
+  }
+
   private void addRecordedResult(String holder, Result result, boolean isCertified) {
     Verdict verdict = result.getVerdict();
     if (result.hasApplied()) {
       addRecordedPart(holder, result.getApplied(), isCertified);
+    } else if (verdict.hasRelease()) {
+      recordedReleases.add(computeAttemptFingerprint(verdict.getAttemptId()));
     } else if (isLostOutcome(verdict)
         && recordedOutcomes.add(Restores.computeFingerprint(verdict.getDecision()))) {
       // An entry of release 0.1.0 has the part without the verdict, which a later block may repeat.

@@ -90,11 +90,20 @@ final class ResumedHistories {
             epoch ->
                 !acceptances.hasImported(voter, epoch, outcome)
                     && mayHaveRunWithout(
-                        homeGroup,
-                        Math.max(
-                            acceptances.findSuspendedEpoch(voter, epoch, homeGroup),
-                            lost.absentReports.findPrecedingEpoch(voter, epoch, homeGroup)),
-                        outcome));
+                        homeGroup, findDowntimeEpoch(voter, epoch, homeGroup, outcome), outcome));
+  }
+
+  /** Returns the lowest epoch in which the home can have run since the voter's resumption. */
+  private long findDowntimeEpoch(
+      int voter, long restartEpoch, int homeGroup, DecisionOutcome outcome) {
+    // The voter has applied its part. The ignored home counts as down until its next restore.
+    if (lost.earlierAcceptances.hasImportedWithoutHome(voter, restartEpoch, homeGroup, outcome)
+        && !lost.hasRecordedRelease(outcome)) {
+      return outcome.getEpoch() + 1;
+    }
+    return Math.max(
+        lost.earlierAcceptances.findSuspendedEpoch(voter, restartEpoch, homeGroup),
+        lost.absentReports.findPrecedingEpoch(voter, restartEpoch, homeGroup));
   }
 
   /**

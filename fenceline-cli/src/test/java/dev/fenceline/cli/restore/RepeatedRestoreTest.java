@@ -734,6 +734,34 @@ class RepeatedRestoreTest {
     assertApplied(1, run);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void importsACommitIntoAHomeThatWasDownWhenItsVoterImportedIt(int keptSequence)
+      throws IOException {
+    Planner.Run run = importPartWithoutItsHome();
+    cluster.restoreGroup(cluster.groups.get(1), keptSequence);
+    assertThat(acceptRestore(1, planner.writeHistory(directory, List.of(run), true))).isEmpty();
+    assertApplied(1, run);
+  }
+
+  /** Either the record or the report of a repeated acceptance shows the release. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appliesNoCommitThatAnIgnoredHomeReleasedBeforeItsRestore(boolean isRecorded)
+      throws IOException {
+    Planner.Run run = importPartWithoutItsHome();
+    planner.resolveReservations();
+    if (isRecorded) {
+      cluster.recordBlocks(1);
+    } else {
+      repeatAcceptance(0);
+    }
+
+    restoreGroup(1);
+    acceptRestore(1, planner.writeHistory(directory, List.of(run), true));
+    assertMissing(1, run);
+  }
+
   /** Home 1 has voted, and is ignored while group 0 imports its part from a history. */
   private Planner.Run importPartWithoutItsHome() throws IOException {
     Planner.Run run =
