@@ -7,6 +7,7 @@ import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.protocol.InputRules;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.wire.CommandRefusal;
@@ -67,7 +68,8 @@ public final class ExternalServiceCommand {
           printLine(LedgerJson.formatStatus(request.getKey(), status));
           isHealthy &= status.getViolationCount() == 0 && status.getStreamError().isEmpty();
         } catch (CompletionException exception) {
-          if (!(exception.getCause() instanceof IOException cause)) {
+          Throwable cause = Objects.requireNonNullElse(exception.getCause(), exception);
+          if (!(cause instanceof IOException || cause instanceof RefusalException)) {
             throw exception;
           }
           spec.commandLine()

@@ -14,6 +14,31 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class ShardStatusIT {
   @Test
+  void reportsEachGroupThatRefusesTheRequest(@TempDir Path root) throws Exception {
+    runCommand(
+            "cluster",
+            "init",
+            "--directory",
+            root,
+            "--groups=2",
+            "--terminals=8",
+            "--coordinators=1",
+            "--consumers=1",
+            "--grant=0=T01",
+            "--base-port=0")
+        .getOutput();
+    try (var cluster = new LocalCluster(ClusterDirectory.open(root))) {
+      cluster.start(List.of(Principal.ofConsumer(0)));
+
+      CommandResult result =
+          runCommand("external", "status", "--directory", root, "--coordinator=0");
+
+      assertThat(result.exitCode()).isOne();
+      assertThat(result.errors()).contains("request in group=0", "request in group=1");
+    }
+  }
+
+  @Test
   void reportsTheGroupsAfterAShardThatIsDown(@TempDir Path root) throws Exception {
     runCommand(
             "cluster",
