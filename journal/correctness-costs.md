@@ -82,9 +82,29 @@ The method was the same. The candidate was `c254db6c` with the change of `447f8d
 
 In all six runs `check` passed, no decision was refused or unknown, and no leader changed. Each median that rose lies inside the older commit's range.
 
+## Nearly all fixes of 0.2.0, on a quiet host
+
+The method was the same.
+
+| measure | `834f8e4` | `e9cc2563` | ratio of medians |
+| --- | --- | --- | --- |
+| commit p50 | 16.3; 15.8; 15.8 | 16.7; 16.7; 16.8 | 1.06 |
+| commit p99 | 27.8; 27.7; 26.4 | 37.9; 31.1; 28.0 | 1.12 |
+| commit p99.9 | 35.2; 42.7; 39.7 | 95.5; 60.7; 37.7 | 1.53 |
+| single-group p99 | 26.2; 25.4; 25.3 | 31.8; 29.1; 26.2 | 1.15 |
+| multi-group p99 | 29.5; 30.0; 27.1 | 49.4; 33.8; 29.4 | 1.15 |
+| delivery p50 | 37.3; 32.1; 34.8 | 31.5; 32.3; 32.6 | 0.93 |
+| delivery p99 | 57.2; 54.8; 55.2 | 87.0; 63.6; 54.5 | 1.15 |
+| replica CPU time a commit | 12.36; 9.88; 10.14 | 13.63; 13.20; 13.41 | 1.32 |
+| coordinator CPU time a commit | 1.173; 0.844; 0.858 | 0.891; 0.874; 0.878 | 1.02 |
+| ledger CPU time a commit | 0.360; 0.294; 0.312 | 0.300; 0.286; 0.301 | 0.96 |
+| seconds for which the virtual CPUs waited for their host | 0.45; 0.21; 0.31 | 0.46; 0.20; 0.22 | |
+
+In all six runs `check` passed, no decision was refused or unknown, and no leader changed. The replicas' CPU time, and the commit p50 and p99, are higher in every run than in any run of the older commit.
+
 ## Not measured
 
 - A real network. On loopback the additional message delay and packets cost little; on one-core hosts they will cost more.
 - Peak throughput.
 - The wait of a request for an unconfirmed command's state. Delivery latency does not include it.
-- Commits after `447f8db9`.
+- Commits after `e9cc2563`.
