@@ -139,6 +139,31 @@ class StateCopyIT {
   }
 
   @Test
+  void startsFromACopyOfAGroupWithoutBlocks() throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.initialize(root, 1, 1, 1, Map.of(Setting.MIN_FREE_DISK_BYTES, 0L))) {
+      cluster.start(
+          cluster.listMembers().stream().filter(member -> member.isReplicaOf(0)).toList());
+
+      CommandResult.runCommand(
+              "external", "copy-state", "--directory", root, "--index", 0, "--group", 0)
+          .getOutput();
+
+      cluster.start(List.of(SHARD));
+      try (FencelineClient client =
+              FencelineClient.open(
+                  root, Principal.ofCoordinator(0), ClientOptions.DEFAULTS.withTimeout(TIMEOUT));
+          var ledger = new LedgerClient(cluster.getDirectory(), Principal.OPERATOR, TIMEOUT)) {
+        Outcome.Committed command =
+            commitEffects(client, List.of(new Effect.ExternalCommand(BERTH, "clear")));
+        var answer =
+            ledger.readCommandState(BERTH, command.decision().toKey(), command.commitTimestamp());
+        assertThat(answer.join().getState()).isEqualTo(CommandState.COMMAND_EXECUTED);
+      }
+    }
+  }
+
+  @Test
   void reportsAStateThatExceedsTheHeapAndKeepsTheShardsData() throws Exception {
     try (LocalCluster cluster =
             LocalCluster.initialize(root, 1, 1, 1, Map.of(Setting.MIN_FREE_DISK_BYTES, 0L));

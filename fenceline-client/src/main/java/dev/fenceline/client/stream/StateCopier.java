@@ -88,6 +88,10 @@ public final class StateCopier {
   }
 
   public StateCopy copyState() {
+    if (consumer.readCertifiedHead(group, timeout).join().getSequence() == 0) {
+      // Until its first block, a group has rules version 1, which refuses the queries below.
+      return new StateCopy(Position.createStart(group), List.of(), 0, 0, 0);
+    }
     long restartEpoch = readTime().getRestartEpoch();
     Position start = consumer.readCertifiedHead(group, timeout).join();
     for (List<String> names = listResources("");
