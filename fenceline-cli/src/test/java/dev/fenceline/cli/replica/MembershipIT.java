@@ -352,8 +352,8 @@ class MembershipIT {
             "--accept-loss-after=" + keptSequence)
         .getOutput();
     runCommand("cluster", "start", "--no-gateway").getOutput();
-    // The acceptance records the restore and the resumption.
-    int generation = signPendingChanges(directory) + 2;
+    // The acceptance records the restore, the start of the import and the resumption.
+    int generation = signPendingChanges(directory) + 3;
 
     runCommand(
             "group",
