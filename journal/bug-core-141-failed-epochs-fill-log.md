@@ -4,11 +4,13 @@ Found by a model-run tester of the core. With 3 clocks 10 s ahead, each failed e
 
 **Cause.** Each leader proposed the pending requests again. A replica logs an untimely block too, and truncates its log only after a commit.
 
-**Fix.** A leader that hears a skewed peer, and fewer than 4 whose clocks agree with its own, proposes a first block without requests. If that commits, the next block has them.
+**Fix.** A leader that hears a skewed peer, and fewer than 4 voting peers whose clocks agree with its own, proposes a first block without requests. If that commits, the next block has them.
 Other stalls keep their full first blocks, because an empty one would reset the timeouts that large blocks on slow links need.
 
 **Test.** `ClockSkewScenarioTest` failed before. The tester's script passes: the log grew by 25 kB in 300 s.
 
+The first fix also counted the clock of a replica that cannot vote, so 2 skewed clocks and an empty disk still grew the log. A second model-run tester found that, and the test has that case.
+
 **Cost.** One more block after such a leader change.
 
-**Limit.** That rate is about 7 MB for each day of the stall.
+**Limit.** That rate is about 7 MB for each day of the stall. By reading, a liar that claims to vote and does not can still cause the old rate.

@@ -135,11 +135,11 @@ final class NodeContext {
     return holdsForMostPeers(peer -> peer.hasSkewedClock);
   }
 
-  /** Returns whether a peer's clock is skewed, and fewer than 4 agree with this replica's. */
+  /** Returns whether a peer's clock is skewed, and fewer than 4 voting peers' clocks are not. */
   boolean lacksQuorumOfClocks() {
-    List<Peer> heardPeers = listHeardPeers();
-    long skewedCount = heardPeers.stream().filter(peer -> peer.hasSkewedClock).count();
-    return skewedCount > 0 && heardPeers.size() - skewedCount < Quorums.QUORUM - 1;
+    return listHeardPeers().stream().anyMatch(peer -> peer.hasSkewedClock)
+        && listVotingPeers().stream().filter(peer -> !peer.hasSkewedClock).count()
+            < Quorums.QUORUM - 1;
   }
 
   /** Returns whether it refuses most leaders' blocks, because of its clock or its links. */

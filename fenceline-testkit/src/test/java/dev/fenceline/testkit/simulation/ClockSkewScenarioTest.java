@@ -17,13 +17,18 @@ final class ClockSkewScenarioTest {
 
   /** Each replica logs every failed epoch's block, and truncates its log only after a commit. */
   @ParameterizedTest
-  @CsvSource({"3, 0", "2, 1", "1, 2"})
-  void proposesNoRequestsWhileClockSkewPreventsAQuorum(int skewedCount, int stoppedCount) {
+  @CsvSource({"3, 0, false", "2, 1, false", "1, 2, false", "2, 1, true"})
+  void proposesNoRequestsWhileClockSkewPreventsAQuorum(
+      int skewedCount, int stoppedCount, boolean isWiped) {
     SimulatedCluster cluster = scenario.cluster;
     scenario.commitCommands(0, 2, Duration.ofSeconds(1));
     List<ReplicaNode> replicas = cluster.listReplicas(0).reversed();
     replicas.subList(0, skewedCount).forEach(node -> node.getHost().moveClock(10_000));
     replicas.subList(skewedCount, skewedCount + stoppedCount).forEach(Node::kill);
+    if (isWiped) {
+      replicas.get(skewedCount).wipeDisk();
+      replicas.get(skewedCount).start();
+    }
     List<CompletableFuture<Outcome>> calls = new ArrayList<>();
     for (int index = 0; index < 20; index++) {
       var branch = Branch.of(new Effect.ExternalCommand(ClusterPlan.getZone(0) + "/crane", "lift"));
