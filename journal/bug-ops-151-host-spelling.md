@@ -5,7 +5,8 @@ Found by a model-run tester of the operator's tools. `cluster replace-host --new
 **Cause.** Only `cluster init` compared hosts in their normal form.
 
 **Fix.** Both checks now do, and `replace-host --old` accepts any spelling.
+A second model-run tester found that it then moved the members of only one spelling, and that `--host` accepted an address with leading zeros. It now moves all, and such an address is refused.
 
-**Tests.** `InitCommandTest.comparesTheHostsOfAMoveInAnySpelling` and `AddressOptionsTest` failed before.
+**Tests.** `InitCommandTest.comparesTheHostsOfAMoveInAnySpelling`, `movesTheMembersOfEverySpellingOfAHost` and `AddressOptionsTest` failed before.
 
 **Cost.** None.

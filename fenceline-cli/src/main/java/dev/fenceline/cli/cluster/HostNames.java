@@ -4,6 +4,11 @@ package dev.fenceline.cli.cluster;
 public final class HostNames {
   private HostNames() {}
 
+  /** Throws {@link IllegalArgumentException} for a host that {@code cluster init} refuses. */
+  public static void checkHost(String host) {
+    HostList.normalizeHost(host);
+  }
+
   /** A host that has no normal form, as in an edited cluster file, equals only itself. */
   public static boolean isSameHost(String first, String second) {
     try {

@@ -11,11 +11,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -61,7 +64,9 @@ final class ReplaceHostCommand implements Callable<Integer> {
     // A bundle's data directories claim that their replicas never voted, so they stay behind. The
     // new host has a bundle too if it once had members.
     Path retiredBundle = Files.createTempDirectory(directory.getRoot(), "retired-");
-    for (String host : List.of(oldHost, newHost)) {
+    List<String> retiredHosts = new ArrayList<>(List.of(newHost));
+    movedMembers.forEach(moved -> retiredHosts.add(directory.getConfig().getMember(moved).host()));
+    for (String host : retiredHosts) {
       if (Files.exists(bundleRoot.resolve(host))) {
         Files.move(bundleRoot.resolve(host), retiredBundle.resolve(host));
       }
@@ -131,24 +136,32 @@ final class ReplaceHostCommand implements Callable<Integer> {
           directory.getRoot() + " is not the directory that `cluster init --hosts` wrote");
     }
     Map<String, List<Principal>> hosts = ClusterInitializer.groupByHost(directory.getConfig());
-    if (!hosts.containsKey(oldHost)) {
-      // The bundle's directory has the cluster file's spelling.
-      oldHost =
-          hosts.keySet().stream()
-              .filter(host -> HostNames.isSameHost(host, oldHost))
-              .findFirst()
-              .orElse(oldHost);
-    }
-    List<Principal> members = hosts.get(oldHost);
-    if (members == null) {
+    List<Principal> members =
+        hosts.entrySet().stream()
+            .filter(entry -> HostNames.isSameHost(entry.getKey(), oldHost))
+            .flatMap(entry -> entry.getValue().stream())
+            .toList();
+    if (members.isEmpty()) {
       throw new ParameterException(
           spec.commandLine(), "no member has the host " + Names.quote(oldHost));
     }
     for (String host : hosts.keySet()) {
-      if (!host.equals(oldHost) && HostNames.isSameHost(host, newHost)) {
+      if (!HostNames.isSameHost(host, oldHost) && HostNames.isSameHost(host, newHost)) {
         throw new ParameterException(
             spec.commandLine(), newHost + " already has members: " + hosts.get(host));
       }
+    }
+    // The cluster file's own check compares ports only within one spelling.
+    List<Integer> ports =
+        members.stream()
+            .map(directory.getConfig()::getMember)
+            .flatMap(member -> Stream.of(member.port(), member.metricsPort()))
+            .filter(port -> port != 0)
+            .toList();
+    if (Set.copyOf(ports).size() < ports.size()) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "two of " + members + " have the same port; change one with `member edit`");
     }
     return members;
   }

@@ -45,6 +45,13 @@ final class AddressOptions {
     if (principal.role() == Principal.Role.COORDINATOR && metricsPort != null) {
       throw new ConfigException("a gateway serves its metrics on --port");
     }
+    if (host != null && !host.equals(member.host())) {
+      try {
+        HostNames.checkHost(host);
+      } catch (IllegalArgumentException exception) {
+        throw new ConfigException("--host: " + exception.getMessage());
+      }
+    }
     return member.withAddress(
         Objects.requireNonNullElse(host, member.host()),
         Objects.requireNonNullElse(port, member.port()),

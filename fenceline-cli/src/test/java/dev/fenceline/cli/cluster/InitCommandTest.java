@@ -276,6 +276,31 @@ class InitCommandTest {
   }
 
   @Test
+  void movesTheMembersOfEverySpellingOfAHost() throws IOException {
+    Path hosts =
+        Files.writeString(root.resolve("hosts.txt"), REPLICA_HOSTS.replace("host-", "127.0.0.1"));
+    initialize("--hosts=" + hosts, "--base-port=" + FreePorts.findRange(32)).getOutput();
+    Principal replica = Principal.ofReplica(0, 0);
+    Principal consumer = Principal.ofConsumer(0);
+    ClusterDirectory directory = ClusterDirectory.open(root);
+    var config = directory.getConfig().moveMembers(List.of(replica), "::1");
+    Object[] arguments = {
+      "cluster", "replace-host", "--directory", root, "--old=0::1", "--new=127.0.0.2"
+    };
+    directory
+        .withConfig(config.moveMembers(List.of(Principal.ofCoordinator(0)), "0::1"))
+        .saveClusterFile();
+    assertThat(runCommand(arguments).errors()).contains("have the same port");
+    directory.withConfig(config.moveMembers(List.of(consumer), "0::1")).saveClusterFile();
+
+    runCommand(arguments).getOutput();
+
+    assertThat(List.of(replica, consumer))
+        .extracting(member -> ClusterDirectory.open(root).getConfig().getMember(member).host())
+        .containsOnly("127.0.0.2");
+  }
+
+  @Test
   void retiresTheStaleBundleOfAReplacementHost() throws IOException {
     Path hosts =
         Files.writeString(root.resolve("hosts.txt"), REPLICA_HOSTS.replace("host-", "127.0.0.1"));

@@ -9,6 +9,7 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,6 +34,19 @@ class AddressOptionsTest {
         .hasMessageContaining("of the same group");
     assertThat(options.applyTo(config, peer, config.getMember(peer)).host())
         .isEqualTo(requestedHost);
+  }
+
+  @Test
+  void refusesAnAddressWithLeadingZeros() {
+    Principal moved = Principal.ofReplica(0, 0);
+    var members = Map.of(moved, createMember("127.0.0.2"));
+    var config =
+        new ClusterConfig(ByteString.copyFromUtf8("cluster"), "", 1, members, Map.of(), Map.of());
+    AddressOptions options = new AddressOptions();
+    options.host = "127.000.000.011";
+
+    assertThatThrownBy(() -> options.applyTo(config, moved, config.getMember(moved)))
+        .hasMessageContaining("leading zeros");
   }
 
   private static ClusterConfig.Member createMember(String host) {
