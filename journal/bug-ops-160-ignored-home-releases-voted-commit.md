@@ -8,5 +8,9 @@ The returning home released the attempt, nothing named the decision, and a retry
 **Partial fix.** A repeated acceptance completes the commit if the home still awaits the votes, and otherwise names it:
 `RepeatedRestoreTest.completesACommitWhoseVotesAnIgnoredHomeStillAwaits` and `namesACommitThatAnIgnoredHomeHasReleased`.
 
-**Open.** The home normally asks first. The participant could withhold its answer while it has an applied part. That was not implemented: it blocks the home's resources until the operator repeats the acceptance,
-and for good if the part belongs to another branch. `RepeatedRestoreTest.keepsACommitWhoseIgnoredHomeAsksForTheLostVote` is expected to fail.
+**Tried.** In a prototype, a restored participant refused to decline an attempt from before its restart epoch while it had an applied part of the decision. On in-process engines the home then waited, and the repeated acceptance committed the decision.
+`RestoreTest`, `RestoreAcceptanceTest`, `RepeatedRestoreTest`, `ImportLimitsTest` and 20 seeds of `RandomRestoreTest` showed no new failure.
+It was not kept. The home's resources stayed reserved until that repetition. By the code, nothing ends the wait if the applied part belongs to another attempt's branch; one test of that case did not block, and so left it unconfirmed.
+A fix should also compare the applied branch with the attempt's, and needs a run on real processes.
+
+**Open.** The home normally asks before the acceptance is repeated. `RepeatedRestoreTest.keepsACommitWhoseIgnoredHomeAsksForTheLostVote` is expected to fail.
