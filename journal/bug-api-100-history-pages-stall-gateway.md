@@ -15,3 +15,6 @@ a page has 572 KiB, 200 reads take 1.4 s, and the slowest commit 0.33 s.
 
 **Second step.** JSON needs 6 bytes for a control character, so memos of those still gave pages of 3,285 KiB. Each now counts as 6 bytes:
 `ReadTest.countsTheEscapesOfControlCharactersInAHistoryPage`. The same page has 730 KiB.
+
+**Open.** One thread still formats the pages and serves every other request.
+`ResourceRoutesTest.answersAnotherRequestWhileItFormatsAHistoryPage` is expected to fail.

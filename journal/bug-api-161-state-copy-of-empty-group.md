@@ -10,4 +10,5 @@
 
 **Cost.** One more head query for each copy.
 
-**Lead.** By reading, a group whose last block is from 0.1.0 refuses a copy in the same way until its next block. That was not reproduced.
+**Upgraded groups.** An engine whose last block is from 0.1.0 refuses these queries too, but the first block of a new epoch brings the current rules without any request.
+In 3 upgrades of an idle group of real processes, 2 of them with only the replicas started, each copy succeeded. None began within 5 s of the start.

@@ -13,4 +13,5 @@ The first fix also counted the clock of a replica that cannot vote, so 2 skewed 
 
 **Cost.** One more block after such a leader change.
 
-**Limit.** That rate is about 7 MB for each day of the stall. By reading, a liar that claims to vote and does not can still cause the old rate.
+**Limit.** That rate is about 7 MB for each day of the stall. A liar that claims to vote and does not can still cause the old rate.
+`ClockSkewLiarScenarioTest.proposesNoRequestsWhileTheFaultyReplicaClaimsToVote` shows that, and is expected to fail.

@@ -10,3 +10,5 @@ In ops/125, the first acceptance did not know the commit.
 **Test.** `RepeatedRestoreTest.keepsAPartMissingThatAnEarlierReleaseHasResumedWithout` and `requiresTheReportOfAnEarlierRelease`.
 
 **Cost.** If the earlier release's acceptance was refused, and its restore was given up, a late file's part is named as missing instead of applied.
+
+**Open.** `ImportLimitsTest.importsALateFileAfterARefusedAcceptanceOfAnEarlierRelease` shows that cost, and is expected to fail.

@@ -15,3 +15,5 @@ since it does not bound a hybrid timestamp.
 
 **Cost.** A timestamp in each mark. The command still refuses if the restored group had no block for a retention period,
 or if another group's hybrid clock is that far ahead: neither can be told from an old backup.
+
+**Open.** `IdleGroupRestoreTest.acceptsAFreshBackupOfAGroupWithoutABlockForARetentionPeriod` shows the first refusal, and is expected to fail.

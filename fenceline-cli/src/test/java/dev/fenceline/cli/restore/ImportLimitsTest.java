@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.wire.Request;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -46,6 +47,19 @@ class ImportLimitsTest {
   @Test
   void importsAPartBelowTheBackupOfAVoterWithoutAPart() throws IOException {
     assertThat(importAfterALostVote(/* keptSequence= */ 1)).isEmpty();
+  }
+
+  @Test
+  void importsALateFileAfterARefusedAcceptance() throws IOException {
+    assertThat(importAfterARefusedAcceptance(/* isEarlierRelease= */ false)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A report without declares_resumption counts as a resumption",
+      withExceptions = AssertionError.class)
+  void importsALateFileAfterARefusedAcceptanceOfAnEarlierRelease() throws IOException {
+    assertThat(importAfterARefusedAcceptance(/* isEarlierRelease= */ true)).isEmpty();
   }
 
   @Test
@@ -134,6 +148,37 @@ class ImportLimitsTest {
     Set<String> missingNames = new HashSet<>(resumeGroup(2, files));
     missingNames.addAll(resumeGroup(1, files));
     return missingNames;
+  }
+
+  /** Returns the decisions that the acceptance of a second restore names as missing. */
+  private Set<String> importAfterARefusedAcceptance(boolean isEarlierRelease) throws IOException {
+    List<Planner.Run> runs = List.of(planner.commitEffects(0, false, Planner.createLine(0)));
+    cluster.restoreGroup(cluster.groups.get(0), 0);
+    cluster.isStepLost = (group, _) -> group == 2;
+    if (cluster
+        .acceptRestore(0, directory, planner.writeHistory(directory, runs, false))
+        .hasResumed()) {
+      throw new IllegalStateException("group=0 has resumed although group=2 is unreachable");
+    }
+    cluster.isStepLost = (_, _) -> false;
+    if (isEarlierRelease) {
+      Path report =
+          directory.resolve(
+              "restores/group-0-%d-accept.jsonl".formatted(cluster.groups.get(0).epoch));
+      Files.write(
+          report,
+          Files.readAllLines(report).stream()
+              .filter(line -> !line.matches(".*\"type\":\"\\w+_commit\".*"))
+              .map(line -> line.replace(",\"declares_resumption\":true", ""))
+              .map(
+                  line -> line.contains("\"name\"") ? line.replaceAll(",\"group\":\\d+", "") : line)
+              .toList());
+      cluster.acceptedRestores.clear();
+      cluster.membershipChanges.clear();
+    }
+
+    cluster.restoreGroup(cluster.groups.get(0), 0);
+    return resumeGroup(0, planner.writeHistory(directory, runs, true));
   }
 
   /** Returns a lost commit whose lease group 0's backup reserves for an attempt of group 2. */
