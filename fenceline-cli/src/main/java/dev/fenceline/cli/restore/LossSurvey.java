@@ -367,6 +367,8 @@ public final class LossSurvey {
       lost.addRemotePart(holder, LostDecisions.describePart(otherGroup, result.getApplied()));
     } else if (result.getVerdict().hasOutcome()) {
       addVerdict(holder, result.getVerdict());
+    } else if (result.getVerdict().hasRelease()) {
+      lost.addRecordedRelease(result.getVerdict());
     }
   }
 

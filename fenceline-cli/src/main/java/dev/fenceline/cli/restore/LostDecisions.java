@@ -225,9 +225,11 @@ final class LostDecisions {
     return recordedSequence;
   }
 
-  /**
-   * Returns whether the external service's record has a release of the attempt of {@code outcome}.
-   */
+  void addRecordedRelease(Verdict verdict) {
+    recordedReleases.add(computeAttemptFingerprint(verdict.getAttemptId()));
+  }
+
+  /** Returns whether a holder has a release of the attempt of {@code outcome}. */
   boolean hasRecordedRelease(DecisionOutcome outcome) {
     return recordedReleases.contains(computeAttemptFingerprint(outcome.getAttemptId()));
   }
@@ -241,7 +243,7 @@ final class LostDecisions {
     if (result.hasApplied()) {
       addRecordedPart(holder, result.getApplied(), isCertified);
     } else if (verdict.hasRelease()) {
-      recordedReleases.add(computeAttemptFingerprint(verdict.getAttemptId()));
+      addRecordedRelease(verdict);
     } else if (isLostOutcome(verdict)
         && recordedOutcomes.add(Restores.computeFingerprint(verdict.getDecision()))) {
       // An entry of release 0.1.0 has the part without the verdict, which a later block may repeat.

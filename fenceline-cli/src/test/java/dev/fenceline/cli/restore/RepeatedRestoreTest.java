@@ -716,6 +716,24 @@ class RepeatedRestoreTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The repetition compares each other group only with the restored one",
+      withExceptions = AssertionError.class)
+  void namesAReleasedCommitThatOnlyAThirdGroupHasApplied() throws IOException {
+    Planner.Run run =
+        planner.startDecision(
+            1, true, List.of(List.of(Planner.createLine(0), Planner.createLine(2))));
+    planner.deliverMessages(
+        message -> message.group() == 2 || !message.request().hasCertifiedResults());
+    restoreGroup(0);
+    String summary = acceptWithoutGroup(0, 1, List.of());
+    planner.resolveReservations();
+
+    assertApplied(2, run);
+    assertThat(summary + repeatAcceptance(0)).contains(run.getDecision().getName());
+  }
+
+  @Test
   void completesACommitWhoseVotesAnIgnoredHomeStillAwaits() throws IOException {
     Planner.Run run = importPartWithoutItsHome();
     assertThat(repeatAcceptance(0)).doesNotContain("NOT IMPORTED");
@@ -760,6 +778,25 @@ class RepeatedRestoreTest {
     restoreGroup(1);
     acceptRestore(1, planner.writeHistory(directory, List.of(run), true));
     assertMissing(1, run);
+  }
+
+  @Test
+  void appliesNoThirdGroupsPartOfACommitThatAnIgnoredHomeReleased() throws IOException {
+    Planner.Run run =
+        planner.startDecision(
+            1, true, List.of(List.of(Planner.createLine(0), Planner.createLine(2))));
+    planner.deliverMessages(message -> !message.request().hasCertifiedResults());
+    restoreGroup(0);
+    acceptWithoutGroup(0, 1, planner.writeHistory(directory, List.of(run), false));
+    planner.resolveReservations();
+    repeatAcceptance(0);
+    cluster.recordBlocks(1);
+    cluster.recordBlocks(2);
+
+    restoreGroup(1);
+    restoreGroup(2);
+    acceptRestore(2, planner.writeHistory(directory, List.of(run), true));
+    assertUnapplied(2, run);
   }
 
   /** Home 1 has voted, and is ignored while group 0 imports its part from a history. */
