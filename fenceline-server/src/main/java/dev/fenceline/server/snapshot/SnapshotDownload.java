@@ -134,12 +134,16 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
 
   /**
    * The more work a restart would lose, the longer it waits, up to the peers' idle timeout. It also
-   * waits that long for a chunk that may be in transit, unless 3 sources have lost requests, and
-   * longer if 3 are late, since one of them is honest.
+   * waits that long for a chunk that may be in transit, unless 3 sources have lost requests or
+   * lied, and longer if 3 are late, since one of them is honest.
    */
   boolean isStalled(long minimumTimeoutNanos) {
+    long failedSourceCount =
+        peers.listIndexes().stream()
+            .filter(index -> sourcesWithLoss.get(index) || sources.isExcluded(index))
+            .count();
     boolean isChunkInTransit =
-        sourcesWithLoss.cardinality() < Quorums.WEAK_QUORUM
+        failedSourceCount < Quorums.WEAK_QUORUM
             && pendingChunks.keySet().stream().anyMatch(key -> sources.hasOpenRequest(scope, key));
     boolean isLinkSlow = sources.findLateSources().cardinality() >= Quorums.WEAK_QUORUM;
     long transitTimeoutNanos = isLinkSlow ? SHARED_LINK_TIMEOUT_NANOS : Pin.IDLE_TIMEOUT_NANOS;
