@@ -782,6 +782,23 @@ class RepeatedRestoreTest {
 
   @Test
   void appliesNoThirdGroupsPartOfACommitThatAnIgnoredHomeReleased() throws IOException {
+    Planner.Run run = releaseCommitAndRestoreOtherGroups();
+    acceptRestore(2, planner.writeHistory(directory, List.of(run), true));
+    assertUnapplied(2, run);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The survey does not read the record of an ignored group, which has the release",
+      withExceptions = AssertionError.class)
+  void appliesNoPartOfAReleasedCommitWhoseHomeIsIgnoredAgain() throws IOException {
+    Planner.Run run = releaseCommitAndRestoreOtherGroups();
+    acceptWithoutGroup(2, 1, planner.writeHistory(directory, List.of(run), true));
+    assertUnapplied(2, run);
+  }
+
+  /** Group 0 resumes without its vote, and home 1 releases the attempt on its return. */
+  private Planner.Run releaseCommitAndRestoreOtherGroups() throws IOException {
     Planner.Run run =
         planner.startDecision(
             1, true, List.of(List.of(Planner.createLine(0), Planner.createLine(2))));
@@ -795,8 +812,7 @@ class RepeatedRestoreTest {
 
     restoreGroup(1);
     restoreGroup(2);
-    acceptRestore(2, planner.writeHistory(directory, List.of(run), true));
-    assertUnapplied(2, run);
+    return run;
   }
 
   /** Home 1 has voted, and is ignored while group 0 imports its part from a history. */
