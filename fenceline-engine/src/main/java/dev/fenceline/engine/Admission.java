@@ -1,7 +1,6 @@
 package dev.fenceline.engine;
 
 import dev.fenceline.engine.state.RowKey;
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.CandidateStatus;
@@ -59,7 +58,7 @@ final class Admission {
       }
       if (part.touchesReservedResource()) {
         failure = Feasibility.findCertainFailure(part, own);
-        if (failure != null && rules.isAtLeast(RulesVersion.V3)) {
+        if (failure != null && rules.reportsDependenceOnReservations()) {
           failure = Feasibility.determineCause(part, failure, own);
         }
       }
@@ -75,7 +74,7 @@ final class Admission {
   /** Returns whether a reservation in doubt is among the causes of a blocked part. */
   boolean isBlockedInDoubt(ResolvedPart part, RowKey decisionId) {
     long maxReservedAtMs = clock.getNowMs() - IN_DOUBT_AGE_MS;
-    if (!rules.isAtLeast(RulesVersion.V3) || !reservations.hasAttemptUpTo(maxReservedAtMs)) {
+    if (!rules.detectsReservationsInDoubt() || !reservations.hasAttemptUpTo(maxReservedAtMs)) {
       return false;
     }
     ReservedDecision own = reservations.findDecision(decisionId);

@@ -2,7 +2,6 @@ package dev.fenceline.engine;
 
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.batch.VoteTally;
@@ -122,7 +121,7 @@ final class AttemptEvaluation {
   }
 
   private boolean isRemotelyBlockedInDoubt(int index) {
-    return state.rules.isAtLeast(RulesVersion.V3)
+    return state.rules.detectsReservationsInDoubt()
         && votes.values().stream().anyMatch(vote -> VoteTally.isBlockedInDoubt(vote, index));
   }
 

@@ -3,7 +3,6 @@ package dev.fenceline.engine;
 import dev.fenceline.engine.state.RowCache;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.SharedCapacity;
 import dev.fenceline.protocol.certificate.CertificateVerifier.CertifiedResult;
 import dev.fenceline.protocol.wire.Certificate;
@@ -61,7 +60,7 @@ final class BlockBudget {
   }
 
   boolean hasRoom(Principal sender) {
-    return costs.hasRoom(sender) || !rules.isAtLeast(RulesVersion.V2);
+    return costs.hasRoom(sender) || !rules.hasBlockBudget();
   }
 
   void checkRoom(Principal sender) throws RefusalException {
@@ -86,14 +85,14 @@ final class BlockBudget {
   /** A valid proof counts once in a block, since the verifier remembers it. */
   CertifiedResult verifyCertificate(Authorizer authorizer, String field, Certificate certificate)
       throws RefusalException {
-    boolean isVersion3 = rules.isAtLeast(RulesVersion.V3);
+    boolean chargesEveryProof = rules.chargesEveryProof();
     if (chargedProofs.add(certificate.getProof())) {
-      requestCost += isVersion3 ? PROOF_COST : VERSION_2_PROOF_COST;
+      requestCost += chargesEveryProof ? PROOF_COST : VERSION_2_PROOF_COST;
     }
     try {
       return authorizer.verifyCertificate(field, certificate);
     } catch (RefusalException exception) {
-      if (isVersion3) {
+      if (chargesEveryProof) {
         chargedProofs.remove(certificate.getProof());
       }
       throw exception;

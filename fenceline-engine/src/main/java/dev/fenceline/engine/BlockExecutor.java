@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
@@ -285,7 +284,7 @@ final class BlockExecutor {
       throws RefusalException {
     boolean isKnownKind =
         (!request.hasCertifiedResults() && !request.hasMembershipChange())
-            || state.rules.isAtLeast(RulesVersion.V2);
+            || state.rules.acceptsCertifiedResultsAndChanges();
     switch (isKnownKind ? request.getKindCase() : Request.KindCase.KIND_NOT_SET) {
       case CERTIFIED_RESULTS -> foreignResults.applyVerdicts(sender, request.getCertifiedResults());
       case FINALIZE -> settlements.finalizeVerdict(sender, request.getFinalize().getVerdict());
@@ -310,7 +309,7 @@ final class BlockExecutor {
       state.budget.startRequest();
       try {
         state.budget.checkRoom(batch.sender());
-        if (resultBytes >= MAX_READ_RESULT_BYTES && !state.rules.isAtLeast(RulesVersion.V2)) {
+        if (resultBytes >= MAX_READ_RESULT_BYTES && !state.rules.hasBlockBudget()) {
           throw new RefusalException(
               ErrorCode.RESOURCE_EXHAUSTED,
               "the block's ordered reads exceed " + MAX_READ_RESULT_BYTES + " bytes");
@@ -368,7 +367,7 @@ final class BlockExecutor {
   private void recordTimeReport(Principal sender, AdvanceClockRequest request)
       throws RefusalException {
     Authorizer.checkRole(sender.isReplicaOf(state.group), sender, "advance the clock");
-    if (state.rules.isAtLeast(RulesVersion.V3)) {
+    if (state.rules.followsMeasuredTime()) {
       state.retention.recordTimeReport(
           sender.index(), request.getReportedTimeMs(), request.getUnmeasuredDurationMs());
     }

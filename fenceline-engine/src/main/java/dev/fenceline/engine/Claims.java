@@ -6,7 +6,6 @@ import dev.fenceline.engine.state.ResidentRows;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
@@ -113,7 +112,7 @@ final class Claims {
    */
   boolean isBlockedInDoubt(Certificate proof) throws RefusalException {
     if (!proof.hasProof()
-        || !rules.isAtLeast(RulesVersion.V3)
+        || !rules.detectsReservationsInDoubt()
         || authorizer.hasExpiredKeys(proof)) {
       return false;
     }
@@ -139,7 +138,7 @@ final class Claims {
               .setExpiryMs(clock.getNowMs() + computeLifetimeMs(intervalMs))
               .setRetryIntervalMs(intervalMs)
               .setPart(part.toByteString());
-      if (rules.isAtLeast(RulesVersion.V3)) {
+      if (rules.expiresAgesOnGroupClock()) {
         long blockedAtMs =
             previous == null || hasLapsed(previous) ? 0 : previous.terms.getBlockedAtMs();
         row.setBlockedAtMs(blockedAtMs == 0 ? clock.getNowMs() : blockedAtMs)
@@ -241,7 +240,7 @@ final class Claims {
       Contention contention = effect.resource.contention;
       if (contention == null
           || contention.claims.size() < MAX_CLAIMS_PER_RESOURCE
-          || !rules.isAtLeast(RulesVersion.V2)) {
+          || !rules.limitsClaimsPerResource()) {
         continue;
       }
       Claim youngest = contention.claims.getFirst().claim;
@@ -273,7 +272,7 @@ final class Claims {
 
   private boolean isLive(long age, @Nullable Claim claim) {
     return clock.getTimestamp() - age <= AGE_LIFETIME_MICROSECONDS
-        && (!rules.isAtLeast(RulesVersion.V3) || age > findLapsedAge(claim));
+        && (!rules.expiresAgesOnGroupClock() || age > findLapsedAge(claim));
   }
 
   /** A retry may keep presenting the proof of a lapsed age, so the claim remembers that age. */
@@ -300,7 +299,7 @@ final class Claims {
   private long verifyAge(DecisionKey decision, Certificate proof, BlockBudget budget)
       throws RefusalException {
     Result result =
-        rules.isAtLeast(RulesVersion.V3)
+        rules.chargesEveryProof()
             ? budget.verifyCertificate(authorizer, "age_proof", proof).result()
             : authorizer.verifyCertificate("age_proof", proof).result();
     Vote vote = result.getVote();

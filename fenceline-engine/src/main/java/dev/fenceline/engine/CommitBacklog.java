@@ -7,7 +7,6 @@ import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.engine.state.WriteBuffer;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.wire.QueuedCommitRow;
 import dev.fenceline.protocol.wire.ResourceBacklogRow;
 import java.nio.ByteBuffer;
@@ -168,8 +167,7 @@ final class CommitBacklog {
    * @param commits in ascending order of their timestamps
    */
   List<Commit> addCommits(List<Commit> commits, long sequence) {
-    Reordering reordering =
-        new Reordering(rules.isAtLeast(RulesVersion.V3) ? MAX_REORDERED_ENTRY_COUNT : 0);
+    Reordering reordering = new Reordering(rules.reordersBacklog() ? MAX_REORDERED_ENTRY_COUNT : 0);
     List<Commit> added = new ArrayList<>();
     for (Commit commit : commits) {
       List<ResolvedEffect> chains = commit.listQueuedChains();
@@ -230,7 +228,7 @@ final class CommitBacklog {
   private void appendCommit(Commit commit, List<ResolvedEffect> chains, long sequence) {
     RowKey key = createCommitKey(findHomeGroup(commit), commit.timestamp);
     commit.backlogKey = key;
-    if (rules.isAtLeast(RulesVersion.V3)) {
+    if (rules.countsBacklogDuplicates()) {
       duplicateByteCount += (chains.size() - 1) * computeByteCount(commit);
     }
     unstoredKeys.computeIfAbsent(sequence, _ -> new ArrayList<>()).add(key);

@@ -4,7 +4,6 @@ import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.restore.Restores;
@@ -58,7 +57,7 @@ final class CommitImport {
                 + " does not follow");
       }
     }
-    if (state.rules.isAtLeast(RulesVersion.V3)) {
+    if (state.rules.tracksOvertakenParts()) {
       recordOvertakenParts(commit, writes);
     }
     if (state.commitOrder.isQueued(commit.decisionId)) {
@@ -132,7 +131,7 @@ final class CommitImport {
    */
   boolean completeCommit(Applied applied, long minimumTimestamp) throws RefusalException {
     Commit commit = createCommit(applied);
-    if (state.rules.isAtLeast(RulesVersion.V3) && hasOtherOutcome(commit, applied)) {
+    if (state.rules.checksImportedCommits() && hasOtherOutcome(commit, applied)) {
       return false;
     }
     Answer answer =
@@ -155,7 +154,7 @@ final class CommitImport {
     if (commit.timestamp < minimumTimestamp) {
       throw createRefusal("a commit with a later timestamp is already imported");
     }
-    if (state.rules.isAtLeast(RulesVersion.V3)) {
+    if (state.rules.checksImportedCommits()) {
       checkExpectedVersions(commit, writes);
     }
     ResolvedPart remainder = resolveEffects(commit, writes);
@@ -251,7 +250,7 @@ final class CommitImport {
   private void addCommit(Commit commit, List<ResolvedEffect> writes, ResolvedPart remainder) {
     state.clock.observeTimestamp(commit.timestamp);
     state.claims.removeClaim(commit.decisionId);
-    if (state.rules.isAtLeast(RulesVersion.V3)) {
+    if (state.rules.remembersBoundAttemptsOnImport()) {
       rememberBoundAttempt(commit);
     }
     state.reservations.removeDecision(commit.decisionId).forEach(Resource::dropContentionIfEmpty);

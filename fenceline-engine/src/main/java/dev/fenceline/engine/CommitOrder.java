@@ -6,7 +6,6 @@ import dev.fenceline.engine.state.Outbox;
 import dev.fenceline.engine.state.ResidentRows;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.engine.state.StateReader;
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.wire.QueuedCommitRow;
 import dev.fenceline.protocol.wire.ResultOrigin;
 import java.util.ArrayList;
@@ -247,7 +246,7 @@ final class CommitOrder {
   /** Moves the old commits to the backlog, in the checkpoint at {@code sequence}. */
   void moveOldCommits(GroupClock clock, ExecutionRules rules, long sequence) {
     long maxTimestamp = clock.getTimestamp() - BACKLOG_AGE_MS * 1000;
-    if (rules.isAtLeast(RulesVersion.V3)) {
+    if (rules.agesCommitsOnGroupClock()) {
       maxTimestamp = Math.max(maxTimestamp, clock.takeSampleOlderThan(BACKLOG_AGE_MS));
     }
     List<Commit> oldCommits = new ArrayList<>();

@@ -6,7 +6,6 @@ import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.engine.state.WriteBuffer;
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.Digests;
@@ -99,7 +98,7 @@ final class DecisionIndex {
    * the home and name have an outcome, or else the nearest later one. Without an outcome, or if it
    * is past retention, it is the date itself. A compensation has the date of its original.
    */
-  long resolveImplicitDate(DecisionKey decision, RulesVersion rules) {
+  long resolveImplicitDate(DecisionKey decision, ExecutionRules rules) {
     long date = decision.getDate();
     DecisionKey.Builder original = decision.toBuilder().setIsCompensation(false);
     LongPredicate hasOutcome =
@@ -108,7 +107,7 @@ final class DecisionIndex {
       return date;
     }
     LongArrayList candidates =
-        rules.isAtLeast(RulesVersion.V3)
+        rules.indexesDecisionNames()
             ? names.listCandidateDates(decision, retention.getDateFloor())
             : dates.listNearDates(date);
     for (int index = candidates.size() - 1; index >= 0; index--) {

@@ -335,7 +335,7 @@ public final class Engine implements StateMachine {
         && resultBytesSinceCheckpoint < CHECKPOINT_RESULT_BYTES
         && state.sequence - checkpointSequence < CHECKPOINT_BLOCK_COUNT
         && (retainedBytesSinceCheckpoint < CHECKPOINT_RETAINED_BYTES
-            || !state.rules.isAtLeast(RulesVersion.V2))
+            || !state.rules.limitsCheckpointBytes())
         && !state.hasUnstoredMembershipChange()
         && !state.redoLog.isFull()) {
       return null;

@@ -1,8 +1,15 @@
 package dev.fenceline.engine;
 
+import static dev.fenceline.protocol.RulesVersion.V2;
+import static dev.fenceline.protocol.RulesVersion.V3;
+
 import dev.fenceline.protocol.RulesVersion;
 
-/** The rules of the block under execution. The state's format version records them. */
+/**
+ * The rules of the block under execution, with one predicate for each rule that depends on the
+ * version. No other class of the engine compares versions. docs/replicated-state.md describes the
+ * rules, and the state's format version records them.
+ */
 public final class ExecutionRules {
   private RulesVersion version;
 
@@ -29,8 +36,9 @@ public final class ExecutionRules {
     return version;
   }
 
-  public boolean isAtLeast(RulesVersion other) {
-    return version.isAtLeast(other);
+  /** Returns the rules of reads outside blocks, which never use a version before 3. */
+  ExecutionRules getUnorderedReadRules() {
+    return version.isAtLeast(V3) ? this : new ExecutionRules(V3);
   }
 
   /** Adopts the version that a block names, unless it is older. */
@@ -50,5 +58,209 @@ public final class ExecutionRules {
       case V2 -> 4;
       case V3 -> 5;
     };
+  }
+
+  // Attempts, claims and quotas
+
+  boolean reportsDependenceOnReservations() {
+    return version.isAtLeast(V3);
+  }
+
+  boolean detectsReservationsInDoubt() {
+    return version.isAtLeast(V3);
+  }
+
+  boolean expiresAgesOnGroupClock() {
+    return version.isAtLeast(V3);
+  }
+
+  boolean limitsClaimsPerResource() {
+    return version.isAtLeast(V2);
+  }
+
+  boolean limitsClaimShareOfQuota() {
+    return version.isAtLeast(V3);
+  }
+
+  boolean reservesQuotaForCommits() {
+    return version.isAtLeast(V2);
+  }
+
+  boolean hasEffectQuota() {
+    return version.isAtLeast(V2);
+  }
+
+  boolean limitsEffectsOfEarlierAttempts() {
+    return version.isAtLeast(V2);
+  }
+
+  boolean bindsAbortsToNonce() {
+    return version.isAtLeast(V2);
+  }
+
+  boolean tracksLeaseOrigins() {
+    return version.isAtLeast(V2);
+  }
+
+  boolean acceptsLinePairs() {
+    return version.isAtLeast(V2);
+  }
+
+  boolean checksLinePairsAndNewNames() {
+    return version.isAtLeast(V3);
+  }
+
+  // Results of other groups
+
+  boolean appliesForeignVotes() {
+    return version.isAtLeast(V2);
+  }
+
+  boolean appliesTimestampProofs() {
+    return version.isAtLeast(V2);
+  }
+
+  boolean releasesAttemptsOnUnknownProof() {
+    return version.isAtLeast(V3);
+  }
+
+  boolean limitsRecordMemoryPerOwner() {
+    return version.isAtLeast(V2);
+  }
+
+  boolean limitsTombstonesPerSender() {
+    return version.isAtLeast(V3);
+  }
+
+  // The block budget
+
+  boolean hasBlockBudget() {
+    return version.isAtLeast(V2);
+  }
+
+  boolean chargesEveryProof() {
+    return version.isAtLeast(V3);
+  }
+
+  // Membership
+
+  boolean acceptsCertifiedResultsAndChanges() {
+    return version.isAtLeast(V2);
+  }
+
+  boolean hasMembershipLog() {
+    return version.isAtLeast(V2);
+  }
+
+  boolean pinsRestartEpoch() {
+    return version.isAtLeast(V3);
+  }
+
+  // Queries
+
+  boolean answersListAndTimeQueries() {
+    return version.isAtLeast(V2);
+  }
+
+  boolean reportsPrunedVersion() {
+    return version.isAtLeast(V2);
+  }
+
+  boolean limitsHistoryTextAndEffects() {
+    return version.isAtLeast(V3);
+  }
+
+  boolean reportsEveryMissingCompensation() {
+    return version.isAtLeast(V3);
+  }
+
+  // Dates and retention
+
+  boolean redirectsImplicitDates() {
+    return version.isAtLeast(V2);
+  }
+
+  boolean indexesDecisionNames() {
+    return version.isAtLeast(V3);
+  }
+
+  boolean confirmsFirstBlockTime() {
+    return version.isAtLeast(V2);
+  }
+
+  boolean followsMeasuredTime() {
+    return version.isAtLeast(V3);
+  }
+
+  boolean recordsTimestampInMarks() {
+    return version.isAtLeast(V3);
+  }
+
+  // Checkpoints and the backlog
+
+  boolean limitsCheckpointBytes() {
+    return version.isAtLeast(V2);
+  }
+
+  boolean indexesChanges() {
+    return version.isAtLeast(V2);
+  }
+
+  boolean sizesPagesByHolderLength() {
+    return version.isAtLeast(V2);
+  }
+
+  boolean hasBacklog() {
+    return version.isAtLeast(V2);
+  }
+
+  boolean reordersBacklog() {
+    return version.isAtLeast(V3);
+  }
+
+  boolean countsBacklogDuplicates() {
+    return version.isAtLeast(V3);
+  }
+
+  boolean agesCommitsOnGroupClock() {
+    return version.isAtLeast(V3);
+  }
+
+  // Restores
+
+  boolean checksImportedCommits() {
+    return version.isAtLeast(V3);
+  }
+
+  boolean remembersBoundAttemptsOnImport() {
+    return version.isAtLeast(V3);
+  }
+
+  boolean tracksOvertakenParts() {
+    return version.isAtLeast(V3);
+  }
+
+  boolean boundsRestoredTimestamps() {
+    return version.isAtLeast(V3);
+  }
+
+  boolean marksMissingPartsAfterResumption() {
+    return version.isAtLeast(V3);
+  }
+
+  boolean recordsEpochOfCompletion() {
+    return version.isAtLeast(V3);
+  }
+
+  boolean recordsKeptEpoch() {
+    return version.isAtLeast(V3);
+  }
+
+  boolean tracksPendingAcceptances() {
+    return version.isAtLeast(V3);
+  }
+
+  boolean keepsExpiredReservationsWhileSuspended() {
+    return version.isAtLeast(V3);
   }
 }

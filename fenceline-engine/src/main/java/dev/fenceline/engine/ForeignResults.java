@@ -3,7 +3,6 @@ package dev.fenceline.engine;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.IssuedTimestamps;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.wire.CertifiedResults;
@@ -34,7 +33,7 @@ final class ForeignResults {
    */
   List<ParallelAttempts.Settled> applyVotes(List<ParsedBatch> batches) {
     List<ParallelAttempts.Settled> verdicts = new ArrayList<>();
-    if (state.rules.isAtLeast(RulesVersion.V2) && !state.restores.isSuspended()) {
+    if (state.rules.appliesForeignVotes() && !state.restores.isSuspended()) {
       for (ParsedBatch batch : batches) {
         for (ParsedBatch.ParsedRequest request : batch.requests()) {
           if (request.getKind() == Request.KindCase.CERTIFIED_RESULTS) {
@@ -90,11 +89,11 @@ final class ForeignResults {
   void applyTimestampProof(Principal sender, TimestampProof proof) {
     state.authorizer.setTimestampProofUnknown(false);
     if (proof.getTimestamp() <= state.clock.getTimestamp()
-        || !state.rules.isAtLeast(RulesVersion.V2)) {
+        || !state.rules.appliesTimestampProofs()) {
       return;
     }
     // The budget releases every attempt of this batch, so none needs the order.
-    if (state.rules.isAtLeast(RulesVersion.V3) && !state.budget.hasRoom(sender)) {
+    if (state.rules.releasesAttemptsOnUnknownProof() && !state.budget.hasRoom(sender)) {
       state.authorizer.setTimestampProofUnknown(true);
       return;
     }
@@ -109,7 +108,7 @@ final class ForeignResults {
       state.clock.observeTimestamp(result.getVerdict().getRelease().getTimestamp());
     } catch (RefusalException _) {
       state.authorizer.setTimestampProofUnknown(
-          state.rules.isAtLeast(RulesVersion.V3)
+          state.rules.releasesAttemptsOnUnknownProof()
               && state.authorizer.mayProveCommit(proof.getVerdict()));
     }
     state.budget.finishRequest(sender);

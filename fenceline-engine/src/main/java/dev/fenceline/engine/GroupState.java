@@ -146,15 +146,15 @@ final class GroupState {
 
   void startBlock(StateMachine.BlockInput block) {
     rules.advanceVersion(block.rules());
-    if (rules.isAtLeast(RulesVersion.V3)) {
+    if (rules.indexesDecisionNames()) {
       decisions.names.startIndex();
     }
     restores.startBlock(block.restartEpoch(), lastReceipt, clock.getTimestamp(), rules);
-    if (rules.isAtLeast(RulesVersion.V3)) {
+    if (rules.boundsRestoredTimestamps()) {
       restores.declareMissingBound(clock, reservations);
     }
     GroupConfig blockConfig = block.config();
-    if (blockConfig != null && (groupConfig == null || !rules.isAtLeast(RulesVersion.V2))) {
+    if (blockConfig != null && (groupConfig == null || !rules.hasMembershipLog())) {
       applyConfig(blockConfig);
     }
     recordPin(block.epoch());
@@ -219,7 +219,7 @@ final class GroupState {
     if (lastReceipt.getSequence() > 0) {
       pin.setReceiptHash(Digests.computeDigest(Digests.Domain.RECEIPT, lastReceipt.toByteArray()));
     }
-    if (rules.isAtLeast(RulesVersion.V3)) {
+    if (rules.pinsRestartEpoch()) {
       // If this block restarts the group, the last receipt is the cut, and declares no such epoch.
       pin.setRestartEpoch(restores.getRestartEpoch());
     }
@@ -261,7 +261,7 @@ final class GroupState {
 
   /** Returns whether {@code owner} has used its share of {@link #recentRecords}. */
   boolean lacksRecordMemory(int owner) {
-    return rules.isAtLeast(RulesVersion.V2) && !recentRecords.hasRoom(owner);
+    return rules.limitsRecordMemoryPerOwner() && !recentRecords.hasRoom(owner);
   }
 
   void checkExpiryCap(GroupFence fence) throws RefusalException {
@@ -284,7 +284,7 @@ final class GroupState {
     decisions.captureChanges(checkpoint);
     reservations.captureChanges(checkpoint);
     claims.captureChanges(checkpoint);
-    if (rules.isAtLeast(RulesVersion.V2)) {
+    if (rules.hasBacklog()) {
       commitOrder.moveOldCommits(clock, rules, sequence);
     }
     commitOrder.captureChanges(checkpoint);
@@ -305,7 +305,7 @@ final class GroupState {
             .setBacklogDuplicateByteCount(backlog.getDuplicateByteCount())
             .build();
     checkpoint.addChange(writer -> writer.put(KeySpace.ENGINE.createKey(0), row.toByteArray()));
-    if (rules.isAtLeast(RulesVersion.V2)) {
+    if (rules.indexesChanges()) {
       checkpoint.indexChanges(retention.getChangeIntervalBlockCount());
     }
     return checkpoint;

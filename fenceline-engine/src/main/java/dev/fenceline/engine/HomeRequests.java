@@ -5,7 +5,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.crypto.Digests;
@@ -107,7 +106,7 @@ final class HomeRequests {
     RowKey decisionId = DecisionIndex.createDecisionId(decision);
     DecisionRow row = state.decisions.getRow(decisionId);
     Verdict.Builder verdict = Verdict.newBuilder().setDecision(decision);
-    if (state.rules.isAtLeast(RulesVersion.V2)) {
+    if (state.rules.bindsAbortsToNonce()) {
       verdict.setAttemptId(Digests.encodeAbortId(request.getNonce()));
     }
     DecisionOutcome outcome = row.getOutcome();
@@ -143,10 +142,10 @@ final class HomeRequests {
 
   /** Returns a release if the implicit date of {@code decision} stands for another date. */
   private @Nullable Release findRedirection(DecisionKey decision) {
-    if (!state.rules.isAtLeast(RulesVersion.V2)) {
+    if (!state.rules.redirectsImplicitDates()) {
       return null;
     }
-    long date = state.decisions.resolveImplicitDate(decision, state.rules.getVersion());
+    long date = state.decisions.resolveImplicitDate(decision, state.rules);
     return date == decision.getDate()
         ? null
         : Release.newBuilder()

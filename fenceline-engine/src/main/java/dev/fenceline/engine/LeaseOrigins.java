@@ -2,7 +2,6 @@ package dev.fenceline.engine;
 
 import dev.fenceline.engine.calendar.Calendar;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.CandidateVote;
@@ -29,7 +28,7 @@ final class LeaseOrigins {
    */
   static @Nullable CandidateVote findMismatch(
       GroupState state, ParsedAttempt attempt, ResolvedPart part) throws RefusalException {
-    if (!attempt.isCompensation() || !state.rules.isAtLeast(RulesVersion.V2)) {
+    if (!attempt.isCompensation() || !state.rules.tracksLeaseOrigins()) {
       return null;
     }
     List<Long> origins = listNamedOrigins(state, attempt);
@@ -60,7 +59,7 @@ final class LeaseOrigins {
 
   /** Sets the origins of the leases that {@code commit} is about to acquire. None is 0. */
   static void assignOrigins(GroupState state, ParsedAttempt attempt, Commit commit) {
-    if (!state.rules.isAtLeast(RulesVersion.V2)) {
+    if (!state.rules.tracksLeaseOrigins()) {
       return;
     }
     commit.hasLeaseOrigins = true;

@@ -4,7 +4,6 @@ import dev.fenceline.engine.calendar.Calendar;
 import dev.fenceline.engine.calendar.LeaseSearch;
 import dev.fenceline.engine.calendar.OccupancyCache;
 import dev.fenceline.protocol.Limits;
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.effect.EffectCursor;
 import java.util.Arrays;
 import java.util.List;
@@ -118,7 +117,7 @@ final class PartResolver {
     }
     int firstIndex = effectCount;
     // A transient part is launched for a future block, which has the current rules.
-    boolean acceptsLinePairs = isTransient || rules.isAtLeast(RulesVersion.V2);
+    boolean acceptsLinePairs = isTransient || rules.acceptsLinePairs();
     for (EffectCursor cursor = new EffectCursor(bytes, acceptsLinePairs);
         cursor.advance();
         effectCount++) {

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -146,7 +145,7 @@ final class ParticipantRequests {
     ReservedDecision reserved = state.reservations.findDecision(decisionId);
     if (reserved != null
         && reserved.effectCount > MAX_EFFECTS_OF_EARLIER_ATTEMPTS
-        && state.rules.isAtLeast(RulesVersion.V2)) {
+        && state.rules.limitsEffectsOfEarlierAttempts()) {
       return Results.encodeDeclinedVote(
           decision,
           attempt.id(),

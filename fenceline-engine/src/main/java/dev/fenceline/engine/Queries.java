@@ -7,7 +7,6 @@ import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.effect.PartCodec;
@@ -73,7 +72,7 @@ final class Queries {
         yield () -> findDecisionBlocker(decisionId);
       }
       case RESOURCE_LIST, GROUP_TIME -> {
-        if (!state.rules.isAtLeast(RulesVersion.V2)) {
+        if (!state.rules.answersListAndTimeQueries()) {
           throw createKindRefusal();
         }
         Authorizer.checkRole(
@@ -91,10 +90,10 @@ final class Queries {
   }
 
   Answer answerQuery(Principal reader, Query query) {
-    return answerQuery(reader, query, RulesVersion.CURRENT);
+    return answerQuery(reader, query, state.rules.getUnorderedReadRules());
   }
 
-  private Answer answerQuery(Principal reader, Query query, RulesVersion rules) {
+  private Answer answerQuery(Principal reader, Query query, ExecutionRules rules) {
     Answer.Builder answer = Answer.newBuilder();
     try {
       switch (query.getKindCase()) {
@@ -129,8 +128,8 @@ final class Queries {
 
   /** Answers a read whose result is part of a block, so that it must replay unchanged. */
   Answer answerOrderedQuery(Principal reader, Query query) {
-    Answer answer = answerQuery(reader, query, state.rules.getVersion());
-    return answer.hasHistory() && !state.rules.isAtLeast(RulesVersion.V2)
+    Answer answer = answerQuery(reader, query, state.rules);
+    return answer.hasHistory() && !state.rules.reportsPrunedVersion()
         ? answer.toBuilder()
             .setHistory(answer.getHistory().toBuilder().clearPrunedVersion())
             .build()
@@ -199,7 +198,7 @@ final class Queries {
     return VisibleState.readResource(resource, query, state.backlog);
   }
 
-  private HistoryAnswer readHistory(HistoryQuery query, RulesVersion rules) {
+  private HistoryAnswer readHistory(HistoryQuery query, ExecutionRules rules) {
     Resource resource = state.resources.getResource(query.getResource());
     HistoryAnswer.Builder answer = HistoryAnswer.newBuilder();
     if (Long.compareUnsigned(query.getFromVersion(), resource.version) > 0) {
@@ -228,7 +227,7 @@ final class Queries {
       HistoryRecord entry = createRecord(resource, version++, result.applied(), rules);
       answerBytes += entry.getSerializedSize();
       answer.addRecords(entry);
-      textBytes += rules.isAtLeast(RulesVersion.V3) ? countTextBytes(entry) : 0;
+      textBytes += rules.limitsHistoryTextAndEffects() ? countTextBytes(entry) : 0;
       if (textBytes >= MAX_HISTORY_TEXT_BYTES) {
         break;
       }
@@ -250,7 +249,7 @@ final class Queries {
   }
 
   private static HistoryRecord createRecord(
-      Resource resource, long version, Applied applied, RulesVersion rules) {
+      Resource resource, long version, Applied applied, ExecutionRules rules) {
     String name = resource.getName();
     List<Effect> effects = new ArrayList<>();
     for (EffectCursor cursor = new EffectCursor(applied.getPart().toByteArray());
@@ -261,7 +260,7 @@ final class Queries {
     }
     // Rules version 2 has certified records that exceed the limit on effects.
     int maxRecordCount =
-        rules.isAtLeast(RulesVersion.V3) ? Limits.MAX_EFFECTS_PER_BRANCH : Integer.MAX_VALUE;
+        rules.limitsHistoryTextAndEffects() ? Limits.MAX_EFFECTS_PER_BRANCH : Integer.MAX_VALUE;
     return HistoryRecord.newBuilder()
         .setVersion(version)
         .setDecision(applied.getDecision())
@@ -272,7 +271,7 @@ final class Queries {
   }
 
   private OutcomeAnswer readOutcome(
-      DecisionKey requested, boolean isDateImplicit, RulesVersion rules) throws RefusalException {
+      DecisionKey requested, boolean isDateImplicit, ExecutionRules rules) throws RefusalException {
     OutcomeAnswer.Builder answer = OutcomeAnswer.newBuilder();
     DecisionKey decision = requested;
     if (isDateImplicit) {
@@ -313,12 +312,12 @@ final class Queries {
               && cursor.getOperation() != EffectCursor.EXPECT_VERSION;
     }
     boolean isCompensationMissing =
-        (state.lastReceipt.getRestoresCount() > 0 || state.rules.isAtLeast(RulesVersion.V3))
+        (state.lastReceipt.getRestoresCount() > 0 || state.rules.reportsEveryMissingCompensation())
             && readDecision(decision.toBuilder().setIsCompensation(true).build())
                 .getIsPartMissing();
     if (isCompensationMissing
         && !decision.getIsCompensation()
-        && state.rules.isAtLeast(RulesVersion.V3)) {
+        && state.rules.reportsEveryMissingCompensation()) {
       // The repetition of an interrupted acceptance can apply a part that is marked.
       DecisionKey compensation = decision.toBuilder().setIsCompensation(true).build();
       isCompensationMissing =

@@ -1,6 +1,5 @@
 package dev.fenceline.engine;
 
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.Release;
@@ -34,17 +33,17 @@ final class Quotas {
 
     /** A coordinator's only entry may exceed the quota, since no retry would ever fit. */
     boolean hasRoom(int coordinator, int cost, boolean isCommit) {
-      boolean isV2 = rules.isAtLeast(RulesVersion.V2);
+      boolean hasCommitShare = rules.reservesQuotaForCommits();
       // A third of each limit is for commits only. If two groups' reservations for each other
       // filled
       // it, neither home could commit, and new reservations would replace each released one.
-      long ownLimit = isV2 && isCommit ? quotaBytes * 3 / 2 : quotaBytes;
-      long totalLimit = isV2 && !isCommit ? TOTAL_BYTES * 2 / 3 : TOTAL_BYTES;
+      long ownLimit = hasCommitShare && isCommit ? quotaBytes * 3 / 2 : quotaBytes;
+      long totalLimit = hasCommitShare && !isCommit ? TOTAL_BYTES * 2 / 3 : TOTAL_BYTES;
       long required = byCoordinator.get(coordinator) + cost;
       return (required <= ownLimit || required == cost)
           && (total + cost <= totalLimit
               || required <= GUARANTEED_BYTES
-              || (isV2 && required == cost && total < TOTAL_BYTES + RESERVE_BYTES));
+              || (hasCommitShare && required == cost && total < TOTAL_BYTES + RESERVE_BYTES));
     }
 
     /** Claims are optional, so they leave half of each limit to reservations. */
@@ -84,7 +83,7 @@ final class Quotas {
 
   private boolean hasRoom(int coordinator, Cost cost, boolean isCommit) {
     return bytes.hasRoom(coordinator, cost.byteCount, isCommit)
-        && (!rules.isAtLeast(RulesVersion.V2)
+        && (!rules.hasEffectQuota()
             || effectBytes.hasRoom(
                 coordinator, cost.effectCount * LIMIT_BYTES_PER_EFFECT, isCommit));
   }
@@ -95,7 +94,7 @@ final class Quotas {
 
   boolean hasRoomForClaim(int coordinator, Cost cost) {
     return hasRoom(coordinator, cost)
-        && (!rules.isAtLeast(RulesVersion.V3)
+        && (!rules.limitsClaimShareOfQuota()
             || (claimedBytes.hasRoomInClaimShare(coordinator, cost.byteCount)
                 && claimedEffectBytes.hasRoomInClaimShare(
                     coordinator, cost.effectCount * LIMIT_BYTES_PER_EFFECT)));
@@ -129,7 +128,7 @@ final class Quotas {
                 quotaBytes,
                 bytes.total,
                 TOTAL_BYTES);
-    if (rules.isAtLeast(RulesVersion.V2)) {
+    if (rules.hasEffectQuota()) {
       message +=
           "; in effects, it has %s of %s and the group %s of %s"
               .formatted(

@@ -6,7 +6,6 @@ import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.Outbox;
 import dev.fenceline.engine.state.RowCache;
 import dev.fenceline.engine.state.StateReader;
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.PartCodec;
@@ -100,7 +99,7 @@ final class ResourceRedoLog {
     return partByteCount >= MAX_PART_BYTES
         || cache.getChangeCount() >= MAX_DIRTY_PAGES
         || resources.getDirtyResourceCount() >= MAX_DIRTY_RESOURCES
-        || (rules.isAtLeast(RulesVersion.V2) && cache.getChangedByteCount() >= MAX_CHANGED_BYTES);
+        || (rules.limitsCheckpointBytes() && cache.getChangedByteCount() >= MAX_CHANGED_BYTES);
   }
 
   long getFlushedAtMs() {
@@ -139,7 +138,7 @@ final class ResourceRedoLog {
    * writes, while a large flush is spilled and staged, which triples them.
    */
   private boolean areChangesScattered() {
-    return rules.isAtLeast(RulesVersion.V2)
+    return rules.limitsCheckpointBytes()
         && cache.getChangedByteCount() >= MIN_SCATTERED_BYTES
         && cache.getChangedLeaseCount() < 2L * cache.getChangeCount();
   }

@@ -12,7 +12,6 @@ import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -90,7 +89,7 @@ final class ResourceTable {
     budget.addCost(
         (long) (part.effects.size() - Limits.MAX_EFFECTS_PER_BRANCH) * BlockBudget.EFFECT_COST);
     budget.addCost((long) part.countPageLookups() * BlockBudget.PAGE_COST);
-    if (rules.isAtLeast(RulesVersion.V3)) {
+    if (rules.checksLinePairsAndNewNames()) {
       if (!attempt.isCompensation()) {
         checkNoLinePair(part);
       }
@@ -214,7 +213,7 @@ final class ResourceTable {
             effect.textOffset,
             effect.textLength,
             effect.leaseOrigin,
-            rules.isAtLeast(RulesVersion.V2)
+            rules.sizesPagesByHolderLength()
                 ? Calendar.computePageCapacity(effect.textLength)
                 : Calendar.MAX_PAGE_CAPACITY);
       }

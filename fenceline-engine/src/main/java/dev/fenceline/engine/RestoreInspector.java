@@ -3,7 +3,6 @@ package dev.fenceline.engine;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -66,7 +65,7 @@ final class RestoreInspector {
         .sorted(Comparator.comparingLong(WinnerPart::getCommitTimestamp))
         .limit(Limits.MAX_REQUESTS_PER_BATCH)
         .forEach(answer::addQueuedParts);
-    if (state.rules.isAtLeast(RulesVersion.V3)) {
+    if (state.rules.boundsRestoredTimestamps()) {
       addBounds(inspection, answer);
       inspection.getPartsList().forEach(part -> answer.addBranches(findBranch(part)));
       inspection.getPartsList().forEach(part -> answer.addNeedsNoMark(needsNoMark(part)));

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Applied;
@@ -85,13 +84,13 @@ final class RestoreRequests {
       }
       case MARK_MISSING_PART -> {
         // The acceptance of another group can show that this one has lost a part.
-        if (!state.rules.isAtLeast(RulesVersion.V3)
+        if (!state.rules.marksMissingPartsAfterResumption()
             || !state.restores.hasResumed(request.getRestartEpoch())) {
           state.restores.checkImporting(request.getRestartEpoch());
         }
         state.authorizer.checkDecision(request.getMarkMissingPart());
         settlements.markMissingPart(request.getMarkMissingPart());
-        if (state.rules.isAtLeast(RulesVersion.V3)) {
+        if (state.rules.marksMissingPartsAfterResumption()) {
           settlements.disableReservations(request.getMarkMissingPart());
           return encodeAnswer(
               request, RestoreAnswer.newBuilder().setMissingPart(request.getMarkMissingPart()));
@@ -132,7 +131,7 @@ final class RestoreRequests {
         state.commitOrder.drainQueues();
         state.restores.endSuspension();
         parallelAttempts.settleImportedOutcomes();
-        if (state.rules.isAtLeast(RulesVersion.V3)) {
+        if (state.rules.boundsRestoredTimestamps()) {
           state.restores.pruneOvertakenParts(state.reservations);
           state.restores.recordMaxRestoredTimestamp(state.clock, state.reservations);
           return encodeAnswer(
@@ -270,7 +269,7 @@ final class RestoreRequests {
   /** The record also repeats the commits that an import before the last completion has applied. */
   private boolean repeatsEarlierImport(Applied applied) throws RefusalException {
     long keptRestartEpoch = Restores.getKeptRestartEpoch(state.lastReceipt);
-    return state.rules.isAtLeast(RulesVersion.V3)
+    return state.rules.recordsEpochOfCompletion()
         && applied.getOriginsList().stream()
             .anyMatch(origin -> origin.getRestartEpoch() > keptRestartEpoch)
         && commits.isResultKept(applied);
@@ -279,7 +278,7 @@ final class RestoreRequests {
   private void recordCompletion(long timestamp) {
     RestoreProgress.Builder progress = state.restores.updateProgress();
     progress.setCompletedTimestamp(Math.max(progress.getCompletedTimestamp(), timestamp));
-    if (state.rules.isAtLeast(RulesVersion.V3)) {
+    if (state.rules.recordsEpochOfCompletion()) {
       progress.setCompletedRestartEpoch(Restores.getRestartEpoch(state.lastReceipt));
     }
   }

@@ -5,7 +5,6 @@ import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -64,7 +63,7 @@ final class RestoreState {
         restore.setKeptReceiptHash(
             Digests.computeDigest(Digests.Domain.RECEIPT, lastReceipt.toByteArray()));
       }
-      if (rules.isAtLeast(RulesVersion.V3)) {
+      if (rules.recordsKeptEpoch()) {
         restore.setKeptEpoch(lastReceipt.getEpoch());
       }
       updateProgress().clear().setKeptTimestamp(lastTimestamp);
@@ -278,7 +277,7 @@ final class RestoreState {
                       .clearOperatorSignature()
                       .clearKeptEpoch())
               .setAwaitsAcceptance(
-                  rules.isAtLeast(RulesVersion.V3) && restore.getOperatorSignature().isEmpty())
+                  rules.tracksPendingAcceptances() && restore.getOperatorSignature().isEmpty())
               .build();
       if (!row.getVoidedBlocksList().contains(voided)) {
         row.addVoidedBlocks(voided);

@@ -3,7 +3,6 @@ package dev.fenceline.engine;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.WireFormat;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.wire.Acknowledged;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -45,7 +44,7 @@ final class Results {
 
   static Release createInvalidRelease(GroupState state, RefusalException cause) {
     Release release = createRelease(ReleaseReason.INVALID_ATTEMPT, cause.getRefusal().getMessage());
-    return state.groupConfig != null && state.rules.isAtLeast(RulesVersion.V2)
+    return state.groupConfig != null && state.rules.hasMembershipLog()
         ? release.toBuilder().setGeneration(state.groupConfig.getGeneration()).build()
         : release;
   }

@@ -4,7 +4,6 @@ import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.ConsumerPosition;
@@ -113,7 +112,7 @@ final class Retention {
    */
   void advanceTime(long sequence, long newBlockTimeMs, ExecutionRules rules) {
     blockTimeMs = newBlockTimeMs;
-    if (isStartContradicted(blockTimeMs) || (sequence == 1 && rules.isAtLeast(RulesVersion.V2))) {
+    if (isStartContradicted(blockTimeMs) || (sequence == 1 && rules.confirmsFirstBlockTime())) {
       contradictedTimeMs = Math.max(contradictedTimeMs, timeMs);
       unconfirmedStartMs = blockTimeMs;
       timeMs = blockTimeMs;
@@ -125,7 +124,7 @@ final class Retention {
     } else if (pausedAtSequence == 0) {
       pausedAtSequence = sequence;
     }
-    if (!rules.isAtLeast(RulesVersion.V3)) {
+    if (!rules.followsMeasuredTime()) {
       confirmTime(timeMs);
     }
     confirmStartIfDue();
@@ -319,13 +318,13 @@ final class Retention {
     if (pausedAtSequence == 0 && !acknowledgedSequences.isEmpty()) {
       pruneDecisions(checkpoint, rules);
       pruneBlocks(checkpoint);
-      addMark(checkpoint.getSequence(), rules.isAtLeast(RulesVersion.V3) ? timestamp : 0);
+      addMark(checkpoint.getSequence(), rules.recordsTimestampInMarks() ? timestamp : 0);
     }
   }
 
   RetentionState captureState(ExecutionRules rules) {
     RetentionState.Builder state = RetentionState.newBuilder();
-    if (rules.isAtLeast(RulesVersion.V3)) {
+    if (rules.followsMeasuredTime()) {
       state
           .setConfirmedTime(confirmedTime.captureState())
           .setMeasuredTime(measuredTime.captureState());
@@ -353,7 +352,7 @@ final class Retention {
       for (KeySpace space : List.of(KeySpace.DECISION, KeySpace.RELEASE, KeySpace.APPLIED_COPY)) {
         deleteRange(checkpoint, space.createKey(prunedBeforeDate), space.createKey(toDate));
       }
-      if (rules.isAtLeast(RulesVersion.V3)) {
+      if (rules.indexesDecisionNames()) {
         KeySpace names = KeySpace.DECISION_NAME;
         deleteRange(checkpoint, names.createKey(prunedBeforeDate), names.createKey(toDate));
       }

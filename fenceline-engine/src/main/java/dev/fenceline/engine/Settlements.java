@@ -5,7 +5,6 @@ import dev.fenceline.engine.state.ExpiringRecords;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
@@ -46,7 +45,7 @@ final class Settlements {
 
   void finalizeVerdict(Principal sender, Certificate certificate) throws RefusalException {
     CertificateVerifier.CertifiedResult certified =
-        state.rules.isAtLeast(RulesVersion.V3)
+        state.rules.chargesEveryProof()
             ? verifyWithinBudget(sender, certificate)
             : state.authorizer.verifyCertificate("verdict", certificate);
     settleVerdict(sender, certified.receipt(), certified.result().getVerdict());
@@ -71,7 +70,7 @@ final class Settlements {
     if (receipt.getGroup() != state.group) {
       RowKey decisionId = DecisionIndex.createDecisionId(verdict.getDecision());
       int owner =
-          state.rules.isAtLeast(RulesVersion.V3) && !sender.isReplicaOf(state.group)
+          state.rules.limitsTombstonesPerSender() && !sender.isReplicaOf(state.group)
               ? ExpiringRecords.getSenderOwner(sender)
               : ExpiringRecords.NO_OWNER;
       if (verdict.hasOutcome()) {
@@ -89,7 +88,7 @@ final class Settlements {
    */
   private void checkReleaseAllowed(RowKey decisionId, Verdict verdict) throws RefusalException {
     if (verdict.getRelease().getReason() == ReleaseReason.OUT_OF_RETENTION
-        && state.rules.isAtLeast(RulesVersion.V3)
+        && state.rules.keepsExpiredReservationsWhileSuspended()
         && state.reservations.findAttempt(decisionId, verdict.getAttemptId()) != null) {
       state.restores.checkNotSuspended();
     }
@@ -117,7 +116,7 @@ final class Settlements {
    * commit on one of its resources is reinstated.
    */
   private boolean isSuperseded(ReservedAttempt reserved, int candidateIndex, long commitTimestamp) {
-    return state.rules.isAtLeast(RulesVersion.V3)
+    return state.rules.tracksOvertakenParts()
         && (commitTimestamp < state.restores.getOvertakingTimestamp(reserved, candidateIndex)
             || (state.restores.mayBeRestored(reserved)
                 && state.decisions.getRow(reserved.decisionId()).getIsPartMissing()));
@@ -175,7 +174,7 @@ final class Settlements {
 
   /** Reinstated results pass a reservation that the lost blocks had released. */
   private boolean isOvertaken(ResolvedPart part) {
-    return state.rules.isAtLeast(RulesVersion.V3) && Feasibility.findFailure(part) != null;
+    return state.rules.tracksOvertakenParts() && Feasibility.findFailure(part) != null;
   }
 
   boolean commitsReservedPart(RowKey decisionId, DecisionOutcome outcome) {
@@ -269,7 +268,7 @@ final class Settlements {
     int recordCount = state.recentRecords.getRecordCount(owner);
     if (recordCount < MAX_TOMBSTONES && !state.lacksRecordMemory(owner)) {
       long maxExpiryMs =
-          recordCount >= MAX_LONG_LIVED_TOMBSTONES && state.rules.isAtLeast(RulesVersion.V3)
+          recordCount >= MAX_LONG_LIVED_TOMBSTONES && state.rules.limitsTombstonesPerSender()
               ? state.clock.getNowMs() + SHORT_TOMBSTONE_LIFETIME_MS
               : Long.MAX_VALUE;
       state.recentRecords.addRecord(key, value, Math.min(expiryMs, maxExpiryMs), owner);

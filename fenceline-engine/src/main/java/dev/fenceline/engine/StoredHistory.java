@@ -3,7 +3,6 @@ package dev.fenceline.engine;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.StateReader;
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.wire.EngineRow;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.RedoRow;
@@ -73,7 +72,7 @@ public final class StoredHistory {
   public static @Nullable Receipt readIndexedBase(StateReader reader) {
     EngineRow row = GroupState.loadEngineRow(reader);
     return row.hasLastReceipt()
-            && ExecutionRules.restoreRules(row.getFormatVersion()).isAtLeast(RulesVersion.V2)
+            && ExecutionRules.restoreRules(row.getFormatVersion()).indexesChanges()
         ? row.getLastReceipt()
         : null;
   }
