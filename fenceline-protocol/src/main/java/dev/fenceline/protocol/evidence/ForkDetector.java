@@ -84,7 +84,11 @@ public final class ForkDetector {
       if (known == null || known.sequence() != link.sequence()) {
         replacesKnown = true;
       } else if (known.hash().equals(link.hash())) {
-        replacesKnown = index == observed.size() - 1;
+        // An ancestor moves to the newer proof, so that the older one's eviction does not drop it.
+        replacesKnown =
+            index == observed.size() - 1
+                || (!known.hasSignedWitness()
+                    && !isInLaterHistory(known.getSignedReceipt(), link.getSignedReceipt()));
       } else if (observeEvidence(
           EvidenceVerifier.createEvidence(known.proof(), List.of(), proof))) {
         return;

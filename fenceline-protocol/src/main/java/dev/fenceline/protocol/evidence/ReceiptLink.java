@@ -26,4 +26,18 @@ record ReceiptLink(long sequence, ByteString hash, ByteString witness, CommitPro
     }
     return links;
   }
+
+  ByteString getSignedReceipt() {
+    return proof.getReceipts(proof.getReceiptsCount() - 1);
+  }
+
+  boolean hasSignedWitness() {
+    return witness.equals(getSignedReceipt());
+  }
+
+  /** Returns the same statement with a proof of one receipt. Requires {@link #hasSignedWitness}. */
+  ReceiptLink removeAncestors() {
+    return new ReceiptLink(
+        sequence, hash, witness, proof.toBuilder().clearReceipts().addReceipts(witness).build());
+  }
 }

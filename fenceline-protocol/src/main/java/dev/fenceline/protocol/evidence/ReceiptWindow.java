@@ -1,8 +1,8 @@
 package dev.fenceline.protocol.evidence;
 
-import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.wire.CommitProof;
+import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +16,10 @@ final class ReceiptWindow {
   /** Twice what proofs that do not overlap can need. */
   private final int maxChainedReceiptCount;
 
-  /** The reference count of each retained proof with several receipts. */
-  private final IdentityHashMap<CommitProof, Integer> referenceCounts = new IdentityHashMap<>();
+  /** The proofs with several receipts that a link refers to, oldest first. */
+  private final ArrayDeque<CommitProof> chainedProofs = new ArrayDeque<>();
 
+  private final IdentityHashMap<CommitProof, Integer> referenceCounts = new IdentityHashMap<>();
   private int chainedReceiptCount;
 
   ReceiptWindow(int slotCount) {
@@ -31,44 +32,48 @@ final class ReceiptWindow {
     return links[Math.floorMod(sequence, links.length)];
   }
 
-  /** Replaces the slot's link. Past the bound, only the link of a signed receipt is retained. */
+  /** Replaces the slot's link. Past the bound, the oldest proofs keep only their signed receipt. */
   void putLink(ReceiptLink link) {
-    int slot = Math.floorMod(link.sequence(), links.length);
+    setSlot(Math.floorMod(link.sequence(), links.length), link);
+    while (chainedReceiptCount > maxChainedReceiptCount) {
+      evictAncestors(chainedProofs.getFirst());
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Equal proofs occupy memory separately.
+  private void evictAncestors(CommitProof proof) {
+    for (int slot = 0; slot < links.length; slot++) {
+      ReceiptLink link = links[slot];
+      if (link != null && link.proof() == proof) {
+        setSlot(slot, link.hasSignedWitness() ? link.removeAncestors() : null);
+      }
+    }
+  }
+
+  private void setSlot(int slot, @Nullable ReceiptLink link) {
+    if (link != null) {
+      addReference(link.proof());
+    }
     ReceiptLink replaced = links[slot];
     if (replaced != null) {
       removeReference(replaced.proof());
     }
-    links[slot] = tryAddReference(link.proof()) ? link : removeAncestors(link);
+    links[slot] = link;
   }
 
-  private boolean tryAddReference(CommitProof proof) {
-    if (proof.getReceiptsCount() == 1) {
-      return true;
-    }
-    if (!referenceCounts.containsKey(proof)) {
-      if (chainedReceiptCount + proof.getReceiptsCount() > maxChainedReceiptCount) {
-        return false;
-      }
+  private void addReference(CommitProof proof) {
+    if (proof.getReceiptsCount() > 1 && referenceCounts.merge(proof, 1, Integer::sum) == 1) {
+      chainedProofs.addLast(proof);
       chainedReceiptCount += proof.getReceiptsCount();
     }
-    referenceCounts.merge(proof, 1, Integer::sum);
-    return true;
   }
 
+  @SuppressWarnings("ReferenceEquality") // Equal proofs occupy memory separately.
   private void removeReference(CommitProof proof) {
     if (proof.getReceiptsCount() > 1 && referenceCounts.merge(proof, -1, Integer::sum) == 0) {
       referenceCounts.remove(proof);
+      chainedProofs.removeIf(retained -> retained == proof);
       chainedReceiptCount -= proof.getReceiptsCount();
     }
-  }
-
-  /** Returns null if the witness of {@code link} is an ancestor. */
-  private static @Nullable ReceiptLink removeAncestors(ReceiptLink link) {
-    ByteString signed = link.proof().getReceipts(link.proof().getReceiptsCount() - 1);
-    if (!link.witness().equals(signed)) {
-      return null;
-    }
-    CommitProof proof = link.proof().toBuilder().clearReceipts().addReceipts(signed).build();
-    return new ReceiptLink(link.sequence(), link.hash(), signed, proof);
   }
 }
