@@ -49,7 +49,6 @@
       <!-- target/lib holds everything that bin/fenceline needs. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.11.0</version>
         <executions>
           <execution>
             <phase>prepare-package</phase>

@@ -5,33 +5,45 @@ import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Finds loopback ports for a temporary cluster. */
 public final class FreePorts {
   // Below the ephemeral range, which starts at 32768 or, on tuned hosts, lower. No outgoing
   // connection then takes the port of a member that is starting or stopped.
-  private static final int FIRST_PORT = 10_000;
-  private static final int END_PORT = 16_384;
+  private static final String DEFAULT_RANGE = "10000-16383";
+  private static final String RANGE_VARIABLE = "FENCELINE_PORT_RANGE";
+  private static final Pattern RANGE_PATTERN = Pattern.compile("([1-9]\\d{0,4})-([1-9]\\d{0,4})");
+  private static final int MAX_PORT = 65_535;
   private static final int MAX_ATTEMPTS = 100;
 
   private FreePorts() {}
 
   /** Returns the first of {@code portCount} consecutive ports that are free now. */
   public static int findRange(int portCount) throws BindException {
-    for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-      int basePort = ThreadLocalRandom.current().nextInt(FIRST_PORT, END_PORT - portCount);
+    return findRange(portCount, System.getenv().getOrDefault(RANGE_VARIABLE, DEFAULT_RANGE));
+  }
+
+  static int findRange(int portCount, String allowedRange) throws BindException {
+    Matcher matcher = RANGE_PATTERN.matcher(allowedRange);
+    if (!matcher.matches() || Integer.parseInt(matcher.group(2)) > MAX_PORT) {
+      throw new IllegalArgumentException(
+          "%s=%s is not a range of ports, such as %s"
+              .formatted(RANGE_VARIABLE, allowedRange, DEFAULT_RANGE));
+    }
+    int firstPort = Integer.parseInt(matcher.group(1));
+    int lastBasePort = Integer.parseInt(matcher.group(2)) - portCount + 1;
+    for (int attempt = 0; attempt < MAX_ATTEMPTS && firstPort <= lastBasePort; attempt++) {
+      int basePort = ThreadLocalRandom.current().nextInt(firstPort, lastBasePort + 1);
       if (IntStream.range(basePort, basePort + portCount).allMatch(FreePorts::isFree)) {
         return basePort;
       }
     }
     throw new BindException(
-        "found no "
-            + portCount
-            + " consecutive free ports between "
-            + FIRST_PORT
-            + " and "
-            + END_PORT);
+        "found no %d consecutive free ports in %s; set %s to another range"
+            .formatted(portCount, allowedRange, RANGE_VARIABLE));
   }
 
   private static boolean isFree(int port) {

@@ -44,7 +44,9 @@ final class SimulationTest {
 
   @Test
   void passesFixedSeedsThatReachEveryFaultAndOutcome() throws Exception {
-    SeedRunner.Summary summary = new SeedRunner(LongStream.range(0, 300), 10, _ -> {}).runSeeds(2);
+    SeedRunner.Summary summary =
+        new SeedRunner(LongStream.range(0, 300), 10, _ -> {})
+            .runSeeds(Runtime.getRuntime().availableProcessors());
     assertThat(summary.failures()).isEmpty();
     List<String> expected =
         new ArrayList<>(
