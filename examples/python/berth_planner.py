@@ -103,8 +103,8 @@ def wait_for_command(gateway: GatewayClient, decision: JsonObject, crane: str) -
 
 def plan_call(gateway: GatewayClient, terminal: str, vessel: str, arrival: datetime) -> bool:
     """Returns whether this run booked a berth whose crane accepted its command."""
-    # With "today", a second run names the same decision even after midnight.
-    decision = {"home": f"{terminal}/quay-1", "date": "today", "name": f"call-{vessel}"}
+    # The name is the idempotency key: a second run names the same decision.
+    decision = {"home": f"{terminal}/quay-1", "name": f"call-{vessel}"}
     bookings = find_bookings(gateway, terminal, int(arrival.timestamp()))
     if not bookings:
         print("No berth is free within the horizon.")

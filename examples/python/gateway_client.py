@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import ssl
 import time
 from typing import Any
 from urllib.parse import urlencode, urlsplit
@@ -11,6 +12,8 @@ JsonObject = dict[str, Any]
 HTTP_TIMEOUT_SECONDS = 30
 RETRY_DELAY_SECONDS = 1
 MAX_ATTEMPTS = 10
+# HTTPSConnection verifies the server's certificate and host name.
+CONNECTION_TYPES = {"http": http.client.HTTPConnection, "https": http.client.HTTPSConnection}
 
 
 class GatewayError(Exception):
@@ -29,9 +32,15 @@ class GatewayClient:
     """
 
     def __init__(self, url: str, token: str) -> None:
-        self._connection = http.client.HTTPConnection(
-            urlsplit(url).netloc, timeout=HTTP_TIMEOUT_SECONDS
+        parts = urlsplit(url)
+        if parts.scheme not in CONNECTION_TYPES:
+            raise GatewayError(
+                "INVALID_ARGUMENT", f"url={url!r} must start with http:// or https://"
+            )
+        self._connection = CONNECTION_TYPES[parts.scheme](
+            parts.netloc, timeout=HTTP_TIMEOUT_SECONDS
         )
+        self._path_prefix = parts.path.rstrip("/")
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
 
     def get_json(self, path: str, query: JsonObject) -> JsonObject:
@@ -46,9 +55,11 @@ class GatewayClient:
             if attempt > 0:
                 time.sleep(RETRY_DELAY_SECONDS)
             try:
-                self._connection.request(method, target, body, self._headers)
+                self._connection.request(method, self._path_prefix + target, body, self._headers)
                 response = self._connection.getresponse()
                 result: JsonObject = json.load(response)
+            except ssl.SSLCertVerificationError:
+                raise
             except (OSError, http.client.HTTPException) as error:
                 self._connection.close()
                 last_error = str(error)
