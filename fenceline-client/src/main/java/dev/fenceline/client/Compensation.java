@@ -11,13 +11,15 @@ import java.util.Optional;
  * @param reversingEffects the effects of the compensating decision
  * @param irreversibleCommands the original's commands, which no decision can undo
  * @param failure present if {@code status} is {@link Status#INFEASIBLE}
+ * @param coveredDates present if the original has no outcome: the dates that this answer covers
  */
 public record Compensation(
     Status status,
     Optional<Outcome> outcome,
     List<Effect> reversingEffects,
     List<Effect.ExternalCommand> irreversibleCommands,
-    Optional<Infeasibility> failure) {
+    Optional<Infeasibility> failure,
+    Optional<DateRange> coveredDates) {
 
   /** How the call ended. */
   public enum Status {

@@ -111,7 +111,12 @@ public interface FencelineClient extends AutoCloseable {
   CompletableFuture<HistoryPage> readHistory(String resource, long fromVersion, int limit);
 
   /** Returns a decision's outcome and certificate, or nothing while it is undecided. */
-  CompletableFuture<Optional<Outcome.Certified>> readOutcome(DecisionId id);
+  default CompletableFuture<Optional<Outcome.Certified>> readOutcome(DecisionId id) {
+    return lookUpDecision(id).thenApply(DecisionLookup::outcome);
+  }
+
+  /** Like {@link #readOutcome}. Without an outcome, it also says which dates the answer covers. */
+  CompletableFuture<DecisionLookup> lookUpDecision(DecisionId id);
 
   /**
    * Explains why a decision waits or was rejected, or why its home group does not answer. It fails

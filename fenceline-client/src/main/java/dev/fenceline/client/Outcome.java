@@ -2,6 +2,7 @@ package dev.fenceline.client;
 
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.wire.Certificate;
+import java.time.Instant;
 import java.util.List;
 import java.util.OptionalInt;
 
@@ -16,6 +17,15 @@ public sealed interface Outcome {
   sealed interface Certified extends Outcome {
     /** The home group's verdict, signed by 5 replicas. The client has verified it. */
     Certificate certificate();
+
+    /** Whether an earlier call caused this outcome. It is always true for a lookup. */
+    boolean isReplay();
+
+    /**
+     * The decision stays known at least until this time, and a commit can be compensated until
+     * then. After it, the same home and name can become a new decision.
+     */
+    Instant retainedUntil();
 
     /** Returns what a commit of {@code ranking} returns for a decision with this outcome. */
     default Certified applyRanking(List<BranchId> ranking) {
@@ -41,6 +51,8 @@ public sealed interface Outcome {
       long epoch,
       List<Integer> groups,
       Certificate certificate,
+      boolean isReplay,
+      Instant retainedUntil,
       int attemptCount)
       implements Certified {
     @Override
@@ -55,6 +67,8 @@ public sealed interface Outcome {
               epoch,
               groups,
               certificate,
+              isReplay,
+              retainedUntil,
               attemptCount);
       return index < 0 ? new Conflict(committed) : committed;
     }
@@ -73,6 +87,16 @@ public sealed interface Outcome {
     @Override
     public Certificate certificate() {
       return winner.certificate();
+    }
+
+    @Override
+    public boolean isReplay() {
+      return winner.isReplay();
+    }
+
+    @Override
+    public Instant retainedUntil() {
+      return winner.retainedUntil();
     }
 
     @Override
@@ -98,11 +122,21 @@ public sealed interface Outcome {
    * @param failures one for each branch in rank order; empty if another call caused the rejection
    */
   record Rejected(
-      DecisionId decision, List<Infeasibility> failures, Certificate certificate, int attemptCount)
+      DecisionId decision,
+      List<Infeasibility> failures,
+      Certificate certificate,
+      boolean isReplay,
+      Instant retainedUntil,
+      int attemptCount)
       implements Certified {}
 
   /** A coordinator aborted the decision. */
-  record Aborted(DecisionId decision, Certificate certificate, int attemptCount)
+  record Aborted(
+      DecisionId decision,
+      Certificate certificate,
+      boolean isReplay,
+      Instant retainedUntil,
+      int attemptCount)
       implements Certified {}
 
   /**

@@ -51,7 +51,7 @@ public final class DecisionCommand {
         names = "--date",
         paramLabel = "DATE",
         description =
-            "A UTC day such as 2030-01-31, or Unix seconds. Default: today, or the date within retention on which this home and name have an outcome.")
+            "A UTC day such as 2030-01-31, or Unix seconds. Without it, the home and name identify the decision for as long as it is retained.")
     String date = RequestJson.IMPLICIT_DATE;
 
     DecisionId getDecisionId(FencelineClient client) {
@@ -113,7 +113,7 @@ public final class DecisionCommand {
     @Override
     int runCommand(FencelineClient client) {
       DecisionId id = getDecisionId(client);
-      return printResult(ResultJson.formatOutcome(id, client.readOutcome(id).join()), true);
+      return printResult(ResultJson.formatLookup(id, client.lookUpDecision(id).join()), true);
     }
   }
 

@@ -56,8 +56,7 @@ final class HttpWorkload {
 
   private JsonNode runDecision(String name) throws IOException {
     String home = SampleBranches.sampleZone();
-    ObjectNode request =
-        createBranches(home, name).put("home", home).put("date", "today").put("name", name);
+    ObjectNode request = createBranches(home, name).put("home", home).put("name", name);
     JsonNode launched = postJson("launch", request);
     request.remove("branches");
     request.putArray("branch_ids").addAll(launched.path("branches").findValues("branch_id"));

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The gateway, the client commands and the Python example, on 2 groups of real processes. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -243,7 +242,6 @@ class GatewayIT {
         addBranch(createDecision("revised"), createLease("T01/quay-1/berth-b", 0, 10));
     JsonNode firstId =
         gateway.postJson("/v1/decisions/launch", launch, 200).at("/branches/0/branch_id");
-    gateway.postJson("/v1/decisions/launch", launch, 200);
     ObjectNode addition = createDecision("revised");
     addition.putObject("branch").putArray("effects").add(createLease("T01/quay-2/berth-b", 0, 10));
     JsonNode secondId =
@@ -257,11 +255,6 @@ class GatewayIT {
 
     assertThat(remaining.get("branches").findValues("branch_id")).containsExactly(secondId);
     gateway.postJson("/v1/decisions/add-branch", addition, 200);
-    // A restarted planner repeats its requests.
-    gateway.postJson("/v1/decisions/launch", launch, 200);
-    gateway.postJson("/v1/decisions/add-branch", addition, 200);
-    gateway.postJson(
-        "/v1/decisions/withdraw-branch", createDecision("revised").set("branch_id", firstId), 200);
     JsonNode repeated =
         gateway.postJson(
             "/v1/decisions/withdraw-branch",
@@ -309,24 +302,52 @@ class GatewayIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Without launch_id, these are also the requests of one planner that repeats a launch",
-      withExceptions = AssertionError.class)
-  void separatesEqualLaunchesOfTwoPlannersThatPassNoLaunchId() throws Exception {
+  void changesNeitherOfTwoEqualLaunchesWithoutALaunchId() throws Exception {
     ObjectNode launch =
         addBranch(createDecision("twins"), createLease("T01/quay-1/berth-twin", 0, 1));
-    gateway.postJson("/v1/decisions/launch", launch, 200);
-    gateway.postJson("/v1/decisions/launch", launch, 200);
-    List<JsonNode> responses = new ArrayList<>();
-    for (String berth : List.of("T01/quay-1/added-by-first", "T01/quay-1/added-by-second")) {
-      ObjectNode addition = createDecision("twins");
-      addition.putObject("branch").putArray("effects").add(createLease(berth, 0, 1));
-      responses.add(gateway.postJson("/v1/decisions/add-branch", addition, 200));
+    addBranch(launch, createLease("T01/quay-1/berth-twin", 1, 2));
+    JsonNode first = gateway.postJson("/v1/decisions/launch", launch, 200);
+    JsonNode second = gateway.postJson("/v1/decisions/launch", launch, 200);
+    ObjectNode addition = createDecision("twins");
+    addition.putObject("branch").putArray("effects").add(createLease("T01/quay-1/added", 0, 1));
+    ObjectNode withdrawal =
+        createDecision("twins").set("branch_id", first.at("/branches/0/branch_id"));
+
+    assertThat(
+            List.of(
+                gateway.postJson("/v1/decisions/add-branch", addition, 409),
+                gateway.postJson("/v1/decisions/withdraw-branch", withdrawal, 409)))
+        .allMatch(problem -> problem.get("detail").asText().contains("pass the launch_id"));
+
+    for (JsonNode launched : List.of(first, second)) {
+      String query = formatQuery("twins") + "&launch_id=" + launched.get("launch_id").asText();
+      assertThat(gateway.getJson("/v1/decisions/branches" + query).findValues("branch_id"))
+          .isEqualTo(launched.findValues("branch_id"));
     }
     gateway.postJson("/v1/decisions/abort", createDecision("twins"), 200);
+  }
 
-    assertThat(responses.getLast().get("branches").findValues("branch_id"))
-        .doesNotContain(responses.getFirst().get("branch_id"));
+  @Test
+  void marksTheRepetitionOfARequestWithoutADateAsAReplay() throws Exception {
+    for (String route : List.of("commit", "abort")) {
+      String lookupPath = "/v1/decisions?home=T01/quay-1&name=undated-" + route;
+      ObjectNode request = createDecision("undated-" + route).without("date");
+      JsonNode compensation = gateway.postJson("/v1/decisions/compensate", request, 200);
+      assertThat(List.of(compensation, gateway.getJson(lookupPath)))
+          .allMatch(answer -> answer.at("/covered_dates/first").asLong() > 0);
+      if (route.equals("commit")) {
+        addBranch(request, createLease("T01/quay-1/berth-undated", 0, 1));
+      }
+      long expectedRetainedUntil = Instant.now().plus(Duration.ofDays(7)).getEpochSecond() - 1;
+
+      JsonNode first = gateway.postJson("/v1/decisions/" + route, request, 200);
+      JsonNode second = gateway.postJson("/v1/decisions/" + route, request, 200);
+
+      assertThat(List.of(first, second, gateway.getJson(lookupPath)))
+          .allMatch(outcome -> outcome.get("retained_until").asLong() >= expectedRetainedUntil)
+          .map(outcome -> outcome.get("is_replay").asBoolean())
+          .containsExactly(false, true, true);
+    }
   }
 
   @Test
@@ -525,21 +546,21 @@ class GatewayIT {
   }
 
   @Test
-  void answersARepeatedWithdrawalOfABranchThatAnEarlierLaunchAlsoHad() throws Exception {
-    for (String berth : List.of("T01/quay-1/berth-earlier", "T01/quay-1/berth-later")) {
-      ObjectNode launch =
-          addBranch(createDecision("relaunched"), createLease("T01/quay-1/berth-shared", 0, 1));
-      addBranch(launch, createLease(berth, 0, 1));
-      JsonNode launched = gateway.postJson("/v1/decisions/launch", launch, 200);
-      ObjectNode withdrawal =
-          createDecision("relaunched").set("branch_id", launched.at("/branches/0/branch_id"));
+  void refusesARepeatedWithdrawalOfABranchThatALaterLaunchHas() throws Exception {
+    ObjectNode launch =
+        addBranch(createDecision("relaunched"), createLease("T01/quay-1/berth-shared", 0, 1));
+    addBranch(launch, createLease("T01/quay-1/berth-earlier", 0, 1));
+    JsonNode first = gateway.postJson("/v1/decisions/launch", launch, 200);
+    ObjectNode withdrawal =
+        createDecision("relaunched").set("branch_id", first.at("/branches/0/branch_id"));
+    gateway.postJson("/v1/decisions/withdraw-branch", withdrawal, 200);
+    JsonNode second = gateway.postJson("/v1/decisions/launch", launch, 200);
 
-      for (int count = 0; count < 2; count++) {
-        assertThat(
-                gateway.postJson("/v1/decisions/withdraw-branch", withdrawal, 200).get("launch_id"))
-            .isEqualTo(launched.get("launch_id"));
-      }
-    }
+    gateway.postJson("/v1/decisions/withdraw-branch", withdrawal, 409);
+
+    String query = formatQuery("relaunched") + "&launch_id=" + second.get("launch_id").asText();
+    assertThat(gateway.getJson("/v1/decisions/branches" + query).findValues("branch_id"))
+        .isEqualTo(second.findValues("branch_id"));
   }
 
   private CommandResult runDecisionCommand(String command, String name, Object... arguments) {

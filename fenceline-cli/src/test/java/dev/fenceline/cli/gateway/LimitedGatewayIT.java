@@ -71,22 +71,29 @@ class LimitedGatewayIT {
   }
 
   @Test
-  void treatsALaunchThatIsRetriedOnTheNextDateAsOneLaunch() throws Exception {
+  void withdrawsFromOneOfTwoEqualLaunchesOnDifferentDates() throws Exception {
     JsonNode first = launchBranches("retried", "a", "b");
     awaitNextDate();
     JsonNode retry = launchBranches("retried", "a", "b");
     assertThat(retry.at("/branches/0/branch_id")).isNotEqualTo(first.at("/branches/0/branch_id"));
 
+    String path = "/v1/decisions/branches?home=T01/quay-1&name=retried";
+    assertThat(gateway.getJson(path).get("launch_id")).isEqualTo(retry.get("launch_id"));
+
     withdrawFirstBranch("retried", retry);
 
-    String path = "/v1/decisions/branches?home=T01/quay-1&date=today&name=retried";
-    assertThat(gateway.getJson(path).findValues("branch_id"))
+    assertThat(
+            gateway
+                .getJson(path + "&launch_id=" + retry.get("launch_id").asText())
+                .findValues("branch_id"))
         .containsExactly(retry.at("/branches/1/branch_id"));
     assertThat(
             gateway
                 .getJson(path + "&launch_id=" + first.get("launch_id").asText())
                 .findValues("branch_id"))
-        .containsExactly(first.at("/branches/1/branch_id"));
+        .isEqualTo(first.findValues("branch_id"));
+    gateway.postJson(
+        "/v1/decisions/commit", createCommit("retried", first).without("launch_id"), 409);
   }
 
   @Test
@@ -126,7 +133,7 @@ class LimitedGatewayIT {
     ObjectNode commit = createCommit("spelled", launch).set("date", launch.at("/decision/date"));
     gateway.postJson("/v1/decisions/commit", commit, 400);
 
-    assertWithdrawalRefused("spelled", launch);
+    assertWithdrawalRefused("spelled", launch, "CLOSED");
   }
 
   @Test
@@ -146,7 +153,7 @@ class LimitedGatewayIT {
       await()
           .atMost(TIMEOUT)
           .untilAsserted(() -> gateway.postJson("/v1/decisions/add-branch", addition, 409));
-      assertWithdrawalRefused("committing", retry);
+      assertWithdrawalRefused("committing", retry, "NOT_LAUNCHED");
     } finally {
       cluster.start(stopped);
     }
@@ -154,10 +161,11 @@ class LimitedGatewayIT {
     assertThat(call.get().get("branch_id")).isEqualTo(first.at("/branches/0/branch_id"));
   }
 
-  private void assertWithdrawalRefused(String name, JsonNode launch) throws IOException {
+  private void assertWithdrawalRefused(String name, JsonNode launch, String expectedCode)
+      throws IOException {
     ObjectNode request = createDecision(name).set("branch_id", launch.at("/branches/0/branch_id"));
     assertThat(gateway.postJson("/v1/decisions/withdraw-branch", request, 409).get("code").asText())
-        .isEqualTo("CLOSED");
+        .isEqualTo(expectedCode);
   }
 
   private static ObjectNode createCommit(String name, JsonNode launch) {

@@ -8,6 +8,7 @@ import dev.fenceline.client.Compensation;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.DecisionListener;
+import dev.fenceline.client.DecisionLookup;
 import dev.fenceline.client.Explanation;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.FreeWindowPage;
@@ -39,7 +40,6 @@ import dev.fenceline.protocol.wire.OutcomeAnswer;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -173,9 +173,9 @@ public final class ClientNode implements ClientEndpoint {
   }
 
   @Override
-  public CompletableFuture<Optional<Outcome.Certified>> readOutcome(DecisionId id) {
+  public CompletableFuture<DecisionLookup> lookUpDecision(DecisionId id) {
     admitRead(id.home());
-    return queries.readOutcome(id);
+    return queries.lookUpDecision(id);
   }
 
   @Override

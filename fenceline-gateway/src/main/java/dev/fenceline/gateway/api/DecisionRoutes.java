@@ -26,9 +26,10 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /** The routes under {@code /v1/decisions}. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -90,7 +91,7 @@ public final class DecisionRoutes {
     JsonFields body = request.parseBody();
     DecisionId id = parseDecisionId(client, body, "branch", LAUNCH_ID_FIELD);
     Branch branch = RequestJson.parseBranch(body.getValue("branch"));
-    Decision launch = getLaunch(id, body);
+    Decision launch = getLaunch(id, body, launches::findOnlyLaunch);
     List<BranchId> earlierIds = launch.getBranchIds();
     int requestBytes =
         LaunchRegistry.computeRequestBytes(request.getBodyByteCount(), List.of(branch));
@@ -127,34 +128,26 @@ public final class DecisionRoutes {
             .put("branch_id", branchId.toString()));
   }
 
-  /** Without a launch id, it removes the branch from every launch. A repetition changes nothing. */
+  /** A repetition changes nothing. */
   private CompletableFuture<Response> withdrawBranch(Request request) {
     JsonFields body = request.parseBody();
     DecisionId id = parseDecisionId(client, body, "branch_id", LAUNCH_ID_FIELD);
     BranchId branchId = RequestJson.parseBranchId(body.getValue("branch_id"));
-    boolean isNamed = body.hasField(LAUNCH_ID_FIELD);
     Decision launch =
-        isNamed
-            ? getLaunch(id, body)
-            : launches
-                .findUnambiguousLaunch(id, List.of(branchId))
-                .or(() -> launches.findLaunchAfterWithdrawal(id, branchId))
-                .orElseGet(() -> getLaunch(id, body));
+        getLaunch(
+            id,
+            body,
+            _ ->
+                launches
+                    .findOnlyLaunchWithBranch(id, branchId)
+                    .or(() -> launches.findOnlyLaunch(id)));
     Map<Decision, BranchId> copies = listCopies(id, launch, branchId);
-    if (!isNamed && copies.keySet().stream().anyMatch(launches::hasRunningCommit)) {
-      throw new FencelineException(
-          FencelineException.Code.CLOSED, "a commit of a launch with this branch is running");
-    }
-    BiConsumer<Decision, BranchId> action =
-        isNamed ? launches::markAmbiguous : launches::discardBranch;
     if (launch.getBranchIds().contains(branchId)) {
       launches.withdrawBranch(launch, branchId);
+      launches.recordWithdrawal(launch, branchId);
       branchLog.addWithdrawal(launch.getId(), branchId);
-      if (!isNamed) {
-        launches.recordWithdrawal(id, launch, branchId);
-      }
     }
-    copies.forEach(action);
+    copies.forEach(launches::markAmbiguous);
     return awaitSpeculations(launch);
   }
 
@@ -181,7 +174,8 @@ public final class DecisionRoutes {
 
   private CompletableFuture<Response> readBranches(Request request) {
     JsonFields query = request.parseQuery();
-    return awaitSpeculations(getLaunch(parseDecisionId(client, query, LAUNCH_ID_FIELD), query));
+    DecisionId id = parseDecisionId(client, query, LAUNCH_ID_FIELD);
+    return awaitSpeculations(getLaunch(id, query, launches::findNewestOfEqualLaunches));
   }
 
   private CompletableFuture<Response> commitDecision(Request request) {
@@ -296,8 +290,8 @@ public final class DecisionRoutes {
   private CompletableFuture<Response> readOutcome(Request request) {
     DecisionId id = parseQueryId(request);
     return client
-        .readOutcome(id)
-        .thenApply(outcome -> Response.ofJson(200, ResultJson.formatOutcome(id, outcome)));
+        .lookUpDecision(id)
+        .thenApply(lookup -> Response.ofJson(200, ResultJson.formatLookup(id, lookup)));
   }
 
   private CompletableFuture<Response> explainDecision(Request request) {
@@ -340,10 +334,12 @@ public final class DecisionRoutes {
             });
   }
 
-  private Decision getLaunch(DecisionId id, JsonFields fields) {
+  /** {@code defaultSelector} finds the launch of a request without a launch id. */
+  private Decision getLaunch(
+      DecisionId id, JsonFields fields, Function<DecisionId, Optional<Decision>> defaultSelector) {
     return (fields.hasField(LAUNCH_ID_FIELD)
             ? launches.findNamedLaunch(id, fields.getText(LAUNCH_ID_FIELD))
-            : launches.findUnambiguousLaunch(id, List.of()))
+            : defaultSelector.apply(id))
         .orElseThrow(DecisionRoutes::createMissingLaunchProblem);
   }
 

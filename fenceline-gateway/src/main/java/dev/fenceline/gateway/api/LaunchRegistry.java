@@ -30,7 +30,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -68,7 +68,7 @@ final class LaunchRegistry {
    *
    * @param initialDigest covers the effects of its first branches but, unlike their ids, no date
    * @param ambiguousIds its branches that a request has withdrawn from another launch only
-   * @param withdrawnIds the branches whose latest withdrawal without a launch id has selected it
+   * @param withdrawnIds the branches that requests have withdrawn from it
    */
   private record Usage(
       String launchId,
@@ -157,13 +157,8 @@ final class LaunchRegistry {
         Objects.requireNonNullElse(getUsage(launch).addedBranchBytes().remove(branchId), 0);
   }
 
-  /** Makes a repetition of a withdrawal without a launch id select {@code launch}. */
-  void recordWithdrawal(DecisionId id, Decision launch, BranchId branchId) {
-    for (Decision other : listLaunches(id)) {
-      if (getUsage(other).withdrawnIds().remove(branchId)) {
-        usedBytes -= WITHDRAWN_ID_BYTES;
-      }
-    }
+  /** Lets a repetition of the withdrawal find {@code launch}. */
+  void recordWithdrawal(Decision launch, BranchId branchId) {
     if (getUsage(launch).withdrawnIds().add(branchId)) {
       usedBytes += WITHDRAWN_ID_BYTES;
     }
@@ -229,18 +224,24 @@ final class LaunchRegistry {
         .map(this::markSelected);
   }
 
-  /**
-   * Returns the launch with all of {@code branchIds} that a request without a launch id means: the
-   * newest, if the others are repetitions of it. Otherwise they can be those of two planners, and
-   * it throws {@link Problem}. A launch whose commit has ended counts only if there is no other.
-   */
-  Optional<Decision> findUnambiguousLaunch(DecisionId id, List<BranchId> branchIds) {
-    return selectLaunch(id, launch -> launch.getBranchIds().containsAll(branchIds));
+  /** Returns the only launch of {@code id}. Throws {@link Problem} if there are several. */
+  Optional<Decision> findOnlyLaunch(DecisionId id) {
+    return selectLaunch(listLaunches(id), Function.identity());
   }
 
-  /** Like {@link #findUnambiguousLaunch}, for the repetition of a withdrawal. */
-  Optional<Decision> findLaunchAfterWithdrawal(DecisionId id, BranchId branchId) {
-    return selectLaunch(id, launch -> getUsage(launch).withdrawnIds().contains(branchId));
+  /** Like {@link #findOnlyLaunch}, among the launches that have or have had {@code branchId}. */
+  Optional<Decision> findOnlyLaunchWithBranch(DecisionId id, BranchId branchId) {
+    List<Decision> launches = listLaunches(id);
+    launches.removeIf(
+        launch ->
+            !launch.getBranchIds().contains(branchId)
+                && !getUsage(launch).withdrawnIds().contains(branchId));
+    return selectLaunch(launches, Function.identity());
+  }
+
+  /** Returns the newest launch for a read. Throws {@link Problem} if another has other branches. */
+  Optional<Decision> findNewestOfEqualLaunches(DecisionId id) {
+    return selectLaunch(listLaunches(id), LaunchRegistry::computeEffectDigest);
   }
 
   /** Returns whether two launches began with equal branches, on any dates. */
@@ -249,17 +250,13 @@ final class LaunchRegistry {
         || getUsage(launch).initialDigest().equals(getUsage(other).initialDigest());
   }
 
-  private Optional<Decision> selectLaunch(DecisionId id, Predicate<Decision> isCandidate) {
-    List<Decision> launches = listLaunches(id);
-    launches.removeIf(isCandidate.negate());
-    if (!evictableLaunches.containsAll(launches)) {
-      launches.removeIf(evictableLaunches::contains);
-    }
-    if (!launches.stream().allMatch(launch -> isRepetition(launch, launches.getFirst()))) {
+  private Optional<Decision> selectLaunch(
+      List<Decision> launches, Function<Decision, ?> keyFunction) {
+    if (launches.size() > 1 && launches.stream().map(keyFunction).distinct().count() > 1) {
       throw new Problem(
           409,
           "NOT_LAUNCHED",
-          "the decision was launched more than once with different branches; pass the launch_id of your launch");
+          "the decision was launched more than once, possibly by another planner; pass the launch_id of your launch");
     }
     return launches.stream().findFirst().map(this::markSelected);
   }

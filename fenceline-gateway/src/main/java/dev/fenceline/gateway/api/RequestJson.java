@@ -38,7 +38,7 @@ public final class RequestJson {
         Stream.concat(Stream.of("home", "date", "name"), Stream.of(otherNames)).toList());
     String home = fields.getText("home");
     String name = fields.getText("name");
-    return IMPLICIT_DATE.equals(fields.getValue("date").textValue())
+    return !fields.hasField("date") || IMPLICIT_DATE.equals(fields.getValue("date").textValue())
         ? client.createDecisionId(home, name)
         : new DecisionId(home, parseDate(fields), name);
   }

@@ -5,7 +5,9 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.client.BranchId;
 import dev.fenceline.client.Compensation;
+import dev.fenceline.client.DateRange;
 import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.DecisionLookup;
 import dev.fenceline.client.Explanation;
 import dev.fenceline.client.FreeWindowPage;
 import dev.fenceline.client.HistoryPage;
@@ -27,10 +29,12 @@ public final class ResultJson {
   private ResultJson() {}
 
   /** Formats the result of a lookup, in which a decision with no outcome is {@code UNDECIDED}. */
-  public static ObjectNode formatOutcome(DecisionId decision, Optional<? extends Outcome> outcome) {
-    return outcome
+  public static ObjectNode formatLookup(DecisionId decision, DecisionLookup lookup) {
+    return lookup
+        .outcome()
         .map(ResultJson::formatOutcome)
-        .orElseGet(() -> startOutcome(decision, "UNDECIDED"));
+        .orElseGet(
+            () -> addCoveredDates(startOutcome(decision, "UNDECIDED"), lookup.coveredDates()));
   }
 
   public static ObjectNode formatOutcome(Outcome outcome) {
@@ -60,7 +64,9 @@ public final class ResultJson {
               startOutcome(decision, "UNKNOWN").put("reason", unknown.reason());
         };
     if (outcome instanceof Outcome.Certified certified) {
-      json.set("certificate", CertificateJson.formatCertificate(certified.certificate()));
+      json.put("is_replay", certified.isReplay())
+          .put("retained_until", certified.retainedUntil().getEpochSecond())
+          .set("certificate", CertificateJson.formatCertificate(certified.certificate()));
     }
     return json;
   }
@@ -74,13 +80,16 @@ public final class ResultJson {
     ObjectNode json =
         explanation.isUnknown()
             ? startOutcome(explanation.decision(), "UNKNOWN")
-            : formatOutcome(explanation.decision(), explanation.outcome());
+            : formatLookup(
+                explanation.decision(),
+                new DecisionLookup(explanation.outcome(), explanation.coveredDates()));
     explanation.reasons().forEach(json.putArray("reasons")::add);
     return json;
   }
 
   public static ObjectNode formatCompensation(Compensation compensation) {
     ObjectNode json = createObject().put("status", compensation.status().name());
+    addCoveredDates(json, compensation.coveredDates());
     json.set("reversing_effects", EffectJson.formatEffects(compensation.reversingEffects()));
     json.set(
         "irreversible_commands", EffectJson.formatEffects(compensation.irreversibleCommands()));
@@ -156,6 +165,13 @@ public final class ResultJson {
       DecisionId decision, BranchId branchId, long commitTimestamp) {
     ObjectNode json = createObject().set("decision", formatDecisionId(decision));
     return json.put("branch_id", branchId.toString()).put("commit_timestamp", commitTimestamp);
+  }
+
+  private static ObjectNode addCoveredDates(ObjectNode json, Optional<DateRange> coveredDates) {
+    coveredDates.ifPresent(
+        dates ->
+            json.putObject("covered_dates").put("first", dates.first()).put("last", dates.last()));
+    return json;
   }
 
   private static ObjectNode startResource(String resource) {

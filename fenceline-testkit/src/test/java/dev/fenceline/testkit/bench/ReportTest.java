@@ -14,6 +14,7 @@ import dev.fenceline.testkit.workload.ProfileOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -24,7 +25,8 @@ class ReportTest {
   private static final long SECOND = 1000 * MILLISECOND;
   private static final DecisionId ID = new DecisionId("T01/quay-1", 0, "name");
   private static final Outcome REJECTED =
-      new Outcome.Rejected(ID, List.of(), Certificate.getDefaultInstance(), 2);
+      new Outcome.Rejected(
+          ID, List.of(), Certificate.getDefaultInstance(), false, Instant.EPOCH, 2);
   private static final Outcome UNKNOWN = new Outcome.Unknown(ID, "timeout", 1);
 
   @TempDir Path directory;

@@ -280,11 +280,12 @@ final class CommitCall extends PendingCall<Outcome>
   public void onOutcome(Verdict verdict, Certificate certificate) {
     AttemptRun ended = takeAttempt();
     DecisionOutcome outcome = verdict.getOutcome();
-    if (outcome.getAttemptId().equals(ended.plan.id())) {
+    boolean isReplay = !outcome.getAttemptId().equals(ended.plan.id());
+    if (isReplay) {
+      failures.clear();
+    } else {
       addFailures(outcome.getFailuresList());
       recordLeases(ended, outcome);
-    } else {
-      failures.clear();
     }
     Submission request = ended.getLastAnsweredRequest();
     decision.reportTrace(
@@ -295,7 +296,8 @@ final class CommitCall extends PendingCall<Outcome>
             request.getRoundTrip(),
             attempts.getNowNanos()));
     complete(
-        Outcomes.createOutcome(id, outcome, certificate, failures, attemptCount)
+        Outcomes.createOutcome(
+                verdicts.retention, id, verdict, certificate, isReplay, failures, attemptCount)
             .applyRanking(listBranchIds()));
   }
 

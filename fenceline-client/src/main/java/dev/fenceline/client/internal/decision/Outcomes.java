@@ -1,19 +1,23 @@
 package dev.fenceline.client.internal.decision;
 
 import dev.fenceline.client.BranchId;
+import dev.fenceline.client.DateRange;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.Infeasibility;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.client.internal.group.GroupSessions;
 import dev.fenceline.protocol.certificate.VoteCertificates;
+import dev.fenceline.protocol.config.RetentionPolicy;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.OutcomeAnswer;
 import dev.fenceline.protocol.wire.TimestampProof;
 import dev.fenceline.protocol.wire.Verdict;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 
 /** Converts and forwards certified outcomes. */
@@ -21,11 +25,15 @@ public final class Outcomes {
   private Outcomes() {}
 
   static Outcome.Certified createOutcome(
+      RetentionPolicy retention,
       DecisionId id,
-      DecisionOutcome outcome,
+      Verdict verdict,
       Certificate certificate,
+      boolean isReplay,
       List<Infeasibility> failures,
       int attemptCount) {
+    DecisionOutcome outcome = verdict.getOutcome();
+    Instant retainedUntil = Instant.ofEpochSecond(retention.computeRetainedUntil(verdict));
     return switch (outcome.getKind()) {
       case COMMITTED ->
           new Outcome.Committed(
@@ -36,15 +44,26 @@ public final class Outcomes {
               outcome.getEpoch(),
               listGroups(outcome),
               certificate,
+              isReplay,
+              retainedUntil,
               attemptCount);
-      case REJECTED -> new Outcome.Rejected(id, List.copyOf(failures), certificate, attemptCount);
-      default -> new Outcome.Aborted(id, certificate, attemptCount);
+      case REJECTED ->
+          new Outcome.Rejected(
+              id, List.copyOf(failures), certificate, isReplay, retainedUntil, attemptCount);
+      default -> new Outcome.Aborted(id, certificate, isReplay, retainedUntil, attemptCount);
     };
   }
 
   /** Returns the id under which the outcome in {@code answer} is recorded. */
   public static DecisionId getDecidedId(DecisionId requested, OutcomeAnswer answer) {
     return requested.isDateImplicit() ? requested.withDate(answer.getDate()) : requested;
+  }
+
+  /** Returns the dates for which {@code answer} rules out an outcome, unless it has one. */
+  public static Optional<DateRange> findCoveredDates(DecisionId requested, OutcomeAnswer answer) {
+    return answer.hasOutcome()
+        ? Optional.empty()
+        : Optional.of(new DateRange(requested.date(), requested.date()));
   }
 
   /** Returns the outcome inside a certificate that the client has verified. */

@@ -10,7 +10,9 @@ import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.client.internal.group.GroupSessions;
 import dev.fenceline.client.internal.group.OrderedCall;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.Membership;
+import dev.fenceline.protocol.config.RetentionPolicy;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
@@ -19,8 +21,10 @@ import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.OutcomeAnswer;
+import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.PartReference;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Request;
@@ -89,7 +93,14 @@ final class Verdicts {
         Outcomes.requireTimestamp(
             sessions, membership.getConfig().getGroup(id.home()), verdict, certificate);
       }
-      complete(Outcomes.createOutcome(id, verdict.getOutcome(), certificate, List.of(), 0));
+      boolean isReplay = isLookup || !isOwnAbort(verdict.getOutcome(), certificate);
+      complete(Outcomes.createOutcome(retention, id, verdict, certificate, isReplay, List.of(), 0));
+    }
+
+    private boolean isOwnAbort(DecisionOutcome outcome, Certificate certificate) {
+      return outcome.getKind() == OutcomeKind.ABORTED
+          && outcome.getSequence()
+              == VoteCertificates.parseAnyFormat(certificate).receipt().getSequence();
     }
 
     @Override
@@ -123,6 +134,8 @@ final class Verdicts {
     }
   }
 
+  final RetentionPolicy retention;
+
   private final Membership membership;
   private final Principal principal;
   private final Scheduler scheduler;
@@ -137,6 +150,7 @@ final class Verdicts {
       Function<DecisionId, CompletableFuture<OutcomeAnswer>> outcomeReader) {
     this.outcomeReader = outcomeReader;
     this.membership = environment.membership();
+    this.retention = RetentionPolicy.fromConfig(environment.config());
     this.principal = environment.keyring().getPrincipal();
     this.scheduler = environment.scheduler();
     this.dispatcher = dispatcher;

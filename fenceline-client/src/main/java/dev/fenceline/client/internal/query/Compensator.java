@@ -46,7 +46,13 @@ public final class Compensator {
                 answer.getOutcome().getKind() == OutcomeKind.COMMITTED
                     ? reverseBranch(Outcomes.getDecidedId(original, answer), answer.getOutcome())
                     : CompletableFuture.completedFuture(
-                        createResult(Compensation.Status.NOT_COMMITTED, null, List.of(), null)));
+                        new Compensation(
+                            Compensation.Status.NOT_COMMITTED,
+                            Optional.empty(),
+                            List.of(),
+                            List.of(),
+                            Optional.empty(),
+                            Outcomes.findCoveredDates(original, answer))));
   }
 
   private CompletableFuture<Compensation> reverseBranch(
@@ -195,7 +201,8 @@ public final class Compensator {
         Optional.ofNullable(outcome),
         reversals.stream().flatMap(reversal -> reversal.listEffects().stream()).toList(),
         reversals.stream().flatMap(reversal -> reversal.commands().stream()).toList(),
-        Optional.ofNullable(failure));
+        Optional.ofNullable(failure),
+        Optional.empty());
   }
 
   private static <T, R> CompletableFuture<List<R>> mapConcurrently(

@@ -1,6 +1,7 @@
 package dev.fenceline.client.internal.query;
 
 import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.DecisionLookup;
 import dev.fenceline.client.Explanation;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Outcome;
@@ -70,13 +71,13 @@ public final class Explainer {
   /** Call it once. */
   public CompletableFuture<Explanation> explainDecision(DecisionId id) {
     return queries
-        .readOutcome(id)
-        .thenCompose(outcome -> explainAnswer(id, outcome))
+        .lookUpDecision(id)
+        .thenCompose(lookup -> explainAnswer(id, lookup))
         .exceptionallyCompose(failure -> explainFailure(id, failure));
   }
 
-  private CompletableFuture<Explanation> explainAnswer(
-      DecisionId id, Optional<Outcome.Certified> outcome) {
+  private CompletableFuture<Explanation> explainAnswer(DecisionId id, DecisionLookup lookup) {
+    Optional<Outcome.Certified> outcome = lookup.outcome();
     List<String> reasons = new ArrayList<>();
     if (outcome.isPresent()) {
       describeOutcome(outcome.get(), reasons);
@@ -86,7 +87,9 @@ public final class Explainer {
             "The outcome is recorded under the date " + Instant.ofEpochSecond(recordedDate) + ".");
       }
       return describeParts(outcome.get(), reasons)
-          .thenApply(unused -> new Explanation(id, outcome, false, List.copyOf(reasons)));
+          .thenApply(
+              unused ->
+                  new Explanation(id, outcome, Optional.empty(), false, List.copyOf(reasons)));
     }
     return describeWaits(id, reasons)
         .thenApply(
@@ -96,7 +99,8 @@ public final class Explainer {
                   isInProgress || hasUnlistedReservations
                       ? "The decision has no outcome yet."
                       : describeAbsence(id));
-              return new Explanation(id, outcome, false, List.copyOf(reasons));
+              return new Explanation(
+                  id, outcome, lookup.coveredDates(), false, List.copyOf(reasons));
             });
   }
 
@@ -109,7 +113,10 @@ public final class Explainer {
     reasons.add(
         "The outcome is unknown, because the home group gave no answer: " + cause.getMessage());
     return describeWaits(id, reasons)
-        .thenApply(unused -> new Explanation(id, Optional.empty(), true, List.copyOf(reasons)));
+        .thenApply(
+            unused ->
+                new Explanation(
+                    id, Optional.empty(), Optional.empty(), true, List.copyOf(reasons)));
   }
 
   private static String describeAbsence(DecisionId id) {

@@ -3,6 +3,7 @@ package dev.fenceline.client.internal.query;
 import dev.fenceline.client.BranchId;
 import dev.fenceline.client.ClusterOperations;
 import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.DecisionLookup;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.FreeWindowPage;
 import dev.fenceline.client.HistoryPage;
@@ -150,15 +151,20 @@ public final class Queries {
             });
   }
 
-  public CompletableFuture<Optional<Outcome.Certified>> readOutcome(DecisionId id) {
+  public CompletableFuture<DecisionLookup> lookUpDecision(DecisionId id) {
     return readOutcomeAnswer(id)
         .thenCompose(
             answer ->
                 answer.hasOutcome()
                     ? coordinator
                         .lookUpOutcome(Outcomes.getDecidedId(id, answer))
-                        .thenApply(outcome -> Optional.of(requireCertified(outcome)))
-                    : CompletableFuture.completedFuture(Optional.empty()));
+                        .thenApply(
+                            outcome ->
+                                new DecisionLookup(
+                                    Optional.of(requireCertified(outcome)), Optional.empty()))
+                    : CompletableFuture.completedFuture(
+                        new DecisionLookup(
+                            Optional.empty(), Outcomes.findCoveredDates(id, answer))));
   }
 
   /** Completes once {@code group} has applied its part of a committed decision. */
